@@ -1,0 +1,1 @@
+//! A load generator and checker that speaks only the Pulsar protocol.

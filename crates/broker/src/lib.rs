@@ -1,0 +1,1 @@
+//! The broker's driver: sockets, threads and timers around the shard crate.

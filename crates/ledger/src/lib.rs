@@ -1,0 +1,1 @@
+//! The ledger protocol: write, fence, recover, read and reconcile, without I/O.

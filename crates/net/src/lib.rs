@@ -1,0 +1,1 @@
+//! Sockets and the HTTP status port, shared by the drivers.

@@ -1,0 +1,1 @@
+//! Planted bugs and coverage marks, which compile to nothing in a release build.

@@ -1,0 +1,1 @@
+//! What a broker decides: ownership, topics, deduplication, subscriptions and dispatch, without I/O.

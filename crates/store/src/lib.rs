@@ -1,0 +1,1 @@
+//! A storage node's journal, generation files and index, behind a disk interface.
