@@ -1,1 +1,25 @@
 //! The ledger protocol: write, fence, recover, read and reconcile, without I/O.
+//!
+//! Every topic has its own chain of single-writer ledgers, but a shard's ledgers are opened, fenced,
+//! recovered and closed together, as one *generation*. `docs/architecture.md` has the argument.
+
+mod entry;
+mod id;
+pub mod log;
+pub mod meta;
+pub mod protocol;
+mod record;
+mod replication;
+mod time;
+
+pub use entry::{Entry, Extent, Payload, Position};
+pub use id::{
+    ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, ShardId,
+    SwapId,
+};
+pub use record::{
+    BrokerRecord, ClosedGeneration, ClusterSettings, Holder, OpenGeneration, Owner, Seat, ShardRecord,
+    StorageRecord, StorageState, Versioned,
+};
+pub use replication::{InvalidReplication, Replication, SeatSet};
+pub use time::{Now, Time, WallTime};

@@ -1,0 +1,104 @@
+//! Identifiers. Each is its own type, so that one cannot be passed for another.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+macro_rules! identifier {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+    };
+}
+
+identifier! {
+    /// Random, made when a cluster is created.
+    ClusterId(u64), "{:016x}"
+}
+identifier! {
+    /// The topics whose names hash alike; the unit of ownership.
+    ShardId(u32), "{}"
+}
+identifier! {
+    /// Rises with each claim of a shard. The first claim makes it 1.
+    Epoch(u64), "{}"
+}
+identifier! {
+    /// Numbers a shard's generations from 1, without gaps.
+    GenerationId(u64), "{}"
+}
+identifier! {
+    /// Names a chain of ledgers within a shard: a topic's, or the state ledger's.
+    LedgerId(u32), "{}"
+}
+identifier! {
+    /// Random, made when an empty data directory is first used.
+    DiskId(u64), "{:016x}"
+}
+identifier! {
+    /// Random, made at every start of a process.
+    Incarnation(u64), "{:016x}"
+}
+identifier! {
+    /// The metadata store's version of a record. Zero means that the record does not exist.
+    Revision(u64), "{}"
+}
+identifier! {
+    /// Random, written by a swap so that its author can recognise it after a lost reply.
+    SwapId(u64), "{:016x}"
+}
+
+/// Numbers a ledger's entries from 0.
+pub type EntryId = u64;
+
+/// The name that an operator gave to a broker or storage node. It outlives disks and processes.
+pub type NodeName = SmolStr;
+
+impl ShardId {
+    /// The shard of the topic with this full name. Changing the function would strand every topic.
+    pub fn of_topic(name: &str, shards: u32) -> Self {
+        // CRC32C is linear, so names that differ in a counter would fall into a pattern without the mix.
+        let mixed = u64::from(crc32c::crc32c(name.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        Self(((mixed * u64::from(shards)) >> 32) as u32)
+    }
+
+    /// Which of a broker's `lanes` threads serves this shard.
+    pub fn lane(self, lanes: u16) -> u16 {
+        (self.0 % u32::from(lanes)) as u16
+    }
+}
+
+impl Epoch {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl GenerationId {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl LedgerId {
+    /// The ledger that holds a shard's topic names, cursors and deduplication state.
+    pub const STATE: Self = Self(0);
+}
+
+impl Revision {
+    pub const ABSENT: Self = Self(0);
+}

@@ -1,0 +1,107 @@
+//! What a broker asks of the metadata store, and what it hears from it.
+//!
+//! Every request is answered once. [`MetaReply::Unknown`] means exactly that: the request may have
+//! applied, or may apply at any later time.
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::{
+    BrokerRecord, ClosedGeneration, Epoch, GenerationId, LedgerId, NodeName, Revision, ShardId, ShardRecord,
+    StorageRecord, Versioned,
+};
+
+/// Pairs a reply with its request, within one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MetaId(pub u64);
+
+/// All reads are linearizable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MetaRequest {
+    /// Answered with [`MetaReply::Shard`].
+    ReadShard(ShardId),
+    /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs.
+    Swap(Swap),
+    /// Answered with [`MetaReply::Closed`].
+    ReadClosed(ShardId),
+    /// Answered with [`MetaReply::Done`], or with [`MetaReply::Shard`] if the epoch differs.
+    Trim(Trim),
+    /// Answered with [`MetaReply::Storage`].
+    ReadStorage(NodeName),
+    /// Answered with [`MetaReply::Done`]. The record lasts as long as the broker's own.
+    PublishLoad { lane: u16, loads: Vec<ShardLoad> },
+    /// Answered with [`MetaReply::Loads`].
+    ReadLoads,
+    /// Answered with [`MetaReply::Done`]. Replaces the earlier plan.
+    PublishMoves(Vec<Move>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum MetaReply {
+    Unknown,
+    Done,
+    Swapped(Revision),
+    Shard(Option<Versioned<ShardRecord>>),
+    /// Oldest first.
+    Closed(Vec<ClosedGeneration>),
+    Storage(Option<StorageRecord>),
+    Loads(Vec<ShardLoad>),
+}
+
+/// Replaces a shard's record if it is still at `expected`, and in the same step closes a generation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Swap {
+    pub shard: ShardId,
+    pub expected: Revision,
+    pub record: ShardRecord,
+    pub closed: Option<ClosedGeneration>,
+}
+
+/// Takes ledgers out of a closed generation, while the shard is still at `epoch`. A generation
+/// with no ledger left loses its record, and its holders then drop it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trim {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub generation: GenerationId,
+    pub ledgers: Vec<LedgerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    pub shard: ShardId,
+    /// Publishes and deliveries a second.
+    pub rate: u32,
+}
+
+/// The balancer's wish that `to` claim a shard. The epoch makes it apply at most once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub to: NodeName,
+}
+
+/// How long a namespace's messages are kept. The default keeps everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// Messages that every subscription has acked may go at this age...
+    pub age_seconds: Option<u64>,
+    /// ...or when their topic holds more than this.
+    pub bytes: Option<u64>,
+    /// Unacked messages go too, oldest first, when a topic holds more than this.
+    pub backlog_bytes: Option<u64>,
+}
+
+/// A record that a watch has seen, in the store's order. After a broken watch, records come again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    Shard(ShardId, Versioned<ShardRecord>),
+    Broker(NodeName, Option<BrokerRecord>),
+    Storage(NodeName, Option<StorageRecord>),
+    Moves(Vec<Move>),
+    /// Keyed by `tenant/namespace`.
+    Retention(SmolStr, Option<Retention>),
+    /// Whether the watch is following the store. While it is not, every record may be stale.
+    Following(bool),
+}

@@ -1,0 +1,239 @@
+//! What brokers and storage nodes say to each other.
+//!
+//! A connection opens with [`Hello`] and [`Welcome`]. After that every reply names what it answers,
+//! so no promise depends on messages arriving once, in order, or at all.
+
+use std::ops::Range;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Ticket;
+use crate::{
+    ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Payload,
+    Seat, ShardId,
+};
+
+pub const VERSION: u16 = 1;
+
+/// The largest frame. Only a fence reply can come near it.
+pub const FRAME_BYTES_MAX: usize = 256 << 20;
+
+/// Each class of work has its own connections and queues, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Class {
+    /// Appends, recovery and witnessing.
+    Write,
+    /// Reads that a live subscription or a takeover waits for.
+    Tail,
+    /// Catch-up and repair.
+    Backlog,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Hello(Hello),
+    /// Appends for any number of shards, meant for this one incarnation of the node.
+    Append {
+        incarnation: Incarnation,
+        appends: Vec<Append>,
+    },
+    /// Each fence gets its own [`Reply::Fenced`].
+    Fence(Vec<Fence>),
+    Copy(Copy),
+    /// Each read gets a [`ReadResult`]; a reply may hold any of them.
+    Read(Vec<Read>),
+    /// The shards whose owners this connection wants to hear ill of. Replaces the earlier list.
+    Watch(Vec<ShardId>),
+    /// Asks for a [`Reply::Status`].
+    Ping,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Welcome(Welcome),
+    /// The hello was refused, and why. The node then closes the connection.
+    Unwelcome(String),
+    Appended(Vec<Appended>),
+    Fenced(Fenced),
+    Copied(Copied),
+    Read(Vec<ReadResult>),
+    /// Every watched shard whose owner has closed its connection or been silent for a second. Sent as
+    /// soon as a connection closes, then every 100 ms, and once more, empty, when none is left.
+    Suspicions(Vec<Suspicion>),
+    /// Sent in answer to a ping, and unasked when `full` changes.
+    Status(Status),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub version: u16,
+    pub cluster: ClusterId,
+    /// Whom the caller means to reach. Addresses get reused; a node refuses a hello for another.
+    pub node: NodeName,
+    pub class: Class,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Who answers on this connection, for as long as it lasts.
+    pub seat: Seat,
+    pub status: Status,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub free_bytes: u64,
+    /// The node refuses appends that carry entries. It still serves reads, fences and copies.
+    pub full: bool,
+}
+
+/// One seat's share of a stretch of a shard's writes. With no entries it is a barrier or a heartbeat,
+/// and is answered without waiting for the disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub generation: GenerationId,
+    /// Echoed in the reply; it means nothing to the node.
+    pub tickets: Range<Ticket>,
+    /// A seat may get an entry twice, and may miss some.
+    pub entries: Vec<Entry>,
+    /// Confirmed marks. They only save a recovery work, so a node may forget them.
+    pub marks: Vec<(LedgerId, Extent)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appended {
+    pub shard: ShardId,
+    pub generation: GenerationId,
+    pub tickets: Range<Ticket>,
+    /// `Ok` means that the append's entries are synced.
+    pub outcome: Result<(), Refusal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Another broker has claimed the shard. The owner is deposed.
+    Fenced,
+    /// The node has restarted since it got the seat. The owner rolls.
+    WrongIncarnation,
+    Full,
+    /// An entry failed its checksum on arrival.
+    Damaged,
+}
+
+/// Refuses all further appends to this generation and the shard's earlier ones. It also tells the
+/// node's witness that the claimer is alive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub generation: GenerationId,
+}
+
+/// What a seat holds of a fenced generation. Sent only when all that the node accepted is synced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced {
+    pub fence: Fence,
+    /// For each ledger, the highest mark that the node has heard.
+    pub marks: Vec<(LedgerId, Extent)>,
+    /// Every intact entry that it holds at or above its ledger's mark.
+    pub entries: Vec<Entry>,
+    /// It could not read some such entry, so its silence about any entry proves nothing.
+    pub damaged: bool,
+    /// The shard's newest generation of which the node has any trace. A claimer that still holds its
+    /// claim and hears of a newer one than it fenced knows that the metadata has gone backwards.
+    pub newest_generation: GenerationId,
+}
+
+/// Recovered entries, stored whatever the fence and the incarnation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copy {
+    /// The recovery that sends it; echoed in the reply.
+    pub fence: Fence,
+    pub entries: Vec<Entry>,
+}
+
+/// The entries of the copy are synced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    pub fence: Fence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReadId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub id: ReadId,
+    pub shard: ShardId,
+    pub span: Span,
+}
+
+/// Consecutive confirmed entries of one ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub generation: GenerationId,
+    pub ledger: LedgerId,
+    pub entries: Range<EntryId>,
+    /// The answer stops once it has this many bytes, but holds at least one entry.
+    pub bytes_max: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadResult {
+    pub id: ReadId,
+    pub shard: ShardId,
+    /// The span's first entries, up to one that is missing or damaged here. Empty says only that the
+    /// reader should try another seat.
+    pub payloads: Vec<Payload>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspicion {
+    pub shard: ShardId,
+    /// The highest epoch that the node has heard an append or a fence from; zero if none.
+    pub epoch: Epoch,
+    /// The connection that last spoke for that epoch has closed.
+    pub closed: bool,
+    /// Since the close; or else since the owner last spoke or, if it never has, since the first watch.
+    pub millis: u32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FrameError {
+    #[error("a frame of {0} bytes is over the limit; is this a Ledgerline storage connection?")]
+    TooLarge(usize),
+    #[error("a frame failed its checksum")]
+    Checksum,
+    #[error("a frame is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+/// The body's length and its CRC32C, both little-endian.
+const HEADER_BYTES: usize = 8;
+
+/// Appends one frame to `buffer`.
+pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *buffer).expect("writing to memory cannot fail");
+    let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+}
+
+/// The first frame of `buffer` and its length, or `None` until all of it has arrived.
+pub fn decode<M: DeserializeOwned>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameError> {
+    let Some((&[l0, l1, l2, l3, c0, c1, c2, c3], rest)) = buffer.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes([l0, l1, l2, l3]) as usize;
+    if length > FRAME_BYTES_MAX {
+        return Err(FrameError::TooLarge(length));
+    }
+    let Some(body) = rest.get(..length) else { return Ok(None) };
+    if crc32c::crc32c(body) != u32::from_le_bytes([c0, c1, c2, c3]) {
+        return Err(FrameError::Checksum);
+    }
+    Ok(Some((postcard::from_bytes(body)?, HEADER_BYTES + length)))
+}

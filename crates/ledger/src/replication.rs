@@ -1,0 +1,155 @@
+//! Which seats get an entry, and how many of them make a quorum.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EntryId, LedgerId};
+
+/// E, Qw and Qa. Fixed when a cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replication {
+    seats: u8,
+    write_quorum: u8,
+    ack_quorum: u8,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("choose 1 <= ack quorum <= write quorum <= seats <= {}", Replication::SEATS_MAX)]
+pub struct InvalidReplication;
+
+impl Replication {
+    pub const SEATS_MAX: u8 = 16;
+
+    /// Consecutive entries share a write set, so that a reader gets a useful run from one seat.
+    /// Kept small enough that short ledgers stripe too.
+    pub const STRIPE_ENTRIES: u64 = 64;
+
+    pub fn new(seats: u8, write_quorum: u8, ack_quorum: u8) -> Result<Self, InvalidReplication> {
+        let ordered = [1, ack_quorum, write_quorum, seats, Self::SEATS_MAX].is_sorted();
+        ordered.then_some(Self { seats, write_quorum, ack_quorum }).ok_or(InvalidReplication)
+    }
+
+    pub fn seats(self) -> usize {
+        self.seats.into()
+    }
+
+    pub fn write_quorum(self) -> usize {
+        self.write_quorum.into()
+    }
+
+    pub fn ack_quorum(self) -> usize {
+        self.ack_quorum.into()
+    }
+
+    /// So many seats of a write set that the others cannot make an ack quorum.
+    pub fn veto_quorum(self) -> usize {
+        self.write_quorum() - self.ack_quorum() + 1
+    }
+
+    /// The seats that get this entry.
+    pub fn write_set(self, ledger: LedgerId, entry: EntryId) -> SeatSet {
+        let first = (u64::from(ledger.0) + entry / Self::STRIPE_ENTRIES) % u64::from(self.seats);
+        self.write_set_from(first as usize)
+    }
+
+    /// Every write set that an entry can have.
+    pub fn write_sets(self) -> impl Iterator<Item = SeatSet> {
+        let distinct = if self.seats == self.write_quorum { 1 } else { self.seats() };
+        (0..distinct).map(move |first| self.write_set_from(first))
+    }
+
+    fn write_set_from(self, first: usize) -> SeatSet {
+        let run = ((1u32 << self.write_quorum) - 1) << first;
+        SeatSet(((run | run >> self.seats) & ((1 << self.seats) - 1)) as u16)
+    }
+}
+
+impl Default for Replication {
+    fn default() -> Self {
+        Self { seats: 3, write_quorum: 3, ack_quorum: 2 }
+    }
+}
+
+/// Some of a generation's seats, by number.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct SeatSet(u16);
+
+impl SeatSet {
+    pub const EMPTY: Self = Self(0);
+
+    pub fn insert(&mut self, seat: usize) {
+        self.0 |= 1 << seat;
+    }
+
+    pub fn remove(&mut self, seat: usize) {
+        self.0 &= !(1 << seat);
+    }
+
+    pub fn contains(self, seat: usize) -> bool {
+        self.0 & (1 << seat) != 0
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..(u16::BITS - self.0.leading_zeros()) as usize).filter(move |&seat| self.contains(seat))
+    }
+}
+
+impl FromIterator<usize> for SeatSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(seats: I) -> Self {
+        Self(seats.into_iter().fold(0, |bits, seat| bits | 1 << seat))
+    }
+}
+
+impl fmt::Debug for SeatSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_sets_wrap_around_the_seats() {
+        let replication = Replication::new(5, 3, 2).unwrap();
+        let sets: Vec<Vec<_>> = replication.write_sets().map(|set| set.iter().collect()).collect();
+        assert_eq!(sets, [[0, 1, 2], [1, 2, 3], [2, 3, 4], [0, 3, 4], [0, 1, 4]]);
+    }
+
+    #[test]
+    fn a_ledger_moves_to_the_next_write_set_after_each_stripe() {
+        let replication = Replication::new(5, 3, 2).unwrap();
+        let set = |entry| replication.write_set(LedgerId(1), entry);
+        assert_eq!(set(0), set(Replication::STRIPE_ENTRIES - 1));
+        assert_eq!(set(Replication::STRIPE_ENTRIES), [2, 3, 4].into_iter().collect());
+    }
+
+    #[test]
+    fn quorums_out_of_order_are_refused() {
+        for (seats, write, ack) in [(3, 4, 2), (3, 2, 3), (3, 3, 0), (17, 3, 2)] {
+            assert!(Replication::new(seats, write, ack).is_err());
+        }
+    }
+}
