@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Ticket;
 use crate::{
-    ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Payload,
-    Seat, ShardId,
+    ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Payload, Seat,
+    ShardId,
 };
 
 pub const VERSION: u16 = 1;
