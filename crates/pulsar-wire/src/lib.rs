@@ -1,1 +1,38 @@
-//! The codec of the Pulsar binary protocol.
+//! The Pulsar binary protocol, for brokers and for clients, without I/O.
+//!
+//! [`decode`] turns bytes from a socket into a [`Frame`], and [`encode`] does the reverse. No input
+//! makes either panic, and the commands on a message's path allocate nothing but the message's
+//! [`Body`] and an ack's list of ids. Only the fields that Ledgerline can act on are declared;
+//! the others are skipped, as protobuf allows.
+
+mod body;
+mod command;
+mod commands;
+mod fields;
+mod frame;
+mod key_hash;
+mod metadata;
+mod topic_name;
+
+pub use body::Body;
+pub use command::Command;
+pub use commands::*;
+pub use frame::{DecodeError, Frame, decode, encode};
+pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
+pub use metadata::{BatchEntries, Chunk, Metadata, append_to_batch};
+pub use topic_name::{TopicName, TopicNameError};
+
+/// The newest protocol version spoken here. A connection uses the lower of its two sides' versions.
+pub const PROTOCOL_VERSION: i32 = 21;
+
+/// The largest payload that stock clients send unless [`Connected`] names another limit.
+pub const DEFAULT_MAX_MESSAGE_SIZE: usize = 5 << 20;
+
+/// What a frame may take beyond the largest payload, for its command and metadata.
+pub const FRAME_ALLOWANCE: usize = 10 << 10;
+
+/// The `max_frame` for [`decode`] that goes with [`DEFAULT_MAX_MESSAGE_SIZE`].
+pub const DEFAULT_MAX_FRAME: usize = DEFAULT_MAX_MESSAGE_SIZE + FRAME_ALLOWANCE;
+
+/// The request id of a [`CloseProducer`] or [`CloseConsumer`] that the broker sends unasked.
+pub const NO_REQUEST: u64 = u64::MAX;

@@ -1,0 +1,46 @@
+//! What a producer publishes and a consumer receives. The bytes and the checksum travel unchanged
+//! from one to the other, so the consumer's check covers every hop and disk between them.
+
+use bytes::Bytes;
+
+use crate::fields::{put_sized, split_sized};
+use crate::{DecodeError, Metadata};
+
+/// One message, batch or chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Body {
+    /// The CRC32C of `bytes`.
+    pub crc: u32,
+    /// `[metadata size][metadata][payload]`
+    pub bytes: Bytes,
+}
+
+impl Body {
+    /// Wraps bytes that are already laid out, and computes their checksum.
+    pub fn new(bytes: Bytes) -> Self {
+        Self { crc: crc32c::crc32c(&bytes), bytes }
+    }
+
+    /// Lays out a message as a producer does.
+    pub fn compose(metadata: &Metadata<'_>, payload: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(4 + metadata.size_hint() + payload.len());
+        put_sized(&mut bytes, |out| metadata.write(out));
+        bytes.extend_from_slice(payload);
+        Self::new(bytes.into())
+    }
+
+    /// Reads the metadata in place. A client can send anything here, so a failure is its error.
+    pub fn metadata(&self) -> Result<Metadata<'_>, DecodeError> {
+        Metadata::of_body(&self.bytes)
+    }
+
+    /// What follows the metadata, still compressed or batched if it was sent so.
+    pub fn payload(&self) -> Result<&[u8], DecodeError> {
+        Ok(split(&self.bytes)?.1)
+    }
+}
+
+/// A body's encoded metadata, and its payload.
+pub(crate) fn split(body: &[u8]) -> Result<(&[u8], &[u8]), DecodeError> {
+    split_sized(body).ok_or(DecodeError::Malformed("the metadata is longer than its message"))
+}

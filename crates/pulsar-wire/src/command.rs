@@ -1,0 +1,165 @@
+//! Every command as one enum. On the wire a command is a protobuf message with two fields: its
+//! type, and its own fields under a tag equal to that type.
+
+use crate::DecodeError;
+use crate::commands::*;
+use crate::fields::{Fields, Value, put_length, put_number};
+
+const TYPE_TAG: u64 = 1;
+const SEND: u32 = 6;
+const PING: u32 = 18;
+const PONG: u32 = 19;
+
+/// Declares the enum, its conversions and its codec from one table, so that they cannot disagree.
+macro_rules! commands {
+    (
+        inline { $($kind:literal => $name:ident($fields:ty),)* }
+        boxed { $($boxed_kind:literal => $boxed_name:ident($boxed_fields:ty),)* }
+    ) => {
+        /// One command, in either direction. Any command's fields convert to it with `into()`.
+        #[derive(Clone, Debug, PartialEq)]
+        pub enum Command {
+            Ping,
+            Pong,
+            $($name($fields),)*
+            $($boxed_name(Box<$boxed_fields>),)*
+            /// A send whose body failed its checksum and was dropped. Answer it, in its turn, with
+            /// [`ServerError::Checksum`]. The frames after it are unharmed.
+            DamagedSend(SendMessage),
+            /// A type that Ledgerline does not implement. Answer it with [`refuse_unsupported`];
+            /// without a request id, closing the connection is the only way to say no.
+            Unsupported { kind: u32, request_id: Option<u64> },
+            /// Made by [`refuse_unsupported`], never by decoding.
+            TransactionRefusal(Box<TransactionRefusal>),
+        }
+
+        $(impl From<$fields> for Command {
+            fn from(fields: $fields) -> Self {
+                Self::$name(fields)
+            }
+        })*
+
+        $(impl From<$boxed_fields> for Command {
+            fn from(fields: $boxed_fields) -> Self {
+                Self::$boxed_name(Box::new(fields))
+            }
+        })*
+
+        impl Command {
+            fn from_fields(kind: u32, fields: &[u8]) -> Result<Self, prost::DecodeError> {
+                Ok(match kind {
+                    PING => Self::Ping,
+                    PONG => Self::Pong,
+                    $($kind => Self::$name(prost::Message::decode(fields)?),)*
+                    $($boxed_kind => Self::$boxed_name(prost::Message::decode(fields)?),)*
+                    _ => Self::Unsupported { kind, request_id: request_id_of(kind, fields) },
+                })
+            }
+
+            pub(crate) fn write(&self, out: &mut Vec<u8>) {
+                match self {
+                    Self::Ping => write(PING, &(), out),
+                    Self::Pong => write(PONG, &(), out),
+                    $(Self::$name(fields) => write($kind, fields, out),)*
+                    $(Self::$boxed_name(fields) => write($boxed_kind, fields, out),)*
+                    Self::DamagedSend(fields) => write(SEND, fields, out),
+                    Self::Unsupported { kind, request_id: None } => write(*kind, &(), out),
+                    Self::Unsupported { kind, request_id: Some(request_id) } => {
+                        write(*kind, &Success { request_id: *request_id }, out)
+                    }
+                    Self::TransactionRefusal(refusal) => write(refusal.kind, &refusal.fields, out),
+                }
+            }
+        }
+    };
+}
+
+commands! {
+    inline {
+        6 => Send(SendMessage),
+        7 => SendReceipt(SendReceipt),
+        9 => Message(Message),
+        10 => Ack(Ack),
+        11 => Flow(Flow),
+        12 => Unsubscribe(Unsubscribe),
+        13 => Success(Success),
+        20 => Redeliver(Redeliver),
+        25 => ConsumerStats(ConsumerStats),
+        27 => ReachedEndOfTopic(ReachedEndOfTopic),
+        29 => GetLastMessageId(GetLastMessageId),
+        31 => ActiveConsumerChange(ActiveConsumerChange),
+        38 => AckResponse(AckResponse),
+    }
+    boxed {
+        2 => Connect(Connect),
+        3 => Connected(Connected),
+        4 => Subscribe(Subscribe),
+        5 => Producer(Producer),
+        8 => SendError(SendError),
+        14 => Error(ErrorResponse),
+        15 => CloseProducer(CloseProducer),
+        16 => CloseConsumer(CloseConsumer),
+        17 => ProducerSuccess(ProducerSuccess),
+        21 => PartitionedMetadata(PartitionedMetadata),
+        22 => PartitionedMetadataResponse(PartitionedMetadataResponse),
+        23 => Lookup(Lookup),
+        24 => LookupResponse(LookupResponse),
+        26 => ConsumerStatsResponse(ConsumerStatsResponse),
+        28 => Seek(Seek),
+        30 => GetLastMessageIdResponse(GetLastMessageIdResponse),
+        32 => GetTopicsOfNamespace(GetTopicsOfNamespace),
+        33 => GetTopicsOfNamespaceResponse(GetTopicsOfNamespaceResponse),
+        34 => GetSchema(GetSchema),
+        35 => GetSchemaResponse(GetSchemaResponse),
+        36 => AuthChallenge(AuthChallenge),
+        37 => AuthResponse(AuthResponse),
+        39 => GetOrCreateSchema(GetOrCreateSchema),
+        40 => GetOrCreateSchemaResponse(GetOrCreateSchemaResponse),
+    }
+}
+
+impl Command {
+    /// The refusal of a request.
+    pub fn error(request_id: u64, error: ServerError, message: impl Into<String>) -> Self {
+        ErrorResponse { request_id, error: error.into(), message: message.into() }.into()
+    }
+
+    pub(crate) fn read(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (mut kind, mut content) = (None, None);
+        for field in Fields::new(bytes) {
+            match field? {
+                (TYPE_TAG, Value::Number(number)) => kind = u32::try_from(number).ok(),
+                (tag, Value::Bytes(fields)) => content = Some((tag, fields)),
+                _ => {}
+            }
+        }
+        let kind = kind.ok_or(DecodeError::Malformed("the command has no type"))?;
+        let fields = match content {
+            Some((tag, fields)) if tag == u64::from(kind) => fields,
+            None if kind == PING || kind == PONG => &[],
+            _ => return Err(DecodeError::Malformed("the command's fields do not match its type")),
+        };
+        let command =
+            Self::from_fields(kind, fields).map_err(|source| DecodeError::Fields { kind, source })?;
+        if command.has_unknown_mode() {
+            return Err(DecodeError::Malformed("the subscription type, access mode or ack type is unknown"));
+        }
+        Ok(command)
+    }
+
+    /// An unknown number would read as its enum's first value, and be served as what it is not.
+    fn has_unknown_mode(&self) -> bool {
+        match self {
+            Self::Ack(ack) => !AckType::is_valid(ack.ack_type),
+            Self::Subscribe(subscribe) => !SubType::is_valid(subscribe.sub_type),
+            Self::Producer(producer) => !AccessMode::is_valid(producer.access_mode),
+            _ => false,
+        }
+    }
+}
+
+fn write(kind: u32, fields: &impl prost::Message, out: &mut Vec<u8>) {
+    put_number(TYPE_TAG, kind.into(), out);
+    put_length(kind.into(), fields.encoded_len(), out);
+    fields.encode_raw(out);
+}

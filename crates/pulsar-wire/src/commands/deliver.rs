@@ -1,0 +1,81 @@
+//! Permits, deliveries and acknowledgements.
+
+use super::{AckId, MessageId, ServerError};
+
+/// Lets the broker deliver this many more messages.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Flow {
+    #[prost(uint64, required, tag = "1")]
+    pub consumer_id: u64,
+    #[prost(uint32, required, tag = "2")]
+    pub permits: u32,
+}
+
+/// Delivers the frame's body to a consumer.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Message {
+    #[prost(uint64, required, tag = "1")]
+    pub consumer_id: u64,
+    #[prost(message, required, tag = "2")]
+    pub message_id: MessageId,
+    #[prost(uint32, tag = "3")]
+    pub redelivery_count: u32,
+    /// For a partly acknowledged batch: a set bit is a message still unacknowledged.
+    #[prost(int64, repeated, packed = "false", tag = "4")]
+    pub ack_set: Vec<i64>,
+    #[prost(uint64, optional, tag = "5")]
+    pub consumer_epoch: Option<u64>,
+}
+
+/// Acknowledges messages.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Ack {
+    #[prost(uint64, required, tag = "1")]
+    pub consumer_id: u64,
+    #[prost(enumeration = "AckType", required, tag = "2")]
+    pub ack_type: i32,
+    #[prost(message, repeated, tag = "3")]
+    pub ids: Vec<AckId>,
+    /// Set when the client discarded the message as unreadable.
+    #[prost(int32, optional, tag = "4")]
+    pub validation_error: Option<i32>,
+    #[prost(uint64, optional, tag = "6")]
+    pub txn_id_low: Option<u64>,
+    #[prost(uint64, optional, tag = "7")]
+    pub txn_id_high: Option<u64>,
+    /// Asks for an [`AckResponse`].
+    #[prost(uint64, optional, tag = "8")]
+    pub request_id: Option<u64>,
+}
+
+/// Whether an [`Ack`] covers only its ids, or everything before them too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub enum AckType {
+    Individual = 0,
+    Cumulative = 1,
+}
+
+/// The receipt for an [`Ack`] that had a request id.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct AckResponse {
+    #[prost(uint64, required, tag = "1")]
+    pub consumer_id: u64,
+    #[prost(enumeration = "ServerError", optional, tag = "4")]
+    pub error: Option<i32>,
+    #[prost(string, optional, tag = "5")]
+    pub message: Option<String>,
+    #[prost(uint64, required, tag = "6")]
+    pub request_id: u64,
+}
+
+/// Asks for unacknowledged messages again: those named, or all if none is.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Redeliver {
+    #[prost(uint64, required, tag = "1")]
+    pub consumer_id: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub ids: Vec<MessageId>,
+    #[prost(uint64, optional, tag = "3")]
+    pub consumer_epoch: Option<u64>,
+}

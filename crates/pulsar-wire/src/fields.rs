@@ -1,0 +1,93 @@
+//! Protobuf fields, read in place and written without a schema. Generated code would allocate a
+//! string for each message's metadata, and build a struct of sixty options for each command.
+
+use prost::encoding::{decode_varint, encode_varint};
+
+use crate::DecodeError;
+
+const VARINT: u64 = 0;
+const FIXED_64: u64 = 1;
+const DELIMITED: u64 = 2;
+const FIXED_32: u64 = 5;
+
+pub(crate) enum Value<'a> {
+    Number(u64),
+    Bytes(&'a [u8]),
+    /// A fixed-width value. No field read through this module has one.
+    Fixed,
+}
+
+/// Yields each field's tag and value, and ends after the first error.
+pub(crate) struct Fields<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> Fields<'a> {
+    pub(crate) fn new(message: &'a [u8]) -> Self {
+        Self { rest: message }
+    }
+
+    #[inline]
+    fn read(&mut self) -> Option<(u64, Value<'a>)> {
+        let key = decode_varint(&mut self.rest).ok()?;
+        let value = match key & 7 {
+            VARINT => Value::Number(decode_varint(&mut self.rest).ok()?),
+            DELIMITED => {
+                let length = usize::try_from(decode_varint(&mut self.rest).ok()?).ok()?;
+                Value::Bytes(self.rest.split_off(..length)?)
+            }
+            FIXED_64 => self.rest.split_off(..8).map(|_| Value::Fixed)?,
+            FIXED_32 => self.rest.split_off(..4).map(|_| Value::Fixed)?,
+            _ => return None,
+        };
+        Some((key >> 3, value))
+    }
+}
+
+impl<'a> Iterator for Fields<'a> {
+    type Item = Result<(u64, Value<'a>), DecodeError>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.rest.is_empty() {
+            return None;
+        }
+        Some(self.read().ok_or_else(|| {
+            self.rest = &[];
+            DecodeError::Malformed("a protobuf field is cut short or of an unknown type")
+        }))
+    }
+}
+
+pub(crate) fn put_number(tag: u64, number: u64, out: &mut Vec<u8>) {
+    encode_varint(tag << 3 | VARINT, out);
+    encode_varint(number, out);
+}
+
+/// Starts a field whose `length` bytes the caller writes next.
+pub(crate) fn put_length(tag: u64, length: usize, out: &mut Vec<u8>) {
+    encode_varint(tag << 3 | DELIMITED, out);
+    encode_varint(length as u64, out);
+}
+
+pub(crate) fn put_bytes(tag: u64, bytes: &[u8], out: &mut Vec<u8>) {
+    put_length(tag, bytes.len(), out);
+    out.extend_from_slice(bytes);
+}
+
+/// Writes a four-byte size, then whatever `write` appends, which the size counts.
+#[inline]
+pub(crate) fn put_sized(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; 4]);
+    write(out);
+    let size = u32::try_from(out.len() - start - 4).expect("a frame is smaller than 4 GiB");
+    out[start..start + 4].copy_from_slice(&size.to_be_bytes());
+}
+
+/// Splits what [`put_sized`] wrote from what follows it.
+#[inline]
+pub(crate) fn split_sized(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (size, rest) = bytes.split_first_chunk()?;
+    rest.split_at_checked(u32::from_be_bytes(*size) as usize)
+}

@@ -1,0 +1,100 @@
+//! Framing. All sizes are four bytes, big-endian:
+//!
+//! ```text
+//! [frame size][command size][command]                    and, for a send or a delivery,
+//! [0x0e01][CRC32C][metadata size][metadata][payload]
+//!                 └────────────── Body ─────────────┘
+//! ```
+//!
+//! A body leaves [`decode`] only with a checksum that matches it.
+
+use bytes::Bytes;
+
+use crate::fields::{put_sized, split_sized};
+use crate::{Body, Command};
+
+const CHECKSUM_MAGIC: [u8; 2] = [0x0e, 0x01];
+
+/// A command and, exactly if it is a [`Command::Send`] or a [`Command::Message`], a body.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub command: Command,
+    pub body: Option<Body>,
+}
+
+impl<C: Into<Command>> From<C> for Frame {
+    fn from(command: C) -> Self {
+        Self { command: command.into(), body: None }
+    }
+}
+
+/// Why bytes could not be read. After one from [`decode`], close the connection.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error(
+        "a frame of {size} bytes is over the limit of {limit}; send smaller messages or turn on chunking, \
+         and check that the client speaks Pulsar's binary protocol to this port"
+    )]
+    TooLarge { size: usize, limit: usize },
+    #[error("malformed frame: {0}")]
+    Malformed(&'static str),
+    #[error("malformed command of type {kind}: {source}")]
+    Fields { kind: u32, source: prost::DecodeError },
+    #[error("a delivered message does not match its checksum")]
+    DamagedDelivery,
+}
+
+/// Reads the first frame of `input`, and says how many bytes it took. `None` asks for more input.
+///
+/// The body is copied into an allocation of its own size, so keeping it pins no socket buffer.
+/// A frame over `max_frame` is refused from its first four bytes, before anyone buffers it.
+pub fn decode(input: &[u8], max_frame: usize) -> Result<Option<(Frame, usize)>, DecodeError> {
+    let Some((size, rest)) = input.split_first_chunk() else { return Ok(None) };
+    let size = u32::from_be_bytes(*size) as usize;
+    if size > max_frame {
+        return Err(DecodeError::TooLarge { size, limit: max_frame });
+    }
+    let Some(frame) = rest.get(..size) else { return Ok(None) };
+    let (command, rest) =
+        split_sized(frame).ok_or(DecodeError::Malformed("the command is longer than its frame"))?;
+    let frame = match Command::read(command)? {
+        Command::Send(send) => match read_body(rest)? {
+            None => Command::DamagedSend(send).into(),
+            body => Frame { command: Command::Send(send), body },
+        },
+        command @ Command::Message(_) => {
+            Frame { command, body: Some(read_body(rest)?.ok_or(DecodeError::DamagedDelivery)?) }
+        }
+        command => command.into(),
+    };
+    Ok(Some((frame, 4 + size)))
+}
+
+/// Appends one frame to `out`.
+pub fn encode(command: &Command, body: Option<&Body>, out: &mut Vec<u8>) {
+    put_sized(out, |out| {
+        put_sized(out, |out| command.write(out));
+        if let Some(body) = body {
+            out.extend_from_slice(&CHECKSUM_MAGIC);
+            out.extend_from_slice(&body.crc.to_be_bytes());
+            out.extend_from_slice(&body.bytes);
+        }
+    });
+}
+
+/// `None` if the body does not match the checksum that came with it.
+fn read_body(bytes: &[u8]) -> Result<Option<Body>, DecodeError> {
+    const MISSING: DecodeError = DecodeError::Malformed("the message has no body");
+    let (claimed, bytes) = match bytes.strip_prefix(&CHECKSUM_MAGIC) {
+        Some(rest) => {
+            let (crc, bytes) = rest.split_first_chunk().ok_or(MISSING)?;
+            (Some(u32::from_be_bytes(*crc)), bytes)
+        }
+        None => (None, bytes),
+    };
+    if bytes.is_empty() {
+        return Err(MISSING);
+    }
+    let body = Body::new(Bytes::copy_from_slice(bytes));
+    Ok(claimed.is_none_or(|crc| crc == body.crc).then_some(body))
+}

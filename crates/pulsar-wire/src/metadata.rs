@@ -1,0 +1,191 @@
+//! A message's metadata as a borrowed view. A broker reads it for every message, so reading is one
+//! pass with no allocation.
+
+use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized};
+use crate::{DecodeError, body};
+
+const PRODUCER_NAME: u64 = 1;
+const SEQUENCE_ID: u64 = 2;
+const PUBLISH_TIME: u64 = 3;
+const PARTITION_KEY: u64 = 6;
+const COMPRESSION: u64 = 8;
+const UNCOMPRESSED_SIZE: u64 = 9;
+const BATCH_SIZE: u64 = 11;
+const PARTITION_KEY_IS_BASE64: u64 = 17;
+const ORDERING_KEY: u64 = 18;
+const DELIVER_AT: u64 = 19;
+const MARKER_TYPE: u64 = 20;
+const TXN_ID_LOW: u64 = 22;
+const TXN_ID_HIGH: u64 = 23;
+const HIGHEST_SEQUENCE_ID: u64 = 24;
+const CHUNK_UUID: u64 = 26;
+const CHUNK_COUNT: u64 = 27;
+const CHUNK_INDEX: u64 = 29;
+
+/// In the header of each message inside a batch.
+const BATCHED_PAYLOAD_SIZE: u64 = 3;
+
+/// The fields of a message's metadata that a broker or a checker acts on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Metadata<'a> {
+    pub producer_name: &'a str,
+    pub sequence_id: u64,
+    /// The last sequence id of a batch, or zero if the client did not say.
+    pub highest_sequence_id: u64,
+    /// Milliseconds since 1970, by the producer's clock.
+    pub publish_time: u64,
+    /// Set, and never zero, if the payload is laid out as a batch, even of one message.
+    pub batch_size: Option<u32>,
+    pub partition_key: Option<&'a [u8]>,
+    pub partition_key_is_base64: bool,
+    pub ordering_key: Option<&'a [u8]>,
+    /// Not to be delivered before this many milliseconds since 1970.
+    pub deliver_at: Option<i64>,
+    pub chunk: Option<Chunk<'a>>,
+    /// The protocol's number for the payload's compression; zero is none.
+    pub compression: u32,
+    pub uncompressed_size: u32,
+    /// Set on the control entries that Pulsar's own brokers write.
+    pub marker_type: Option<u32>,
+    pub in_transaction: bool,
+}
+
+/// One piece of a message that was too large to send whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Chunk<'a> {
+    /// Shared by all chunks of the message.
+    pub uuid: &'a [u8],
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Chunk<'_> {
+    pub fn is_last(&self) -> bool {
+        self.index.saturating_add(1) >= self.count
+    }
+}
+
+impl<'a> Metadata<'a> {
+    /// Reads the metadata at the start of a [`Body`](crate::Body)'s bytes.
+    pub fn of_body(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut metadata = Self::default();
+        let mut chunk = Chunk::default();
+        for field in Fields::new(body::split(bytes)?.0) {
+            match field? {
+                (PRODUCER_NAME, Value::Bytes(name)) => {
+                    metadata.producer_name = str::from_utf8(name)
+                        .map_err(|_| DecodeError::Malformed("the producer name is not UTF-8"))?;
+                }
+                (SEQUENCE_ID, Value::Number(id)) => metadata.sequence_id = id,
+                (HIGHEST_SEQUENCE_ID, Value::Number(id)) => metadata.highest_sequence_id = id,
+                (PUBLISH_TIME, Value::Number(time)) => metadata.publish_time = time,
+                (BATCH_SIZE, Value::Number(size)) => metadata.batch_size = Some(batch_size(size)?),
+                (PARTITION_KEY, Value::Bytes(key)) => metadata.partition_key = Some(key),
+                (PARTITION_KEY_IS_BASE64, Value::Number(flag)) => {
+                    metadata.partition_key_is_base64 = flag != 0
+                }
+                (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
+                (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
+                (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
+                (UNCOMPRESSED_SIZE, Value::Number(size)) => metadata.uncompressed_size = size as u32,
+                (MARKER_TYPE, Value::Number(kind)) => metadata.marker_type = Some(kind as u32),
+                (TXN_ID_LOW | TXN_ID_HIGH, _) => metadata.in_transaction = true,
+                (CHUNK_UUID, Value::Bytes(uuid)) => chunk.uuid = uuid,
+                (CHUNK_COUNT, Value::Number(count)) => chunk.count = count as u32,
+                (CHUNK_INDEX, Value::Number(index)) => chunk.index = index as u32,
+                _ => {}
+            }
+        }
+        metadata.chunk = (chunk.count > 1).then_some(chunk);
+        Ok(metadata)
+    }
+
+    /// How many messages the entry holds, and so how many permits it costs.
+    pub fn message_count(&self) -> u32 {
+        self.batch_size.unwrap_or(1)
+    }
+
+    /// The key by which a Key_Shared subscription routes the entry.
+    pub fn routing_key(&self) -> Option<&'a [u8]> {
+        self.ordering_key.or(self.partition_key)
+    }
+
+    /// Enough room for the usual fields.
+    pub(crate) fn size_hint(&self) -> usize {
+        40 + self.producer_name.len() + self.routing_key().map_or(0, <[u8]>::len)
+    }
+
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        put_bytes(PRODUCER_NAME, self.producer_name.as_bytes(), out);
+        put_number(SEQUENCE_ID, self.sequence_id, out);
+        put_number(PUBLISH_TIME, self.publish_time, out);
+        let unless_zero = |number: u64| (number != 0).then_some(number);
+        let numbers = [
+            (COMPRESSION, unless_zero(self.compression.into())),
+            (UNCOMPRESSED_SIZE, unless_zero(self.uncompressed_size.into())),
+            (BATCH_SIZE, self.batch_size.map(u64::from)),
+            (PARTITION_KEY_IS_BASE64, unless_zero(self.partition_key_is_base64.into())),
+            (DELIVER_AT, self.deliver_at.map(|time| time as u64)),
+            (MARKER_TYPE, self.marker_type.map(u64::from)),
+            (TXN_ID_LOW, unless_zero(self.in_transaction.into())),
+            (HIGHEST_SEQUENCE_ID, unless_zero(self.highest_sequence_id)),
+            (CHUNK_COUNT, self.chunk.map(|chunk| chunk.count.into())),
+            (CHUNK_INDEX, self.chunk.map(|chunk| chunk.index.into())),
+        ];
+        for (tag, number) in numbers {
+            number.inspect(|&number| put_number(tag, number, out));
+        }
+        let uuid = self.chunk.map(|chunk| chunk.uuid);
+        for (tag, bytes) in
+            [(PARTITION_KEY, self.partition_key), (ORDERING_KEY, self.ordering_key), (CHUNK_UUID, uuid)]
+        {
+            bytes.inspect(|bytes| put_bytes(tag, bytes, out));
+        }
+    }
+}
+
+fn batch_size(number: u64) -> Result<u32, DecodeError> {
+    match i32::try_from(number) {
+        Ok(size @ 1..) => Ok(size as u32),
+        _ => Err(DecodeError::Malformed("a batch must hold at least one message")),
+    }
+}
+
+/// Appends one message to the payload of a batch.
+pub fn append_to_batch(payload: &[u8], batch: &mut Vec<u8>) {
+    put_sized(batch, |out| put_number(BATCHED_PAYLOAD_SIZE, payload.len() as u64, out));
+    batch.extend_from_slice(payload);
+}
+
+/// Yields the payload of each message in an uncompressed batch, and ends after the first error.
+pub struct BatchEntries<'a> {
+    rest: &'a [u8],
+}
+
+impl<'a> BatchEntries<'a> {
+    pub fn new(batch: &'a [u8]) -> Self {
+        Self { rest: batch }
+    }
+}
+
+impl<'a> Iterator for BatchEntries<'a> {
+    type Item = Result<&'a [u8], DecodeError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.rest.is_empty() {
+            return None;
+        }
+        let split = split_sized(std::mem::take(&mut self.rest)).and_then(|(header, rest)| {
+            let size = Fields::new(header).map_while(Result::ok).find_map(|field| match field {
+                (BATCHED_PAYLOAD_SIZE, Value::Number(size)) => usize::try_from(size).ok(),
+                _ => None,
+            })?;
+            rest.split_at_checked(size)
+        });
+        let Some((payload, rest)) = split else {
+            return Some(Err(DecodeError::Malformed("a message is longer than its batch")));
+        };
+        self.rest = rest;
+        Some(Ok(payload))
+    }
+}

@@ -1,0 +1,151 @@
+//! Topic names. Every spelling of a topic parses to the same full name, or two clients could
+//! believe that they share a topic while hashing to different owners.
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const SCHEME: &str = "persistent://";
+const DEFAULT_NAMESPACE: &str = "public/default";
+const PARTITION_INFIX: &str = "-partition-";
+const MAX_LENGTH: usize = 1024;
+
+/// A valid, full name: `persistent://tenant/namespace/topic`. Cloning shares the text.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TopicName(Arc<str>);
+
+/// Why a string does not name a topic.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TopicNameError {
+    #[error("a topic name has at most {MAX_LENGTH} bytes; choose a shorter one")]
+    TooLong,
+    #[error("{0:?} is not a persistent topic, and there are no others; start its name with {SCHEME}")]
+    Scheme(String),
+    #[error(
+        "{0:?} is not a topic name; write topic, tenant/namespace/topic or {SCHEME}tenant/namespace/topic"
+    )]
+    Shape(String),
+    #[error("{0:?} has an invalid tenant or namespace; use only letters, digits and - _ = : .")]
+    Namespace(String),
+    #[error("{0:?} has control characters, or spaces at an end; remove them")]
+    Characters(String),
+}
+
+impl TopicName {
+    /// Accepts `topic`, `tenant/namespace/topic` and the full form.
+    pub fn parse(name: &str) -> Result<Self, TopicNameError> {
+        if name.len() > MAX_LENGTH {
+            return Err(TopicNameError::TooLong);
+        }
+        let full: Arc<str> = match name.split_once("://") {
+            Some(_) if name.starts_with(SCHEME) => name.into(),
+            Some(_) => return Err(TopicNameError::Scheme(name.into())),
+            None if name.contains('/') => format!("{SCHEME}{name}").into(),
+            None => format!("{SCHEME}{DEFAULT_NAMESPACE}/{name}").into(),
+        };
+        let mut parts = full[SCHEME.len()..].split('/');
+        let (Some(tenant), Some(namespace), Some(local), None) =
+            (parts.next(), parts.next(), parts.next(), parts.next())
+        else {
+            return Err(TopicNameError::Shape(name.into()));
+        };
+        if full.len() > MAX_LENGTH {
+            Err(TopicNameError::TooLong)
+        } else if local.is_empty() {
+            Err(TopicNameError::Shape(name.into()))
+        } else if !is_identifier(tenant) || !is_identifier(namespace) {
+            Err(TopicNameError::Namespace(name.into()))
+        } else if local.trim() != local || local.contains(char::is_control) {
+            Err(TopicNameError::Characters(name.into()))
+        } else {
+            Ok(Self(full))
+        }
+    }
+
+    /// The full name.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    pub fn tenant(&self) -> &str {
+        self.namespace().split_once('/').expect("checked by parse").0
+    }
+
+    /// `tenant/namespace`
+    pub fn namespace(&self) -> &str {
+        self.split().0
+    }
+
+    /// What follows the namespace.
+    pub fn local_name(&self) -> &str {
+        self.split().1
+    }
+
+    /// N, if the name ends in `-partition-N`.
+    pub fn partition_index(&self) -> Option<u32> {
+        let digits = self.local_name().rsplit_once(PARTITION_INFIX)?.1;
+        let canonical = digits == "0" || digits.starts_with(|first| matches!(first, '1'..='9'));
+        let index: i32 = digits.parse().ok().filter(|_| canonical)?;
+        Some(index as u32)
+    }
+
+    /// The name of one partition of this topic.
+    pub fn partition(&self, index: u32) -> Result<Self, TopicNameError> {
+        Self::parse(&format!("{self}{PARTITION_INFIX}{index}"))
+    }
+
+    /// The partitioned topic that this is a partition of.
+    pub fn parent(&self) -> Option<Self> {
+        self.partition_index()?;
+        Self::parse(self.0.rsplit_once(PARTITION_INFIX)?.0).ok()
+    }
+
+    fn split(&self) -> (&str, &str) {
+        self.0[SCHEME.len()..].rsplit_once('/').expect("checked by parse")
+    }
+}
+
+fn is_identifier(part: &str) -> bool {
+    !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_=:.".contains(&byte))
+}
+
+impl FromStr for TopicName {
+    type Err = TopicNameError;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::parse(name)
+    }
+}
+
+impl Borrow<str> for TopicName {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Display for TopicName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for TopicName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(&self.0, formatter)
+    }
+}
+
+impl Serialize for TopicName {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for TopicName {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::parse(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
