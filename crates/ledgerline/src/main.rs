@@ -1,3 +1,5 @@
-//! The command line.
+//! The `ledgerline` binary. The library holds all of it, so that the tests can build the same program.
 
-fn main() {}
+fn main() -> std::process::ExitCode {
+    ledgerline::main()
+}

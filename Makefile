@@ -1,0 +1,21 @@
+# Needs Debian and Rust. Each target fetches whatever else it needs.
+
+.PHONY: build test lint tools
+
+## Build target/release/ledgerline.
+build: tools
+	cargo build --release --locked -p ledgerline
+
+## Run every test: unit, simulated, and real processes under the official Java client.
+test: tools
+	scripts/provide java
+	cargo test --workspace --locked --no-fail-fast
+
+## Check the formatting, and deny every clippy warning.
+lint: tools
+	scripts/provide linters
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+tools:
+	@scripts/provide compiler etcd

@@ -1,0 +1,88 @@
+//! Where each node of a new cluster goes: a host, and a block of ten ports on it.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, anyhow};
+
+use super::manifest::Role;
+
+const PORTS_PER_NODE: u16 = 10;
+/// A broker listens on one port for each thread, and keeps the last of its block for HTTP.
+pub const MOST_BROKER_THREADS: u16 = PORTS_PER_NODE - 1;
+
+pub struct Place {
+    pub role: Role,
+    pub index: usize,
+    pub host: String,
+    /// The first of its block, where it serves clients or other nodes.
+    pub port: u16,
+}
+
+impl Place {
+    pub fn name(&self) -> String {
+        format!("{}-{}", self.role.name(), self.index)
+    }
+
+    pub fn http_port(&self) -> u16 {
+        match self.role {
+            Role::Broker => self.port + MOST_BROKER_THREADS,
+            Role::Meta | Role::Storage => self.port + 1,
+        }
+    }
+
+    /// Where the etcd members talk to each other.
+    pub fn peer_port(&self) -> u16 {
+        self.port + 2
+    }
+
+    pub fn ports(&self, broker_threads: u16) -> Vec<u16> {
+        match self.role {
+            Role::Meta => vec![self.port, self.http_port(), self.peer_port()],
+            Role::Storage => vec![self.port, self.http_port()],
+            Role::Broker => (self.port..self.port + broker_threads).chain([self.http_port()]).collect(),
+        }
+    }
+
+    pub fn http_url(&self, port: u16) -> String {
+        format!("http://{}:{port}", self.host)
+    }
+}
+
+pub struct Layout {
+    base_port: u16,
+    pub places: Vec<Place>,
+}
+
+impl Layout {
+    pub fn new(base_port: u16) -> Self {
+        Self { base_port, places: Vec::new() }
+    }
+
+    /// Deals `count` nodes round `hosts`. Each host's ports count up from the base port.
+    pub fn add(&mut self, role: Role, count: usize, hosts: &[String]) -> Result<()> {
+        for (index, host) in hosts.iter().cycle().take(count).enumerate() {
+            let neighbours = self.places.iter().filter(|place| place.host == *host).count();
+            let end = usize::from(self.base_port) + (neighbours + 1) * usize::from(PORTS_PER_NODE);
+            let end = u16::try_from(end).map_err(|_| anyhow!("ports pass 65535: lower --base-port"))?;
+            self.places.push(Place { role, index, host: host.clone(), port: end - PORTS_PER_NODE });
+        }
+        Ok(())
+    }
+
+    fn of(&self, role: Role) -> impl Iterator<Item = &Place> {
+        self.places.iter().filter(move |place| place.role == role)
+    }
+
+    pub fn etcd_endpoints(&self) -> Vec<String> {
+        self.of(Role::Meta).map(|meta| meta.http_url(meta.port)).collect()
+    }
+
+    pub fn etcd_members(&self) -> BTreeMap<String, String> {
+        self.of(Role::Meta).map(|meta| (meta.name(), meta.http_url(meta.peer_port()))).collect()
+    }
+
+    pub fn service_url(&self) -> String {
+        let brokers = self.of(Role::Broker).map(|broker| format!("{}:{}", broker.host, broker.port));
+        format!("pulsar://{}", brokers.collect::<Vec<_>>().join(","))
+    }
+}

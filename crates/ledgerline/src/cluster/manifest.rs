@@ -1,0 +1,95 @@
+//! `cluster.json`: enough about a cluster for any program to start it, break it and measure it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "cluster.json";
+const HTTP_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub system: String,
+    /// What a Pulsar client is given.
+    pub service_url: String,
+    pub nodes: Vec<Node>,
+}
+
+impl Manifest {
+    pub fn path(dir: &Path) -> PathBuf {
+        dir.join(FILE)
+    }
+
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = Self::path(dir);
+        let text = std::fs::read(&path).with_context(|| {
+            format!("cannot read {}; `ledgerline cluster init` writes it", path.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is not a manifest", path.display()))
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        Ok(std::fs::write(Self::path(dir), serde_json::to_string_pretty(self)? + "\n")?)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    /// The machine to run it on, in a cluster of several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
+    /// Runs the node in the foreground, the first time and every later time. Signals go to its
+    /// whole process group.
+    pub command: Vec<String>,
+    /// All that the node keeps, and nothing that it needs in order to start. Brokers have none.
+    pub data_dir: Option<PathBuf>,
+    pub ports: Vec<u16>,
+    pub ready_url: String,
+    pub metrics_url: String,
+}
+
+impl Node {
+    pub fn answers_to(&self, name: &str) -> bool {
+        self.name == name || self.role.name() == name || self.host.as_deref() == Some(name)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        get(&self.ready_url).is_ok()
+    }
+
+    /// The node's metrics, in Prometheus's text format.
+    pub fn metrics(&self) -> Result<String> {
+        get(&self.metrics_url)
+    }
+}
+
+fn get(url: &str) -> Result<String> {
+    let request = ureq::get(url).config().proxy(None).timeout_global(Some(HTTP_PATIENCE)).build();
+    Ok(request.call()?.body_mut().read_to_string()?)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Meta,
+    Storage,
+    Broker,
+}
+
+impl Role {
+    /// Each role needs the ones before it.
+    pub const START_ORDER: [Self; 3] = [Self::Meta, Self::Storage, Self::Broker];
+
+    /// Also the subcommand that runs a node of this role.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Meta => "meta",
+            Self::Storage => "storage",
+            Self::Broker => "broker",
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! `ledgerline cluster`: a whole cluster, described by the manifest in one directory.
+
+mod daemon;
+pub mod down;
+pub mod init;
+mod layout;
+pub mod manifest;
+mod status;
+pub mod up;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use manifest::{Manifest, Node};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write each node's configuration and the manifest, `cluster.json`. Starts nothing.
+    Init(init::Args),
+    /// Start the nodes in the background, and wait until they are ready.
+    Up(Selection),
+    /// Show which nodes run and which are ready. Fails unless all are ready.
+    Status(Selection),
+    /// Stop the nodes. Their data stays.
+    Down(Selection),
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Init(args) => init::run(&args),
+        Command::Up(selection) => up::run(&selection),
+        Command::Status(selection) => status::run(&selection),
+        Command::Down(selection) => down::run(&selection),
+    }
+}
+
+/// Some or all of a cluster's nodes.
+#[derive(clap::Args)]
+pub struct Selection {
+    /// The directory that `cluster init` wrote.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// Node names such as `broker-0`, roles, or hosts of a `--hosts` file. All nodes if none.
+    #[arg(value_name = "NODE")]
+    pub names: Vec<String>,
+}
+
+impl Selection {
+    fn nodes<'a>(&self, manifest: &'a Manifest) -> Result<Vec<&'a Node>> {
+        for name in &self.names {
+            let known = manifest.nodes.iter().any(|node| node.answers_to(name));
+            anyhow::ensure!(known, "the cluster has no node `{name}`; `cluster status` lists its nodes");
+        }
+        let selected =
+            |node: &&Node| self.names.is_empty() || self.names.iter().any(|name| node.answers_to(name));
+        Ok(manifest.nodes.iter().filter(selected).collect())
+    }
+}

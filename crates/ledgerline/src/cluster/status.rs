@@ -1,0 +1,27 @@
+//! `ledgerline cluster status`: one line for each node.
+
+use anyhow::{Result, ensure};
+
+use super::Selection;
+use super::daemon::Daemon;
+use super::manifest::Manifest;
+
+pub fn run(selection: &Selection) -> Result<()> {
+    let manifest = Manifest::read(&selection.dir)?;
+    let mut unready = 0;
+    println!("{:<12} {:<10} {:<8} METRICS", "NODE", "STATE", "PID");
+    for node in selection.nodes(&manifest)? {
+        let (ready, pid) = (node.is_ready(), Daemon::new(&selection.dir, node).pid());
+        let state = match (ready, pid) {
+            (true, _) => "ready",
+            (false, Some(_)) => "not ready",
+            (false, None) => "down",
+        };
+        let pid = pid.map_or_else(|| "-".to_owned(), |pid| pid.to_string());
+        println!("{:<12} {state:<10} {pid:<8} {}", node.name, node.metrics_url);
+        unready += usize::from(!ready);
+    }
+    println!("Service URL: {}", manifest.service_url);
+    ensure!(unready == 0, "{unready} node(s) not ready; see {}/NODE/log", selection.dir.display());
+    Ok(())
+}

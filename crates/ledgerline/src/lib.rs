@@ -1,0 +1,37 @@
+//! The command line: one module for each subcommand, each with its `Args` and a `run`.
+
+pub mod cluster;
+mod process;
+pub mod settings;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Durable publish and subscribe for stock Pulsar clients.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+enum Command {
+    /// Lay out, start, inspect and stop a whole cluster.
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+}
+
+/// Runs the subcommand that the process's arguments name.
+pub fn main() -> ExitCode {
+    let command = Command::parse();
+    process::prepare();
+    let outcome = match command {
+        Command::Cluster(command) => cluster::run(command),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

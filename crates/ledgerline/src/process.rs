@@ -1,0 +1,36 @@
+//! What every subcommand wants of its process: logs, enough sockets, and no life after a panic.
+
+use std::io::{IsTerminal, stderr};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+pub fn prepare() {
+    log_to_stderr();
+    raise_open_file_limit();
+    abort_on_panic();
+}
+
+fn log_to_stderr() {
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter);
+    logs.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
+}
+
+/// The usual soft limit is 1,024, and a broker holds thousands of sockets.
+fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open files; raise it with `ulimit -n`");
+    }
+}
+
+/// A node that outlived one of its threads could give wrong answers. Release builds abort anyway;
+/// this makes the builds that tests run behave the same.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

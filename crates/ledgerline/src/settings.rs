@@ -1,0 +1,117 @@
+//! A node's configuration: a TOML file, overridden by flags, overridden by `--set`.
+//!
+//! All three are merged into one table, and only the node's own `Config` type judges it. So a key
+//! means the same wherever it was given, and a misspelt one is refused wherever it was given.
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use toml::{Table, Value};
+
+/// Where settings come from, besides a subcommand's own flags.
+#[derive(clap::Args)]
+pub struct Sources {
+    /// A TOML file whose keys are these flags' names, with `_` for `-`. Flags win over it.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Sets any key, also one that has no flag. Repeatable.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Setting>,
+}
+
+impl Sources {
+    /// Builds a node's configuration. `flags` serializes to the keys that were given as flags.
+    pub fn load<Config: DeserializeOwned>(&self, flags: &impl Serialize) -> Result<Config> {
+        let mut table = self.config.as_deref().map(read).transpose()?.unwrap_or_default();
+        table.extend(Table::try_from(flags)?);
+        self.set.iter().for_each(|setting| setting.apply(&mut table));
+        interpret(table).with_context(|| match &self.config {
+            Some(file) => format!("in {} or the flags", file.display()),
+            None => "in the flags (no --config file was given)".to_owned(),
+        })
+    }
+}
+
+fn read(file: &Path) -> Result<Table> {
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    text.parse().with_context(|| format!("{} is not valid TOML", file.display()))
+}
+
+/// Turns a table into a node's configuration, or says what to change.
+pub fn interpret<Config: DeserializeOwned>(table: Table) -> Result<Config> {
+    table.try_into().map_err(|error| {
+        let problem = error.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
+        let advice = if problem.starts_with("unknown field") {
+            "Correct the key's spelling, or remove it"
+        } else if problem.starts_with("missing field") {
+            "Give it as a flag or as a key of the file"
+        } else {
+            "Correct the value"
+        };
+        anyhow!("{problem}. {advice}")
+    })
+}
+
+/// `KEY=VALUE`. The value is read as TOML if it can be, and else as a string, to spare the quotes.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    key: String,
+    value: Value,
+}
+
+impl Setting {
+    pub fn apply(&self, table: &mut Table) {
+        table.insert(self.key.clone(), self.value.clone());
+    }
+}
+
+impl FromStr for Setting {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
+        let value = value.parse().unwrap_or_else(|_| Value::from(value));
+        Ok(Self { key: key.replace('-', "_"), value })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Config {
+        name: String,
+        listen: String,
+        threads: u32,
+    }
+
+    #[derive(Serialize)]
+    struct Flags {
+        name: Option<&'static str>,
+        threads: Option<u32>,
+    }
+
+    fn load(file: &str, set: &[&str]) -> Result<Config> {
+        let config = tempfile::NamedTempFile::new()?;
+        std::fs::write(&config, file)?;
+        let set = set.iter().map(|setting| setting.parse().unwrap()).collect();
+        Sources { config: Some(config.path().into()), set }.load(&Flags { name: None, threads: Some(2) })
+    }
+
+    #[test]
+    fn flags_win_over_the_file_and_absent_flags_do_not() {
+        let config = load("name = 'a'\nlisten = 'x'\nthreads = 1", &["listen=127.0.0.1:80"]).unwrap();
+        assert_eq!(config, Config { name: "a".into(), listen: "127.0.0.1:80".into(), threads: 2 });
+    }
+
+    #[test]
+    fn an_unknown_key_is_named_beside_the_known_ones() {
+        let error = format!("{:#}", load("name = 'a'\nlisten = 'x'", &["thraeds=3"]).unwrap_err());
+        assert!(["`thraeds`", "`threads`", "spelling"].iter().all(|part| error.contains(part)), "{error}");
+    }
+}
