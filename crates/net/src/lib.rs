@@ -1,1 +1,44 @@
-//! Sockets and the HTTP status port, shared by the drivers.
+//! Sockets for one thread's event loop, the clock, and the HTTP status server.
+//!
+//! A turn of the loop is: [`Network::wait`], handle every [`Network::next_event`], [`Network::flush`].
+//! In one turn a socket costs at most one read and one write, however many frames cross it.
+//!
+//! ```no_run
+//! # fn echo() -> std::io::Result<()> {
+//! use net::{Event, Network};
+//!
+//! let mut network = Network::new()?;
+//! network.listen(net::bind("127.0.0.1:7000")?)?;
+//! loop {
+//!     network.wait(None)?;
+//!     while let Some(event) = network.next_event() {
+//!         match event {
+//!             Event::Incoming(socket) => drop(network.adopt(socket, ())),
+//!             Event::Readable(id) => network.read(id, |network, bytes| {
+//!                 network.write(id, |output| output.extend_from_slice(bytes));
+//!                 bytes.len()
+//!             }),
+//!             Event::Drained(_) | Event::Closed { .. } => {}
+//!         }
+//!     }
+//!     network.flush();
+//! }
+//! # }
+//! ```
+
+mod clock;
+mod connection;
+mod dial;
+mod input;
+mod listener;
+mod network;
+mod output;
+pub mod status;
+mod table;
+
+pub use clock::Clock;
+pub use connection::Socket;
+pub use listener::bind;
+pub use mio::Waker;
+pub use network::{Event, Network};
+pub use table::ConnectionId;

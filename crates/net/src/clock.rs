@@ -1,0 +1,31 @@
+//! The only place where the cores' notion of time meets the machine's.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use ledger::{Now, Time, WallTime};
+
+/// Copies of a clock agree with each other.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    started: Instant,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { started: Instant::now() }
+    }
+
+    pub fn time(&self) -> Time {
+        Time(0) + self.started.elapsed()
+    }
+
+    pub fn now(&self) -> Now {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { time: self.time(), wall: WallTime(since_1970.as_millis() as u64) }
+    }
+
+    /// How long a loop may wait for `deadline`; `None` is for ever.
+    pub fn until(&self, deadline: Time) -> Option<Duration> {
+        (deadline != Time::NEVER).then(|| deadline - self.time())
+    }
+}

@@ -1,0 +1,91 @@
+//! One connection's socket and buffers. An idle connection holds no buffer.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use crate::ConnectionId;
+use crate::output::Output;
+
+/// A connected stream, and the only type that touches one: encryption belongs here.
+#[derive(Debug)]
+pub struct Socket {
+    stream: TcpStream,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: TcpStream) -> Self {
+        Self { stream }
+    }
+
+    pub(crate) fn register(&mut self, registry: &Registry, id: ConnectionId) -> io::Result<()> {
+        // Frames are gathered for a whole turn, so the kernel has nothing to gain by waiting for more.
+        self.stream.set_nodelay(true)?;
+        registry.register(&mut self.stream, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)
+    }
+
+    pub(crate) fn peer(&self) -> io::Result<SocketAddr> {
+        self.stream.peer_addr()
+    }
+
+    pub(crate) fn error(&self) -> Option<io::Error> {
+        self.stream.take_error().unwrap_or_else(Some)
+    }
+
+    /// Zero means that nothing has arrived. The end of the stream is an error.
+    pub(crate) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self.stream.read(buffer) {
+            Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side")),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            result => result,
+        }
+    }
+
+    /// Zero means that the kernel has no room.
+    pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.stream.write(bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            result => result,
+        }
+    }
+}
+
+pub(crate) struct Connection<T> {
+    pub state: T,
+    /// `None` while the peer's name is being resolved.
+    pub socket: Option<Socket>,
+    /// While connecting: the addresses to try if this one fails.
+    pub fallbacks: Option<Vec<SocketAddr>>,
+    /// What the reader has left: part of a frame, or whatever followed a pause.
+    pub unread: Vec<u8>,
+    pub reading: Reading,
+    pub output: Output,
+}
+
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// The kernel may hold bytes. It says so only once, when they arrive.
+    pub arrived: bool,
+    /// The end of the stream has arrived, so a short read does not show that nothing is left.
+    pub ended: bool,
+    pub paused: bool,
+    /// `unread` may hold whole frames, which must be offered before more is read.
+    pub interrupted: bool,
+    /// A `Readable` event is on its way.
+    pub queued: bool,
+}
+
+impl<T> Connection<T> {
+    pub fn new(state: T) -> Self {
+        Self {
+            state,
+            socket: None,
+            fallbacks: None,
+            unread: Vec::new(),
+            reading: Reading::default(),
+            output: Output::default(),
+        }
+    }
+}

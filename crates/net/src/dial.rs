@@ -1,0 +1,105 @@
+//! Connecting. A name is resolved on a thread of its own, so a slow name server holds up neither the
+//! loop nor any other name.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+
+use mio::Waker;
+use mio::net::TcpStream;
+
+use crate::connection::Connection;
+use crate::{ConnectionId, Network, Socket};
+
+type Resolved = (String, io::Result<Vec<SocketAddr>>);
+
+pub(crate) struct Resolver {
+    /// One thread runs for each key.
+    waiting: BTreeMap<String, Vec<ConnectionId>>,
+    sender: Sender<Resolved>,
+    results: Receiver<Resolved>,
+}
+
+impl Resolver {
+    pub fn new() -> Self {
+        let (sender, results) = mpsc::channel();
+        Self { waiting: BTreeMap::new(), sender, results }
+    }
+
+    fn start(&self, name: String, waker: Arc<Waker>) -> io::Result<()> {
+        let sender = self.sender.clone();
+        let resolve = move || {
+            let addresses = name.to_socket_addrs().map(Iterator::collect);
+            if sender.send((name, addresses)).is_ok() {
+                waker.wake().expect("a waker stays usable");
+            }
+        };
+        thread::Builder::new().name("resolve".into()).spawn(resolve).map(drop)
+    }
+}
+
+impl<T> Network<T> {
+    /// Starts connecting to `host:port`. Writes may follow at once, and wait until the connection is up.
+    /// Failure comes as [`Event::Closed`](crate::Event::Closed); a timeout is up to the caller.
+    pub fn connect(&mut self, address: &str, state: T) -> ConnectionId {
+        let mut connection = Connection::new(state);
+        connection.output.blocked = true;
+        let id = self.connections.insert(connection);
+        if let Ok(address) = address.parse() {
+            self.dial(id, vec![address], ErrorKind::AddrNotAvailable.into());
+        } else if let Some(waiting) = self.resolver.waiting.get_mut(address) {
+            waiting.retain(|&id| self.connections.get(id).is_some());
+            waiting.push(id);
+        } else if let Err(error) = self.resolver.start(address.to_owned(), self.waker()) {
+            self.fail(id, error);
+        } else {
+            self.resolver.waiting.insert(address.to_owned(), vec![id]);
+        }
+        id
+    }
+
+    pub(crate) fn dial_resolved(&mut self) {
+        while let Ok((name, addresses)) = self.resolver.results.try_recv() {
+            for id in self.resolver.waiting.remove(&name).unwrap_or_default() {
+                match &addresses {
+                    Ok(addresses) => self.dial(id, addresses.clone(), ErrorKind::AddrNotAvailable.into()),
+                    Err(error) => self.fail(id, io::Error::new(error.kind(), format!("{name}: {error}"))),
+                }
+            }
+        }
+    }
+
+    /// Calls the first address that can be called. With none left, the connection fails with the last error.
+    fn dial(&mut self, id: ConnectionId, mut addresses: Vec<SocketAddr>, mut last_error: io::Error) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        while !addresses.is_empty() {
+            let socket = TcpStream::connect(addresses.remove(0)).map(Socket::new);
+            match socket.and_then(|mut socket| socket.register(self.poll.registry(), id).map(|()| socket)) {
+                Ok(socket) => {
+                    (connection.socket, connection.fallbacks) = (Some(socket), Some(addresses));
+                    return;
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        self.fail(id, last_error);
+    }
+
+    /// Settles an attempt whose socket has had an event. Returns whether the connection is up.
+    pub(crate) fn finish_dial(&mut self, id: ConnectionId) -> bool {
+        let Some(connection) = self.connections.get_mut(id) else { return false };
+        let Some(socket) = &connection.socket else { return false };
+        if connection.fallbacks.is_none() {
+            return true;
+        }
+        if let Some(error) = socket.error() {
+            let fallbacks = connection.fallbacks.take().unwrap_or_default();
+            self.dial(id, fallbacks, error);
+            return false;
+        }
+        connection.fallbacks.take_if(|_| socket.peer().is_ok()).is_some()
+    }
+}

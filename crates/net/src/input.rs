@@ -1,0 +1,95 @@
+//! Reading. All of a thread's connections share one buffer, and each keeps only what its reader leaves.
+//!
+//! A connection gets one read a turn, so a busy one cannot starve the rest.
+
+use std::{io, mem};
+
+use crate::connection::Connection;
+use crate::{ConnectionId, Network};
+
+pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
+
+/// A remainder up to this size is put in front of the next read; a larger one has the read added to it.
+const PREFIX_BYTES_MAX: usize = SCRATCH_BYTES / 2;
+
+impl<T> Network<T> {
+    /// Answers [`Event::Readable`](crate::Event::Readable). `reader` gets every byte that it has not yet
+    /// consumed, and returns how many it consumes now: all whole frames, unless it pauses or closes.
+    pub fn read(&mut self, id: ConnectionId, reader: impl FnOnce(&mut Self, &[u8]) -> usize) {
+        let mut scratch = mem::take(&mut self.scratch);
+        assert!(!scratch.is_empty(), "reads do not nest");
+        if let Err(error) = self.read_through(&mut scratch, id, reader) {
+            self.fail(id, error);
+        }
+        self.scratch = scratch;
+        self.queue_read(id);
+    }
+
+    fn read_through(
+        &mut self,
+        scratch: &mut [u8],
+        id: ConnectionId,
+        reader: impl FnOnce(&mut Self, &[u8]) -> usize,
+    ) -> io::Result<()> {
+        let Some(connection) = self.connections.get_mut(id) else { return Ok(()) };
+        connection.reading.queued = false;
+        if connection.reading.paused {
+            return Ok(());
+        }
+        let mut unread = mem::take(&mut connection.unread);
+        if !mem::take(&mut connection.reading.interrupted) {
+            if unread.len() <= PREFIX_BYTES_MAX {
+                scratch[..unread.len()].copy_from_slice(&unread);
+                let end = unread.len() + connection.receive(&mut scratch[unread.len()..])?;
+                let consumed = reader(self, &scratch[..end]);
+                self.keep(id, scratch[consumed..end].to_vec());
+                return Ok(());
+            }
+            let count = connection.receive(scratch)?;
+            unread.extend_from_slice(&scratch[..count]);
+        }
+        let consumed = reader(self, &unread);
+        self.keep(id, if consumed == 0 { unread } else { unread[consumed..].to_vec() });
+        Ok(())
+    }
+
+    fn keep(&mut self, id: ConnectionId, unread: Vec<u8>) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.unread = unread;
+        }
+    }
+
+    /// Stops reading, so that TCP pushes back on the sender. Writing goes on.
+    pub fn pause(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.reading.paused = true;
+            connection.reading.interrupted = true;
+        }
+    }
+
+    /// In the next turn, the reader is offered what it left.
+    pub fn resume(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.reading.paused = false;
+            self.queue_read(id);
+        }
+    }
+
+    pub(crate) fn queue_read(&mut self, id: ConnectionId) {
+        let Some(Connection { reading, .. }) = self.connections.get_mut(id) else { return };
+        if (reading.arrived || reading.interrupted) && !reading.paused && !reading.queued {
+            reading.queued = true;
+            self.readable.push(id);
+        }
+    }
+}
+
+impl<T> Connection<T> {
+    fn receive(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(socket) = &mut self.socket else { return Ok(0) };
+        let count = socket.read(buffer)?;
+        // A short read has emptied the socket, which saves the read that would only say so.
+        self.reading.arrived = count == buffer.len() || (self.reading.ended && count > 0);
+        Ok(count)
+    }
+}

@@ -1,0 +1,179 @@
+//! One thread's connections, and the events that it must answer.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Interest, Poll, Token, Waker};
+
+use crate::connection::Connection;
+use crate::dial::Resolver;
+use crate::input::SCRATCH_BYTES;
+use crate::listener::Listener;
+use crate::output::Spares;
+use crate::table::Table;
+use crate::{ConnectionId, Socket};
+
+const WAKER: Token = Token(usize::MAX);
+const LISTENER: Token = Token(usize::MAX - 1);
+
+/// These bound the length of a turn. What is left over comes in the next.
+const EVENTS_PER_TURN: usize = 1024;
+const ACCEPTS_PER_TURN: usize = 256;
+
+#[derive(Debug)]
+pub enum Event<T> {
+    /// Pass it to [`Network::adopt`], on any thread, or drop it.
+    Incoming(Socket),
+    /// Must be answered with [`Network::read`].
+    Readable(ConnectionId),
+    /// See [`Network::is_congested`].
+    Drained(ConnectionId),
+    /// The connection failed or was closed by its peer, and is gone. [`Network::close`] causes none.
+    Closed { id: ConnectionId, state: T, error: io::Error },
+}
+
+/// `T` is what the owner keeps for each connection. Any call that names a closed connection does nothing.
+pub struct Network<T = ()> {
+    pub(crate) poll: Poll,
+    pub(crate) connections: Table<Connection<T>>,
+    pub(crate) events: VecDeque<Event<T>>,
+    /// Those that get a read in the next turn.
+    pub(crate) readable: Vec<ConnectionId>,
+    /// Those that get a write at the end of this one.
+    pub(crate) dirty: Vec<ConnectionId>,
+    pub(crate) scratch: Vec<u8>,
+    pub(crate) spares: Spares,
+    pub(crate) resolver: Resolver,
+    /// Lent out while it is walked.
+    readiness: Option<Events>,
+    listener: Option<Listener>,
+    waker: Arc<Waker>,
+}
+
+impl<T> Network<T> {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        Ok(Self {
+            waker: Arc::new(Waker::new(poll.registry(), WAKER)?),
+            poll,
+            connections: Table::new(),
+            events: VecDeque::new(),
+            readable: Vec::new(),
+            dirty: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES],
+            spares: Spares::default(),
+            resolver: Resolver::new(),
+            readiness: None,
+            listener: None,
+        })
+    }
+
+    /// Lets another thread end a [`wait`](Self::wait).
+    pub fn waker(&self) -> Arc<Waker> {
+        Arc::clone(&self.waker)
+    }
+
+    /// Accepts from a socket made by [`bind`](crate::bind), in place of any earlier one.
+    pub fn listen(&mut self, socket: TcpListener) -> io::Result<()> {
+        let mut socket = mio::net::TcpListener::from_std(socket);
+        self.poll.registry().register(&mut socket, LISTENER, Interest::READABLE)?;
+        self.listener = Some(Listener::new(socket));
+        Ok(())
+    }
+
+    pub fn adopt(&mut self, mut socket: Socket, state: T) -> ConnectionId {
+        let id = self.connections.insert(Connection::new(state));
+        match socket.register(self.poll.registry(), id) {
+            Ok(()) => self.connections.get_mut(id).expect("just inserted").socket = Some(socket),
+            Err(error) => self.fail(id, error),
+        }
+        id
+    }
+
+    /// Offers the kernel what is queued, once, and closes.
+    pub fn close(&mut self, id: ConnectionId) -> Option<T> {
+        let Some(mut connection) = self.connections.remove(id) else {
+            // It may have failed a moment ago. An owner that has closed it expects no news of it.
+            self.events.retain(|event| !matches!(event, Event::Closed { id: failed, .. } if *failed == id));
+            return None;
+        };
+        if let Err(error) = connection.transmit() {
+            tracing::debug!(%error, "a closing connection lost its last bytes");
+        }
+        Some(connection.state)
+    }
+
+    pub(crate) fn fail(&mut self, id: ConnectionId, error: io::Error) {
+        if let Some(Connection { state, .. }) = self.connections.remove(id) {
+            self.events.push_back(Event::Closed { id, state, error });
+        }
+    }
+
+    /// `None` once the connection has closed.
+    pub fn state(&mut self, id: ConnectionId) -> Option<&mut T> {
+        self.connections.get_mut(id).map(|connection| &mut connection.state)
+    }
+
+    pub fn peer(&self, id: ConnectionId) -> Option<SocketAddr> {
+        self.connections.get(id)?.socket.as_ref()?.peer().ok()
+    }
+
+    /// Begins a turn. Sleeps until something happens, a waker is woken or `timeout` passes.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let mut readiness = self.readiness.take().unwrap_or_else(|| Events::with_capacity(EVENTS_PER_TURN));
+        match self.poll.poll(&mut readiness, self.shorten(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        for event in &readiness {
+            match (event.token(), &mut self.listener) {
+                (WAKER, _) => self.dial_resolved(),
+                (LISTENER, Some(listener)) => listener.due = listener.due.or(Some(Instant::now())),
+                (Token(id), _) => self.note(ConnectionId(id as u64), event),
+            }
+        }
+        self.readiness = Some(readiness);
+        self.events.extend(self.readable.drain(..).map(Event::Readable));
+        self.accept();
+        Ok(())
+    }
+
+    pub fn next_event(&mut self) -> Option<Event<T>> {
+        self.events.pop_front()
+    }
+
+    fn shorten(&self, timeout: Option<Duration>) -> Option<Duration> {
+        if !(self.events.is_empty() && self.readable.is_empty() && self.dirty.is_empty()) {
+            return Some(Duration::ZERO);
+        }
+        let accept_due = self.listener.as_ref().and_then(|listener| listener.due);
+        accept_due.map(|due| due.saturating_duration_since(Instant::now())).into_iter().chain(timeout).min()
+    }
+
+    fn note(&mut self, id: ConnectionId, event: &mio::event::Event) {
+        if !self.finish_dial(id) {
+            return;
+        }
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        if event.is_error() && connection.reading.paused {
+            // No read would come to find it out.
+            return self.fail(id, ErrorKind::ConnectionReset.into());
+        }
+        connection.reading.ended |= event.is_read_closed() || event.is_error();
+        connection.reading.arrived |= event.is_readable() || connection.reading.ended;
+        connection.output.blocked &= !event.is_writable();
+        self.queue_read(id);
+        self.queue_write(id);
+    }
+
+    fn accept(&mut self) {
+        let Some(listener) = &mut self.listener else { return };
+        if listener.due.is_some_and(|due| due <= Instant::now()) {
+            let callers = std::iter::from_fn(|| listener.accept()).take(ACCEPTS_PER_TURN);
+            self.events.extend(callers.map(Event::Incoming));
+        }
+    }
+}

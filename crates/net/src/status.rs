@@ -1,0 +1,70 @@
+//! The HTTP endpoints that every node has: `/ready`, and `/metrics` for Prometheus.
+//!
+//! A node adds routes of its own to the [`Router`] before it serves it.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+pub use axum::{self, Router};
+pub use prometheus_client;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::{Metric, Registry};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What a node says of itself. Neither call may wait for one of its loops.
+pub trait Status: Send + Sync + 'static {
+    /// The error says what the node is waiting for.
+    fn ready(&self) -> Result<(), String>;
+
+    fn metrics(&self, metrics: &mut Metrics);
+}
+
+/// One scrape. Every name gets the prefix `ledgerline_`.
+pub struct Metrics(Registry);
+
+impl Metrics {
+    /// The name gets the suffix `_total`.
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstCounter::new(value));
+    }
+
+    pub fn gauge(&mut self, name: &str, help: &str, value: u64) {
+        self.add(name, help, ConstGauge::new(value));
+    }
+
+    /// For histograms and labelled families, whose clones share their values.
+    pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
+        self.0.register(name, help, metric);
+    }
+}
+
+pub fn router(status: Arc<dyn Status>) -> Router {
+    Router::new().route("/ready", get(ready)).route("/metrics", get(metrics)).with_state(status)
+}
+
+/// Serves on a socket made by [`bind`](crate::bind), until the future is dropped.
+pub async fn serve(listener: TcpListener, router: Router) -> io::Result<()> {
+    axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await
+}
+
+async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
+    match status.ready() {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+    }
+}
+
+async fn metrics(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
+    let mut metrics = Metrics(Registry::with_prefix("ledgerline"));
+    status.metrics(&mut metrics);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory cannot fail");
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+}

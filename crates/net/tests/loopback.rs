@@ -1,0 +1,87 @@
+//! A network talking to itself over loopback.
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use net::{ConnectionId, Event, Network};
+
+fn listening() -> (Network, SocketAddr) {
+    let listener = net::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut network = Network::new().unwrap();
+    network.listen(listener).unwrap();
+    (network, address)
+}
+
+/// Adopts every caller, and turns the loop until `handle` returns true.
+fn run_until(network: &mut Network, mut handle: impl FnMut(&mut Network, Event<()>) -> bool) {
+    let (started, mut done) = (Instant::now(), false);
+    while !done {
+        assert!(started.elapsed() < Duration::from_secs(60), "the loop is stuck");
+        network.wait(Some(Duration::from_secs(1))).unwrap();
+        while let Some(event) = network.next_event() {
+            match event {
+                Event::Incoming(socket) => drop(network.adopt(socket, ())),
+                event => done |= handle(network, event),
+            }
+        }
+        network.flush();
+    }
+}
+
+#[test]
+fn frames_of_any_size_arrive_whole_and_congestion_ends() {
+    for frame_bytes in [7, 100_003, 3_000_001] {
+        let (mut network, address) = listening();
+        let sent: Vec<u8> = (0..20_000_000 / frame_bytes * frame_bytes).map(|i| (i % 251) as u8).collect();
+        let sender = network.connect(&format!("localhost:{}", address.port()), ());
+        network.write(sender, |output| output.extend_from_slice(&sent));
+        assert!(network.is_congested(sender, 1 << 20));
+        let (mut received, mut drains) = (Vec::new(), 0);
+        run_until(&mut network, |network, event| {
+            match event {
+                Event::Readable(id) => network.read(id, |_, bytes| {
+                    let whole = bytes.len() / frame_bytes * frame_bytes;
+                    received.extend_from_slice(&bytes[..whole]);
+                    whole
+                }),
+                Event::Drained(id) if id == sender => drains += 1,
+                event => panic!("unexpected {event:?}"),
+            }
+            received.len() == sent.len()
+        });
+        assert!(received == sent);
+        assert_eq!((drains, network.queued_bytes(sender)), (1, 0));
+    }
+}
+
+#[test]
+fn a_paused_reader_gets_what_it_left_and_then_the_close() {
+    let (mut network, address) = listening();
+    TcpStream::connect(address).unwrap().write_all(b"abc").unwrap();
+    let mut received = Vec::new();
+    let mut take_one = |network: &mut Network, id: ConnectionId, bytes: &[u8]| {
+        let Some(&byte) = bytes.first() else { return 0 };
+        received.push(byte);
+        network.pause(id);
+        1
+    };
+    run_until(&mut network, |network, event| {
+        if let Event::Readable(id) = event {
+            network.read(id, |network, bytes| take_one(network, id, bytes));
+            network.resume(id);
+        }
+        matches!(event, Event::Closed { .. })
+    });
+    assert_eq!(received, b"abc");
+}
+
+#[test]
+fn a_refused_or_nonsensical_address_closes_the_connection() {
+    for address in ["127.0.0.1:1", "no port"] {
+        let mut network = Network::new().unwrap();
+        let dialled = network.connect(address, ());
+        run_until(&mut network, |_, event| matches!(event, Event::Closed { id, .. } if id == dialled));
+    }
+}
