@@ -1,0 +1,46 @@
+//! All that the store asks of a disk: one flat directory of files.
+//!
+//! Nothing is durable until it is synced. A file's bytes need [`Disk::sync`]; its name, a rename and a
+//! removal need [`Disk::sync_directory`]. A crash may keep any part of what was not synced.
+
+use std::io;
+
+/// Whom a transfer serves, so that a real disk can pick its caching and its priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Somebody waits for it, or soon may.
+    Prompt,
+    /// Catch-up, repair and upkeep. It should stay out of the caches and give way to the journal.
+    Background,
+}
+
+/// A write that does not fit fails with [`io::ErrorKind::StorageFull`], and may have been done in part.
+/// Overwriting needs no room. Any other failed write or sync ends the node; a failed read is damage.
+pub trait Disk {
+    /// Every file, with its length.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Returns fewer than `length` bytes only at the end of the file.
+    fn read(&self, name: &str, offset: u64, length: usize, access: Access) -> io::Result<Vec<u8>>;
+
+    /// Creates the file if need be. A gap before `offset` reads as zeros.
+    fn write(&self, name: &str, offset: u64, bytes: &[u8], access: Access) -> io::Result<()>;
+
+    fn sync(&self, name: &str) -> io::Result<()>;
+
+    /// A journal write: whole blocks, synced on return.
+    fn commit(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(name, offset, bytes, Access::Prompt)?;
+        self.sync(name)
+    }
+
+    /// Atomic. Replaces `to` if it exists.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Succeeds if there is no such file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    fn sync_directory(&self) -> io::Result<()>;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+}
