@@ -99,7 +99,7 @@ pub struct Append {
     pub tickets: Range<Ticket>,
     /// A seat may get an entry twice, and may miss some.
     pub entries: Vec<Entry>,
-    /// Confirmed marks. They only save a recovery work, so a node may forget them.
+    /// Confirmed marks. They keep a fence reply small, so the node journals them, but it need not sync them.
     pub marks: Vec<(LedgerId, Extent)>,
 }
 

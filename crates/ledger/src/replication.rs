@@ -30,6 +30,12 @@ impl Replication {
         ordered.then_some(Self { seats, write_quorum, ack_quorum }).ok_or(InvalidReplication)
     }
 
+    /// The rules of one generation. It has fewer than E seats, but at least Qw, if too few nodes were alive.
+    pub fn for_seats(self, seats: usize) -> Self {
+        assert!((self.write_quorum()..=Self::SEATS_MAX.into()).contains(&seats), "{seats} seats in {self:?}");
+        Self { seats: seats as u8, ..self }
+    }
+
     pub fn seats(self) -> usize {
         self.seats.into()
     }
@@ -57,6 +63,10 @@ impl Replication {
     pub fn write_sets(self) -> impl Iterator<Item = SeatSet> {
         let distinct = if self.seats == self.write_quorum { 1 } else { self.seats() };
         (0..distinct).map(move |first| self.write_set_from(first))
+    }
+
+    pub fn all_seats(self) -> SeatSet {
+        (0..self.seats()).collect()
     }
 
     fn write_set_from(self, first: usize) -> SeatSet {
