@@ -7,6 +7,7 @@ mod entry;
 mod id;
 pub mod log;
 pub mod meta;
+pub mod owner;
 pub mod protocol;
 mod record;
 mod replication;

@@ -1,0 +1,125 @@
+//! Where the log ends, as a pure function of what the seats have said.
+//!
+//! An entry is *present* if any seat has it. It is *absent* only when the old owner can never have
+//! confirmed it, and never will. Time plays no part: a seat that has not answered has said nothing.
+
+use std::collections::BTreeMap;
+
+use probe::Bug;
+
+use crate::protocol::Fenced;
+use crate::{Entry, EntryId, Extent, LedgerId, Replication, Seat, SeatSet};
+
+/// What is known of one seat of a fenced generation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Testimony {
+    Silent,
+    /// Its disk was replaced or declared lost, with whatever it held.
+    Gone,
+    /// It can take no more appends, but may have forgotten some: it has restarted, perhaps on an old
+    /// copy of its disk, or has found damage.
+    Doubtful(Fenced),
+    /// It is fenced, and has everything that it ever took.
+    Sure(Fenced),
+    /// Nobody ever sat there.
+    Empty,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Decision {
+    /// The final length of every ledger that has entries.
+    pub ends: BTreeMap<LedgerId, Extent>,
+    /// The entries within those ends that no mark shows to be confirmed.
+    pub recovered: Vec<Recovered>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Recovered {
+    pub entry: Entry,
+    /// The seats known to have it, synced.
+    pub held_by: SeatSet,
+}
+
+impl Testimony {
+    /// Weighs the reply that `witness` gave for `seat`.
+    pub fn new(seat: &Seat, witness: &Seat, mut reply: Fenced) -> Self {
+        if witness.disk != seat.disk {
+            probe::reached("recovery: a seat came back with a new disk");
+            return Self::Gone;
+        }
+        let claimed = reply.entries.len();
+        reply.entries.retain(|entry| entry.payload.is_intact());
+        let damaged =
+            (reply.damaged || reply.entries.len() < claimed) && !probe::planted(Bug::DamageIsAbsence);
+        let restarted = witness.incarnation != seat.incarnation && !probe::planted(Bug::DoubtfulIsSure);
+        if damaged || restarted { Self::Doubtful(reply) } else { Self::Sure(reply) }
+    }
+
+    /// Whether this says more than `earlier`, from the same seat.
+    pub fn outweighs(&self, earlier: &Self) -> bool {
+        let weight = |testimony: &Self| match testimony {
+            Self::Silent => 0,
+            Self::Gone => 1,
+            Self::Doubtful(_) => 2,
+            Self::Sure(_) | Self::Empty => 3,
+        };
+        weight(self) > weight(earlier)
+    }
+
+    fn reply(&self) -> Option<&Fenced> {
+        match self {
+            Self::Doubtful(reply) | Self::Sure(reply) => Some(reply),
+            Self::Silent | Self::Gone | Self::Empty => None,
+        }
+    }
+}
+
+/// `None` means that more seats must answer. `testimonies` is indexed by seat.
+pub fn decide(replication: Replication, testimonies: &[Testimony]) -> Option<Decision> {
+    let replication = replication.for_seats(testimonies.len());
+    // Every write set, even one that no reply mentions: an unfenced one could still confirm entries and
+    // pass barriers. And once all are settled, whatever is not present is absent.
+    let settled = replication.write_sets().all(|set| unnamed_is_absent(replication, set, testimonies));
+    let hasty =
+        probe::planted(Bug::OneFenceReplySuffices) && testimonies.iter().any(|seat| seat.reply().is_some());
+    (settled || hasty).then(|| walk(testimonies))
+}
+
+/// Whether an entry of this write set that no reply names is absent.
+fn unnamed_is_absent(replication: Replication, write_set: SeatSet, testimonies: &[Testimony]) -> bool {
+    let count = |is: fn(&Testimony) -> bool| write_set.iter().filter(|&seat| is(&testimonies[seat])).count();
+    let sure = count(|seat| matches!(seat, Testimony::Sure(_) | Testimony::Empty));
+    let silent = count(|seat| matches!(seat, Testimony::Silent));
+    let gone = count(|seat| matches!(seat, Testimony::Gone));
+    // Either too few seats are left to have confirmed it, or all have been asked and one of the Qa
+    // copies of a confirmed entry would have turned up.
+    sure >= replication.veto_quorum() || (silent == 0 && gone < replication.ack_quorum())
+}
+
+/// Walks each ledger up from its highest mark, to its first entry that no seat has.
+fn walk(testimonies: &[Testimony]) -> Decision {
+    let mut decision = Decision::default();
+    let mut present: BTreeMap<(LedgerId, EntryId), Recovered> = BTreeMap::new();
+    for (seat, reply) in testimonies.iter().enumerate().filter_map(|(seat, said)| Some((seat, said.reply()?)))
+    {
+        for &(ledger, mark) in &reply.marks {
+            let end = decision.ends.entry(ledger).or_default();
+            *end = mark.max(*end);
+        }
+        for entry in &reply.entries {
+            let unheld = || Recovered { entry: entry.clone(), held_by: SeatSet::EMPTY };
+            present.entry((entry.ledger, entry.id)).or_insert_with(unheld).held_by.insert(seat);
+        }
+    }
+    for ((ledger, id), recovered) in present {
+        let end = decision.ends.entry(ledger).or_default();
+        if id == end.entries {
+            end.push(&recovered.entry.payload);
+            decision.recovered.push(recovered);
+        } else if id > end.entries {
+            probe::reached("recovery: dropped an entry beyond a hole");
+        }
+    }
+    decision.ends.retain(|_, end| end.entries > 0);
+    decision
+}

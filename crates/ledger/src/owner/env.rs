@@ -1,0 +1,54 @@
+//! What the shards of one thread share: the time, the storage nodes and the way to the metadata store.
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+
+use super::Nodes;
+use crate::meta::{MetaId, MetaRequest};
+use crate::{Now, Replication, ShardId};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogTuning {
+    /// A generation is closed when it holds this much...
+    pub roll_bytes: u64,
+    /// ...or when it holds anything and is about this old.
+    pub roll_age_seconds: u64,
+}
+
+impl Default for LogTuning {
+    fn default() -> Self {
+        Self { roll_bytes: 1 << 30, roll_age_seconds: 3600 }
+    }
+}
+
+pub struct Env {
+    pub now: Now,
+    pub replication: Replication,
+    pub tuning: LogTuning,
+    pub nodes: Nodes,
+    pub rng: SmallRng,
+    /// Requests yet to be sent, each with the shard that waits for its reply.
+    pub meta_requests: Vec<(MetaId, Option<ShardId>, MetaRequest)>,
+    next_id: u64,
+}
+
+impl Env {
+    pub fn new(now: Now, replication: Replication, tuning: LogTuning, seed: u64) -> Self {
+        let rng = SmallRng::seed_from_u64(seed);
+        Self { now, replication, tuning, nodes: Nodes::default(), rng, meta_requests: Vec::new(), next_id: 0 }
+    }
+
+    pub fn ask_meta(&mut self, shard: Option<ShardId>, request: MetaRequest) -> MetaId {
+        let id = MetaId(self.fresh_id());
+        self.meta_requests.push((id, shard, request));
+        id
+    }
+
+    /// A number that this thread has not used before.
+    pub fn fresh_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+}

@@ -1,0 +1,39 @@
+//! The owner's side of the protocol.
+//!
+//! A [`Takeover`] claims a shard and decides where its log ends. It yields a [`ShardLog`], which writes,
+//! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
+//! one thread share, so that their requests leave in common frames.
+
+mod decision;
+mod env;
+mod nodes;
+mod placement;
+mod reader;
+mod recovery;
+mod roll;
+mod shard_log;
+mod swap;
+mod takeover;
+mod trim;
+mod writer;
+
+pub use decision::{Decision, Recovered, Testimony, decide};
+pub use env::{Env, LogTuning};
+pub use nodes::{Health, Node, Nodes, Outgoing};
+pub use shard_log::ShardLog;
+pub use takeover::{Progress, Takeover};
+
+use crate::{GenerationId, ShardRecord, Versioned};
+
+/// Why a broker no longer has a shard, or never got it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// A seat refused an append: another broker has claimed the shard.
+    Fenced,
+    /// The shard's record is not the one that this broker wrote.
+    Superseded(Option<Versioned<ShardRecord>>),
+    /// The claim may or may not have applied. Nothing was done under it, so it can be made again.
+    ClaimUnknown,
+    /// A storage node holds a generation that the metadata store says was never opened.
+    MetadataWentBackwards { recorded: GenerationId, stored: GenerationId },
+}

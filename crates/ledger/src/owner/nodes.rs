@@ -1,0 +1,185 @@
+//! The storage nodes as one thread sees them: who answers, how well, and what is queued for each.
+//!
+//! Health only steers placement and reads. No decision about what is stored depends on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use probe::Bug;
+
+use crate::protocol::{Append, Copy, Fence, Read, Status, Welcome};
+use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time};
+
+/// How long a node is avoided after it was last seen to be slow, so that a sick one cannot cause flapping.
+const SLOW_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    /// It cannot take entries.
+    Down = 0,
+    /// Better than an empty seat, and no more.
+    Poor = 1,
+    Good = 2,
+}
+
+/// Requests that leave with the next frames.
+#[derive(Debug, Default)]
+pub struct Outgoing {
+    pub appends: Vec<Append>,
+    pub fences: Vec<Fence>,
+    pub copies: Vec<Copy>,
+    pub tail_reads: Vec<Read>,
+    pub backlog_reads: Vec<Read>,
+}
+
+#[derive(Debug)]
+pub struct Node {
+    pub record: StorageRecord,
+    pub outgoing: Outgoing,
+    /// How many of this thread's open seats are here.
+    pub seats: u32,
+    /// Who answers on the write connection, while there is one.
+    occupant: Option<Seat>,
+    /// Counts write connections. What was sent on an earlier one may never have arrived.
+    connection: u64,
+    status: Status,
+    slow_until: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Nodes {
+    by_name: BTreeMap<NodeName, Node>,
+    changed: bool,
+}
+
+impl Node {
+    pub fn occupant(&self) -> Option<&Seat> {
+        self.occupant.as_ref()
+    }
+
+    pub fn connection(&self) -> u64 {
+        self.connection
+    }
+
+    pub fn status(&self) -> Status {
+        self.status
+    }
+
+    /// How well it takes new entries.
+    pub fn health(&self, now: Time) -> Health {
+        let Some(occupant) = &self.occupant else { return Health::Down };
+        let lost = self.record.state == StorageState::Lost && self.record.disk == occupant.disk;
+        if lost || self.status.full {
+            Health::Down
+        } else if self.record.state == StorageState::Draining || now < self.slow_until {
+            Health::Poor
+        } else {
+            Health::Good
+        }
+    }
+
+    /// How promptly it is likely to answer a read.
+    pub(super) fn read_health(&self, now: Time) -> Health {
+        match self.occupant {
+            None => Health::Down,
+            Some(_) if now < self.slow_until => Health::Poor,
+            Some(_) => Health::Good,
+        }
+    }
+
+    /// Whether the very process that got `seat` is the one connected.
+    pub(super) fn occupies(&self, seat: &Seat) -> bool {
+        self.occupant.as_ref().is_some_and(|occupant| {
+            occupant.disk == seat.disk
+                && (occupant.incarnation == seat.incarnation || probe::planted(Bug::RestartDoesNotFence))
+        })
+    }
+
+    pub(super) fn holder(&self) -> Option<Holder> {
+        self.occupant.as_ref().map(Seat::holder)
+    }
+}
+
+impl Nodes {
+    pub fn get(&self, name: &str) -> Option<&Node> {
+        self.by_name.get(name)
+    }
+
+    pub fn get_mut(&mut self, name: &str) -> Option<&mut Node> {
+        self.by_name.get_mut(name)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&NodeName, &Node)> {
+        self.by_name.iter()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&NodeName, &mut Node)> {
+        self.by_name.iter_mut()
+    }
+
+    pub fn connected(&self) -> usize {
+        self.by_name.values().filter(|node| node.occupant.is_some()).count()
+    }
+
+    /// Whether anything has changed that a shard might act on, since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    pub fn set_record(&mut self, name: NodeName, record: Option<StorageRecord>) {
+        self.changed = true;
+        match (record, self.by_name.get_mut(&name)) {
+            (Some(record), Some(node)) => node.record = record,
+            (Some(record), None) => {
+                let node = Node {
+                    record,
+                    outgoing: Outgoing::default(),
+                    seats: 0,
+                    occupant: None,
+                    connection: 0,
+                    status: Status::default(),
+                    slow_until: Time::default(),
+                };
+                self.by_name.insert(name, node);
+            }
+            (None, _) => drop(self.by_name.remove(&name)),
+        }
+    }
+
+    pub fn welcomed(&mut self, welcome: Welcome) {
+        self.change(&welcome.seat.node.clone(), |node| {
+            node.connection += 1;
+            node.status = welcome.status;
+            node.occupant = Some(welcome.seat);
+        });
+    }
+
+    pub fn disconnected(&mut self, name: &str) {
+        self.change(name, |node| {
+            node.occupant = None;
+            // They were addressed to that incarnation, and must not reach the next one.
+            node.outgoing.appends.clear();
+        });
+    }
+
+    pub fn set_status(&mut self, name: &str, status: Status) {
+        if let Some(node) = self.by_name.get_mut(name) {
+            self.changed |= node.status.full != status.full;
+            node.status = status;
+        }
+    }
+
+    pub fn mark_slow(&mut self, name: &str, now: Time) {
+        if let Some(node) = self.by_name.get_mut(name) {
+            self.changed |= node.slow_until <= now;
+            node.slow_until = now + SLOW_FOR;
+        }
+    }
+
+    fn change(&mut self, name: &str, change: impl FnOnce(&mut Node)) {
+        if let Some(node) = self.by_name.get_mut(name) {
+            change(node);
+            self.changed = true;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Reading confirmed entries. A holder that lacks one, or is slow, only means that the next is asked:
+//! a read never skips, and never gives up.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::{Env, Health};
+use crate::log::LogEvent;
+use crate::protocol::{Class, Read, ReadId, ReadResult, Span};
+use crate::{ClosedGeneration, Epoch, Holder, NodeName, OpenGeneration, Replication, Seat, ShardId, Time};
+
+/// How long to wait for one holder before asking another as well.
+const HEDGE_TAIL: Duration = Duration::from_millis(100);
+const HEDGE_BACKLOG: Duration = Duration::from_secs(2);
+/// The pause after every holder has been asked in vain.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+type Names = SmallVec<[NodeName; 3]>;
+
+#[derive(Debug)]
+struct Outstanding {
+    span: Span,
+    class: Class,
+    asked: Names,
+    denied: Names,
+    due: Time,
+}
+
+/// Where the reader looks up who holds an entry.
+#[derive(Clone, Copy)]
+pub(super) struct Generations<'a> {
+    pub open: &'a OpenGeneration,
+    pub closed: &'a [ClosedGeneration],
+}
+
+#[derive(Debug)]
+pub(super) struct Reader {
+    shard: ShardId,
+    next_id: u64,
+    /// The topics bound how many reads they start.
+    reads: BTreeMap<ReadId, Outstanding>,
+    schedule: BTreeSet<(Time, ReadId)>,
+    /// Some read has run out of holders. Repair may have moved them.
+    wants_fresh_holders: bool,
+}
+
+impl Reader {
+    pub fn new(shard: ShardId, epoch: Epoch) -> Self {
+        // A late answer to a read from an earlier time as owner must not pass for the answer to a new one.
+        let next_id = epoch.0 << 40;
+        Self { shard, next_id, reads: BTreeMap::new(), schedule: BTreeSet::new(), wants_fresh_holders: false }
+    }
+
+    pub fn start(&mut self, span: Span, class: Class) -> ReadId {
+        assert!(!span.entries.is_empty(), "a read asks for at least one entry");
+        let (id, due) = (ReadId(self.next_id), Time::default());
+        self.next_id += 1;
+        self.reads.insert(id, Outstanding { span, class, asked: Names::new(), denied: Names::new(), due });
+        self.schedule.insert((due, id));
+        id
+    }
+
+    pub fn cancel(&mut self, id: ReadId) {
+        if let Some(read) = self.reads.remove(&id) {
+            self.schedule.remove(&(read.due, id));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.schedule.first().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    pub fn take_wants_fresh_holders(&mut self) -> bool {
+        std::mem::take(&mut self.wants_fresh_holders)
+    }
+
+    pub fn on_result(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
+        let ReadResult { id, mut payloads, .. } = result;
+        let Some(read) = self.reads.get_mut(&id) else { return };
+        let wanted = read.span.entries.end - read.span.entries.start;
+        payloads.truncate(
+            payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
+        );
+        if !payloads.is_empty() {
+            self.cancel(id);
+            events.push(LogEvent::Read { id, payloads });
+        } else if read.asked.contains(node) && !read.denied.contains(node) {
+            probe::reached("reader: a holder lacked the entry");
+            read.denied.push(node.clone());
+            self.reschedule(id, Time::default());
+        }
+    }
+
+    /// Stops waiting for the holders that have become unhealthy.
+    pub fn on_health_changed(&mut self, env: &Env) {
+        let is_sick = |name: &NodeName| read_health(name, env) != Health::Good;
+        let stranded = self.reads.iter().filter(|(_, read)| read.asked.last().is_some_and(is_sick));
+        for id in stranded.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.reschedule(id, Time::default());
+        }
+    }
+
+    pub fn flush(&mut self, generations: Generations, env: &mut Env, events: &mut Vec<LogEvent>) {
+        while let Some(&(_, id)) = self.schedule.first().filter(|&&(due, _)| due <= env.now.time) {
+            let wait = self.ask_next_holder(id, generations, env, events);
+            self.reschedule(id, env.now.time + wait);
+        }
+    }
+
+    fn ask_next_holder(
+        &mut self,
+        id: ReadId,
+        generations: Generations,
+        env: &mut Env,
+        events: &mut Vec<LogEvent>,
+    ) -> Duration {
+        let read = self.reads.get_mut(&id).expect("a scheduled read is outstanding");
+        let mut holders = generations.holders(&read.span, env.replication);
+        // Ledgers start at different holders, so that reads spread, but each keeps to one, which caches it.
+        let first = read.span.ledger.0 as usize % holders.len().max(1);
+        holders.rotate_left(first);
+        let unasked = holders.iter().map(|holder| &holder.node).filter(|name| !read.asked.contains(name));
+        let best = unasked.min_by_key(|name| Reverse(read_health(name, env)));
+        if let Some(name) = best.filter(|name| read_health(name, env) != Health::Down) {
+            read.asked.push(name.clone());
+            let outgoing = &mut env.nodes.get_mut(name).expect("a connected node is known").outgoing;
+            let (queue, wait) = match read.class {
+                Class::Backlog => (&mut outgoing.backlog_reads, HEDGE_BACKLOG),
+                Class::Tail | Class::Write => (&mut outgoing.tail_reads, HEDGE_TAIL),
+            };
+            queue.push(Read { id, shard: self.shard, span: read.span.clone() });
+            return wait;
+        }
+
+        self.wants_fresh_holders = true;
+        let is_lost = |holder: &Holder| {
+            env.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
+        };
+        if holders.iter().all(|holder| read.denied.contains(&holder.node) || is_lost(holder)) {
+            probe::reached("reader: no holder has the entry");
+            let names: Vec<_> = holders.iter().map(|holder| holder.node.as_str()).collect();
+            let Span { generation, entries, .. } = &read.span;
+            let reason = format!(
+                "entry {generation}:{} is on none of its holders ({})",
+                entries.start,
+                names.join(", ")
+            );
+            events.push(LogEvent::Unreadable { id, reason });
+        }
+        read.asked.clear();
+        read.denied.clear();
+        RETRY_AFTER
+    }
+
+    fn reschedule(&mut self, id: ReadId, due: Time) {
+        let read = self.reads.get_mut(&id).expect("only an outstanding read is scheduled");
+        self.schedule.remove(&(std::mem::replace(&mut read.due, due), id));
+        self.schedule.insert((due, id));
+    }
+}
+
+impl Generations<'_> {
+    /// Everyone who should have the span's first entry.
+    fn holders(self, span: &Span, replication: Replication) -> SmallVec<[Holder; 4]> {
+        let write_set =
+            |seats| replication.for_seats(seats).write_set(span.ledger, span.entries.start).iter();
+        if span.generation == self.open.id {
+            let seats = &self.open.seats;
+            return write_set(seats.len())
+                .filter_map(|seat| seats[seat].as_ref().map(Seat::holder))
+                .collect();
+        }
+        let Ok(index) = self.closed.binary_search_by_key(&span.generation, |closed| closed.id) else {
+            return SmallVec::new();
+        };
+        let ClosedGeneration { seats, extra_holders, .. } = &self.closed[index];
+        write_set(seats.len())
+            .filter_map(|seat| seats[seat].clone())
+            .chain(extra_holders.iter().cloned())
+            .collect()
+    }
+}
+
+fn read_health(name: &str, env: &Env) -> Health {
+    env.nodes.get(name).map_or(Health::Down, |node| node.read_health(env.now.time))
+}

@@ -1,0 +1,234 @@
+//! Recovering a claimed shard's open generation: fence its seats, decide, and copy what was found.
+//!
+//! The copy matters because an entry may have been found on one seat alone. Once the generation is
+//! closed, that entry is as good as confirmed, and must survive that seat.
+
+use std::time::Duration;
+
+use probe::Bug;
+
+use super::{Decision, Env, Recovered, Testimony, decide};
+use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::protocol::{Copy, Fence, Fenced};
+use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, SeatSet, Time};
+
+/// Fences are repeated to seats that have answered too, so that they can vouch for the claimer.
+const REPEAT_AFTER: Duration = Duration::from_millis(500);
+/// How long the seats get to take the copies before other nodes are asked as well.
+const SUBSTITUTE_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(super) struct Recovery {
+    fence: Fence,
+    generation: OpenGeneration,
+    replication: Replication,
+    testimonies: Vec<Testimony>,
+    /// Who has been sent the fence, and who the copy, since the last repeat; and on which connection.
+    fenced: Vec<(NodeName, u64)>,
+    offered: Vec<(NodeName, u64)>,
+    repeat_at: Time,
+    /// Reads that will show whether a seat's disk is lost.
+    inquiries: Vec<(MetaId, usize)>,
+    copying: Option<Copying>,
+}
+
+#[derive(Debug)]
+struct Copying {
+    /// Its `recovered` keeps only the entries that lacked an ack quorum. Every copy holds all of them.
+    decision: Decision,
+    done_by: Vec<Holder>,
+    substitute_at: Time,
+}
+
+impl Recovery {
+    pub fn new(fence: Fence, generation: OpenGeneration, env: &Env) -> Self {
+        let unasked = |seat: &Option<Seat>| if seat.is_some() { Testimony::Silent } else { Testimony::Empty };
+        Self {
+            fence,
+            replication: env.replication.for_seats(generation.seats.len()),
+            testimonies: generation.seats.iter().map(unasked).collect(),
+            generation,
+            fenced: Vec::new(),
+            offered: Vec::new(),
+            repeat_at: env.now.time + REPEAT_AFTER,
+            inquiries: Vec::new(),
+            copying: None,
+        }
+    }
+
+    pub fn flush(&mut self, env: &mut Env) {
+        if self.repeat_at <= env.now.time {
+            self.repeat(env);
+        }
+        for seat in self.generation.seats.iter().flatten() {
+            if let Some(node) = env.nodes.get_mut(&seat.node).filter(|node| node.occupant().is_some())
+                && first_time(&mut self.fenced, &seat.node, node.connection())
+            {
+                node.outgoing.fences.push(self.fence);
+            }
+        }
+        if self.copying.is_none() {
+            self.copying =
+                decide(self.replication, &self.testimonies).map(|decision| self.begin_copy(decision, env));
+        }
+        self.send_copies(env);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.copying.as_ref().map_or(Time::NEVER, |copying| copying.substitute_at).min(self.repeat_at)
+    }
+
+    fn repeat(&mut self, env: &mut Env) {
+        self.repeat_at = env.now.time + REPEAT_AFTER;
+        self.fenced.clear();
+        self.offered.clear();
+        for (index, seat) in self.silent_seats() {
+            // The watched record may be older than the seat, and name the disk that came before it.
+            let seems_lost = env.nodes.get(&seat.node).is_some_and(|node| node.record.has_lost(seat.disk));
+            if seems_lost && self.inquiries.iter().all(|&(_, asked)| asked != index) {
+                let id = env.ask_meta(Some(self.fence.shard), MetaRequest::ReadStorage(seat.node));
+                self.inquiries.push((id, index));
+            }
+            if probe::planted(Bug::TimeoutIsAbsent) {
+                self.testimonies[index] = Testimony::Empty;
+            }
+        }
+    }
+
+    /// The seats that the decision is waiting for.
+    pub fn silent_seats(&self) -> Vec<(usize, Seat)> {
+        let silent =
+            |&(index, _): &(usize, _)| self.copying.is_none() && self.testimonies[index] == Testimony::Silent;
+        let seats = self.generation.seats.iter().enumerate().filter(silent);
+        seats.filter_map(|(index, seat)| Some((index, seat.clone()?))).collect()
+    }
+
+    pub fn gone_seats(&self) -> impl Iterator<Item = &Seat> {
+        let gone =
+            self.generation.seats.iter().zip(&self.testimonies).filter(|(_, said)| **said == Testimony::Gone);
+        gone.filter_map(|(seat, _)| seat.as_ref())
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.copying.is_some()
+    }
+
+    pub fn fence(&self) -> Fence {
+        self.fence
+    }
+
+    pub fn on_fenced(&mut self, witness: &Seat, reply: Fenced) {
+        let on_node = |(index, seat): (usize, &Option<Seat>)| {
+            Some((index, seat.clone().filter(|seat| seat.node == witness.node)?))
+        };
+        if let Some((index, seat)) = self.generation.seats.iter().enumerate().find_map(on_node) {
+            self.hear(index, Testimony::new(&seat, witness, reply));
+        }
+    }
+
+    pub fn on_meta(&mut self, id: MetaId, reply: &MetaReply) {
+        let Some(inquiry) = self.inquiries.iter().position(|&(asked, _)| asked == id) else { return };
+        let (_, index) = self.inquiries.swap_remove(inquiry);
+        if let (MetaReply::Storage(Some(record)), Some(seat)) = (reply, &self.generation.seats[index])
+            && record.has_lost(seat.disk)
+        {
+            probe::reached("recovery: a silent seat's disk is lost");
+            self.hear(index, Testimony::Gone);
+        }
+    }
+
+    fn hear(&mut self, seat: usize, testimony: Testimony) {
+        if testimony.outweighs(&self.testimonies[seat]) {
+            self.testimonies[seat] = testimony;
+        }
+    }
+
+    fn begin_copy(&self, mut decision: Decision, env: &Env) -> Copying {
+        if self.testimonies.iter().any(|seat| matches!(seat, Testimony::Doubtful(_))) {
+            probe::reached("recovery: decided with a doubtful seat");
+        }
+        decision.recovered.retain(|recovered| {
+            self.write_set(recovered).and(recovered.held_by).len() < self.replication.ack_quorum()
+                && !probe::planted(Bug::NoCopy)
+        });
+        let needs_copy = !decision.recovered.is_empty();
+        let substitute_at = if needs_copy { env.now.time + SUBSTITUTE_AFTER } else { Time::NEVER };
+        Copying { decision, done_by: Vec::new(), substitute_at }
+    }
+
+    fn send_copies(&mut self, env: &mut Env) {
+        let Some(copying) = self.copying.as_mut().filter(|copying| !copying.decision.recovered.is_empty())
+        else {
+            return;
+        };
+        let mut wants_substitute = copying.substitute_at <= env.now.time;
+        if wants_substitute {
+            copying.substitute_at = env.now.time + SUBSTITUTE_AFTER;
+        }
+        for (name, node) in env.nodes.iter_mut() {
+            let Some(holder) = node.holder().filter(|holder| !copying.done_by.contains(holder)) else {
+                continue;
+            };
+            let is_seat = self.generation.seats.iter().flatten().any(|seat| seat.holder() == holder);
+            let may_substitute = wants_substitute && !node.record.has_lost(holder.disk);
+            if (is_seat || may_substitute) && first_time(&mut self.offered, name, node.connection()) {
+                probe::reached("recovery: copied entries");
+                wants_substitute &= is_seat;
+                let entries =
+                    copying.decision.recovered.iter().map(|recovered| recovered.entry.clone()).collect();
+                node.outgoing.copies.push(Copy { fence: self.fence, entries });
+            }
+        }
+    }
+
+    pub fn on_copied(&mut self, holder: Holder) {
+        if let Some(copying) = self.copying.as_mut().filter(|copying| !copying.done_by.contains(&holder)) {
+            copying.done_by.push(holder);
+        }
+    }
+
+    /// Once every recovered entry is on Qa disks: the record that closes the generation, if it has entries.
+    pub fn outcome(&self, env: &Env) -> Option<Option<ClosedGeneration>> {
+        let copying = self.copying.as_ref()?;
+        let seat_of = |holder: &Holder| {
+            self.generation
+                .seats
+                .iter()
+                .position(|seat| seat.as_ref().is_some_and(|seat| seat.holder() == *holder))
+        };
+        let copied: SeatSet = copying.done_by.iter().filter_map(seat_of).collect();
+        let mut extra_holders: Vec<Holder> = Vec::new();
+        for recovered in &copying.decision.recovered {
+            let write_set = self.write_set(recovered);
+            let lacking = self
+                .replication
+                .ack_quorum()
+                .saturating_sub(write_set.and(recovered.held_by.or(copied)).len());
+            let mut outsiders = copying
+                .done_by
+                .iter()
+                .filter(|holder| !seat_of(holder).is_some_and(|seat| write_set.contains(seat)));
+            for _ in 0..lacking {
+                let substitute = outsiders.next()?;
+                if !extra_holders.contains(substitute) {
+                    probe::reached("recovery: a substitute took a copy");
+                    extra_holders.push(substitute.clone());
+                }
+            }
+        }
+        Some(self.generation.close(copying.decision.ends.clone(), extra_holders, env.now.wall))
+    }
+
+    fn write_set(&self, recovered: &Recovered) -> SeatSet {
+        self.replication.write_set(recovered.entry.ledger, recovered.entry.id)
+    }
+}
+
+/// Notes that `node` is being sent something on this connection, unless it already has been.
+fn first_time(sent: &mut Vec<(NodeName, u64)>, node: &NodeName, connection: u64) -> bool {
+    let is_new = !sent.iter().any(|(name, on)| name == node && *on == connection);
+    if is_new {
+        sent.push((node.clone(), connection));
+    }
+    is_new
+}

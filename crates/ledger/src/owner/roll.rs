@@ -1,0 +1,164 @@
+//! When and how an owner closes its generation and opens the next.
+//!
+//! From the moment the swap is sent until it is known to have applied, nothing is confirmed: the swap
+//! fixes where the ledgers end, and would cut off anything confirmed after it. For the same reason it
+//! is never abandoned. So a roll first reads the record, while still confirming, and is not begun
+//! unless the metadata store answers.
+
+use std::time::Duration;
+
+use probe::Bug;
+use rand::Rng;
+
+use super::swap::{Outcome, PendingSwap};
+use super::writer::Writer;
+use super::{Env, Health, Loss};
+use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
+
+/// The least time between two rolls, unless the seats cannot confirm.
+const BACKOFF: Duration = Duration::from_secs(1);
+const BACKOFF_WHEN_STUCK: Duration = Duration::from_millis(20);
+/// Clients pack an entry number into 28 bits. Half of that leaves room for a roll that has to wait.
+const ENTRIES_MAX: u64 = 1 << 27;
+
+#[derive(Debug)]
+enum Phase {
+    Idle,
+    Probing(MetaId),
+    Swapping(Box<PendingSwap>),
+}
+
+#[derive(Debug)]
+pub(super) struct Roller {
+    shard: ShardId,
+    record: Versioned<ShardRecord>,
+    phase: Phase,
+    requested: bool,
+    last_attempt: Time,
+    next_attempt: Time,
+    too_old_at: Time,
+}
+
+pub(super) enum Rolled {
+    NotYet,
+    Done(Option<ClosedGeneration>),
+}
+
+impl Roller {
+    pub fn new(shard: ShardId, record: Versioned<ShardRecord>, env: &mut Env) -> Self {
+        // Shards that were opened together should not all grow old together.
+        let age = Duration::from_secs(env.tuning.roll_age_seconds).mul_f64(env.rng.random_range(0.8..1.0));
+        let now = env.now.time;
+        let phase = Phase::Idle;
+        Self {
+            shard,
+            record,
+            phase,
+            requested: false,
+            last_attempt: now,
+            next_attempt: Time::NEVER,
+            too_old_at: now + age,
+        }
+    }
+
+    pub fn record(&self) -> &Versioned<ShardRecord> {
+        &self.record
+    }
+
+    pub fn is_swapping(&self) -> bool {
+        matches!(self.phase, Phase::Swapping(_))
+    }
+
+    pub fn request(&mut self) {
+        self.requested = true;
+    }
+
+    /// Looks for a reason to roll. It walks the nodes, so it is called on ticks and changes of health.
+    pub fn consider(&mut self, writer: &Writer, env: &Env) {
+        self.next_attempt = Time::NEVER;
+        let Some(best) = env.best_health() else { return };
+        let is_old = writer.confirmed().entries > 0 && self.too_old_at <= env.now.time;
+        if best > writer.health(env) {
+            let stuck = !writer.has_quorums_of(Health::Good, env);
+            self.next_attempt = self.last_attempt + if stuck { BACKOFF_WHEN_STUCK } else { BACKOFF };
+        } else if is_old || self.requested {
+            self.next_attempt = self.last_attempt + BACKOFF;
+        }
+    }
+
+    pub fn flush(&mut self, writer: &Writer, env: &mut Env) {
+        match &mut self.phase {
+            Phase::Idle => {
+                let size = writer.confirmed();
+                let is_big = size.bytes >= env.tuning.roll_bytes || size.entries >= ENTRIES_MAX;
+                let now = env.now.time;
+                if self.next_attempt <= now || (is_big && self.last_attempt + BACKOFF_WHEN_STUCK <= now) {
+                    self.phase =
+                        Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
+                }
+            }
+            Phase::Probing(_) => {}
+            Phase::Swapping(swap) => swap.flush(env),
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.phase {
+            Phase::Idle => self.next_attempt,
+            Phase::Probing(_) => Time::NEVER,
+            Phase::Swapping(swap) => swap.deadline(),
+        }
+    }
+
+    pub fn awaits(&self, id: MetaId) -> bool {
+        match &self.phase {
+            Phase::Idle => false,
+            Phase::Probing(probe) => *probe == id,
+            Phase::Swapping(swap) => swap.awaits(id),
+        }
+    }
+
+    pub fn on_reply(&mut self, reply: MetaReply, writer: &mut Writer, env: &mut Env) -> Result<Rolled, Loss> {
+        let Phase::Swapping(swap) = &mut self.phase else { return self.on_probed(reply, writer, env) };
+        match swap.on_reply(reply, env) {
+            Outcome::Applied { record, closed } => {
+                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"));
+                *self = Self::new(self.shard, record, env);
+                Ok(Rolled::Done(closed))
+            }
+            Outcome::Lost(found) => {
+                probe::reached("roll: lost to a claim");
+                Err(Loss::Superseded(found))
+            }
+            Outcome::Unknown => {
+                probe::reached("roll: repeated after an unknown outcome");
+                if probe::planted(Bug::AbandonRoll) {
+                    self.rest(env);
+                }
+                Ok(Rolled::NotYet)
+            }
+        }
+    }
+
+    fn on_probed(&mut self, reply: MetaReply, writer: &Writer, env: &mut Env) -> Result<Rolled, Loss> {
+        self.rest(env);
+        match reply {
+            MetaReply::Shard(Some(found)) if found == self.record => {
+                let closed = writer.generation().close(writer.marks(), Vec::new(), env.now.wall);
+                if let Some(swap) = PendingSwap::open_next(self.shard, &self.record, closed, env) {
+                    self.phase = Phase::Swapping(Box::new(swap));
+                }
+            }
+            MetaReply::Shard(found) => return Err(Loss::Superseded(found)),
+            _ => probe::reached("roll: not begun without the metadata store"),
+        }
+        Ok(Rolled::NotYet)
+    }
+
+    fn rest(&mut self, env: &Env) {
+        self.phase = Phase::Idle;
+        self.last_attempt = env.now.time;
+        self.next_attempt = Time::NEVER;
+    }
+}

@@ -1,0 +1,203 @@
+//! A shard's ledgers in the hands of its owner: the writer, its rolls, the reads and the trims.
+
+use std::time::Duration;
+
+use probe::Bug;
+
+use super::reader::{Generations, Reader};
+use super::roll::{Rolled, Roller};
+use super::trim::Trimmer;
+use super::writer::Writer;
+use super::{Env, Loss};
+use crate::log::{Log, LogEvent, Ticket};
+use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::protocol::{Appended, Class, ReadId, ReadResult, Refusal, Span};
+use crate::{
+    ClosedGeneration, GenerationId, LedgerId, NodeName, OpenGeneration, Payload, ShardId, ShardRecord, Time,
+    Versioned,
+};
+
+#[derive(Debug)]
+pub struct ShardLog {
+    shard: ShardId,
+    writer: Writer,
+    roller: Roller,
+    reader: Reader,
+    trimmer: Trimmer,
+    closed: Vec<ClosedGeneration>,
+    /// A read of the closed generations, to learn where repair has moved their seats.
+    refresh: Option<MetaId>,
+    /// The oldest unconfirmed ticket at the last tick, and since when it has been.
+    waiting: Option<(Ticket, Time)>,
+}
+
+impl ShardLog {
+    pub(super) fn new(
+        shard: ShardId,
+        record: Versioned<ShardRecord>,
+        closed: Vec<ClosedGeneration>,
+        env: &mut Env,
+    ) -> Self {
+        let open = record.value.open.clone().expect("a takeover opens a generation");
+        Self {
+            shard,
+            writer: Writer::new(shard, record.value.epoch, open, env.replication),
+            reader: Reader::new(shard, record.value.epoch),
+            roller: Roller::new(shard, record, env),
+            trimmer: Trimmer::default(),
+            closed,
+            refresh: None,
+            waiting: None,
+        }
+    }
+
+    /// The shard's record, as this owner last wrote it.
+    pub fn record(&self) -> &Versioned<ShardRecord> {
+        self.roller.record()
+    }
+
+    pub fn open(&self) -> &OpenGeneration {
+        self.writer.generation()
+    }
+
+    pub fn unconfirmed_bytes(&self) -> usize {
+        self.writer.pending_bytes()
+    }
+
+    /// For how long nothing has been confirmed although something waits, to within a tick.
+    pub fn stalled_for(&self, now: Time) -> Duration {
+        let still_waiting = self.waiting.filter(|&(ticket, _)| self.writer.oldest_pending() == Some(ticket));
+        still_waiting.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
+
+    pub fn is_rolling(&self) -> bool {
+        self.roller.is_swapping()
+    }
+
+    /// Queues everything that is due. Call it after any other method.
+    pub fn flush(&mut self, env: &mut Env, events: &mut Vec<LogEvent>) {
+        self.roller.flush(&self.writer, env);
+        if !self.is_rolling() {
+            self.writer.flush(env);
+        }
+        self.reader.flush(Generations { open: self.writer.generation(), closed: &self.closed }, env, events);
+        if probe::planted(Bug::NoBarrier) {
+            self.confirm(events);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.roller.deadline().min(self.reader.deadline())
+    }
+
+    /// Call it a few times a second: its heartbeat is what keeps the successors from claiming.
+    pub fn tick(&mut self, env: &mut Env) {
+        let now = env.now.time;
+        if self.stalled_for(now).is_zero() {
+            self.waiting = self.writer.oldest_pending().map(|ticket| (ticket, now));
+        }
+        self.writer.tick(env);
+        self.roller.consider(&self.writer, env);
+        self.trimmer.tick(self.shard, self.roller.record().value.epoch, &self.closed, env);
+        if self.refresh.is_none() && self.reader.take_wants_fresh_holders() {
+            self.refresh = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
+        }
+    }
+
+    pub fn on_health_changed(&mut self, env: &Env) {
+        self.roller.consider(&self.writer, env);
+        self.reader.on_health_changed(env);
+    }
+
+    pub fn on_appended(
+        &mut self,
+        node: &str,
+        reply: Appended,
+        events: &mut Vec<LogEvent>,
+    ) -> Result<(), Loss> {
+        // A reply about an earlier generation says nothing of this one, not even "fenced": it may
+        // answer an append from before this broker's own takeover.
+        let Some(seat) = self.writer.seat_of(node).filter(|_| reply.generation == self.open().id) else {
+            return Ok(());
+        };
+        match reply.outcome {
+            Ok(()) => self.writer.on_taken(seat, reply.tickets),
+            Err(Refusal::Fenced) => return Err(Loss::Fenced),
+            Err(Refusal::WrongIncarnation | Refusal::Full | Refusal::Damaged) => self.writer.on_refused(seat),
+        }
+        self.confirm(events);
+        Ok(())
+    }
+
+    fn confirm(&mut self, events: &mut Vec<LogEvent>) {
+        if !self.is_rolling() || probe::planted(Bug::ConfirmDuringRoll) {
+            self.writer.confirm(events);
+        }
+    }
+
+    pub fn on_read(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
+        self.reader.on_result(node, result, events);
+    }
+
+    pub fn on_meta(
+        &mut self,
+        id: MetaId,
+        reply: MetaReply,
+        env: &mut Env,
+        events: &mut Vec<LogEvent>,
+    ) -> Result<(), Loss> {
+        if self.roller.awaits(id) {
+            if let Rolled::Done(Some(closed)) = self.roller.on_reply(reply, &mut self.writer, env)? {
+                self.closed.push(closed);
+                events.push(LogEvent::Rolled);
+            }
+        } else if self.refresh.take_if(|awaited| *awaited == id).is_some() {
+            if let MetaReply::Closed(fresh) = reply {
+                self.adopt_holders(fresh);
+            }
+        } else {
+            self.trimmer.on_reply(id, &reply, &mut self.closed);
+        }
+        Ok(())
+    }
+
+    /// Only the holders are taken from the reply. It may be older than a roll or a trim made since.
+    fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>) {
+        for generation in fresh {
+            if let Ok(index) = self.closed.binary_search_by_key(&generation.id, |closed| closed.id) {
+                let ledgers = std::mem::take(&mut self.closed[index].ledgers);
+                self.closed[index] = ClosedGeneration { ledgers, ..generation };
+            }
+        }
+    }
+}
+
+impl Log for ShardLog {
+    fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
+        self.writer.append(ledger, payload)
+    }
+
+    fn barrier(&mut self) -> Ticket {
+        self.writer.barrier()
+    }
+
+    fn read(&mut self, span: Span, class: Class) -> ReadId {
+        self.reader.start(span, class)
+    }
+
+    fn cancel_read(&mut self, read: ReadId) {
+        self.reader.cancel(read);
+    }
+
+    fn closed(&self) -> &[ClosedGeneration] {
+        &self.closed
+    }
+
+    fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {
+        self.trimmer.request(ledger, keep_from);
+    }
+
+    fn request_roll(&mut self) {
+        self.roller.request();
+    }
+}

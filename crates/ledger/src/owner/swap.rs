@@ -1,0 +1,96 @@
+//! A compare-and-swap of the shard record, repeated until its outcome is known.
+//!
+//! A request without an answer may still apply at any later time. Repeating the *same* swap settles
+//! it: only one copy can match the revision, and the record then names the swap that wrote it.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::Env;
+use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
+use crate::{ClosedGeneration, OpenGeneration, Revision, ShardId, ShardRecord, SwapId, Time, Versioned};
+
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+pub(super) struct PendingSwap {
+    swap: Swap,
+    attempt: Attempt,
+}
+
+#[derive(Debug)]
+enum Attempt {
+    InFlight(MetaId),
+    Due(Time),
+}
+
+pub(super) enum Outcome {
+    Applied { record: Versioned<ShardRecord>, closed: Option<ClosedGeneration> },
+    Lost(Option<Versioned<ShardRecord>>),
+    Unknown,
+}
+
+impl PendingSwap {
+    pub fn start(
+        shard: ShardId,
+        expected: Revision,
+        mut record: ShardRecord,
+        closed: Option<ClosedGeneration>,
+        env: &mut Env,
+    ) -> Self {
+        record.written_by = SwapId(env.rng.random());
+        let mut pending =
+            Self { swap: Swap { shard, expected, record, closed }, attempt: Attempt::Due(env.now.time) };
+        pending.flush(env);
+        pending
+    }
+
+    /// Closes the open generation of `current`, if it has one, and opens the next on the best seats to be
+    /// had. `None` while too few nodes are alive.
+    pub fn open_next(
+        shard: ShardId,
+        current: &Versioned<ShardRecord>,
+        closed: Option<ClosedGeneration>,
+        env: &mut Env,
+    ) -> Option<Self> {
+        let id = current.value.open.as_ref().map(|open| open.id).unwrap_or_default().next();
+        let open = Some(OpenGeneration { id, seats: env.choose_seats()? });
+        Some(Self::start(shard, current.revision, ShardRecord { open, ..current.value.clone() }, closed, env))
+    }
+
+    pub fn flush(&mut self, env: &mut Env) {
+        if self.deadline() <= env.now.time {
+            let request = MetaRequest::Swap(self.swap.clone());
+            self.attempt = Attempt::InFlight(env.ask_meta(Some(self.swap.shard), request));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        match self.attempt {
+            Attempt::InFlight(_) => Time::NEVER,
+            Attempt::Due(time) => time,
+        }
+    }
+
+    pub fn awaits(&self, id: MetaId) -> bool {
+        matches!(self.attempt, Attempt::InFlight(awaited) if awaited == id)
+    }
+
+    pub fn on_reply(&mut self, reply: MetaReply, env: &Env) -> Outcome {
+        let revision = match reply {
+            MetaReply::Swapped(revision) => revision,
+            MetaReply::Shard(Some(found)) if found.value == self.swap.record => {
+                probe::reached("swap: an earlier attempt had applied");
+                found.revision
+            }
+            MetaReply::Shard(found) => return Outcome::Lost(found),
+            _ => {
+                self.attempt = Attempt::Due(env.now.time + RETRY_AFTER);
+                return Outcome::Unknown;
+            }
+        };
+        let record = Versioned { revision, value: self.swap.record.clone() };
+        Outcome::Applied { record, closed: self.swap.closed.take() }
+    }
+}

@@ -1,0 +1,342 @@
+//! Writing one generation: send each entry to its write set, and confirm in order.
+//!
+//! An entry is confirmed when Qa seats have synced it and every earlier ticket is confirmed. A barrier
+//! is a ticket without an entry, so "stored" and "still the owner" are one mechanism.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use probe::Bug;
+use rustc_hash::FxHashMap;
+
+use super::{Env, Health, Node};
+use crate::log::{LogEvent, Ticket};
+use crate::protocol::Append;
+use crate::{
+    Entry, EntryId, Epoch, Extent, LedgerId, OpenGeneration, Payload, Position, Replication, Seat, SeatSet,
+    ShardId, Time,
+};
+
+/// Marks are announced with each heartbeat, and after this much, which bounds what a fence reply holds.
+const ANNOUNCE_BYTES: u64 = 256 << 10;
+/// An append ends with the entry that takes it past this size.
+const APPEND_BYTES: usize = 1 << 20;
+/// A seat that keeps an append this long is slow.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
+/// A live connection loses nothing, so this is a last resort; resending sooner would feed an overload.
+const RESEND_AFTER: Duration = Duration::from_secs(4);
+
+#[derive(Debug)]
+struct Pending {
+    /// `None` for a barrier.
+    entry: Option<Entry>,
+    write_set: SeatSet,
+    taken_by: SeatSet,
+}
+
+#[derive(Debug, Default)]
+struct Ledger {
+    next_entry: EntryId,
+    mark: Extent,
+    mark_is_news: bool,
+}
+
+#[derive(Debug, Default)]
+struct SeatProgress {
+    /// The node's connection on which everything before `unsent` went out.
+    connection: u64,
+    unsent: Ticket,
+    /// The end of each append that awaits its reply, and when it left.
+    unanswered: VecDeque<(Ticket, Time)>,
+    /// It may lack confirmed entries. Only closing the generation lets it fetch them.
+    has_holes: bool,
+    /// It refused entries, and gets no more before the next heartbeat.
+    resting: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Writer {
+    shard: ShardId,
+    epoch: Epoch,
+    generation: OpenGeneration,
+    replication: Replication,
+    progress: Vec<SeatProgress>,
+    /// Unconfirmed tickets, from `first_pending` on. The lane bounds their bytes.
+    pending: VecDeque<Pending>,
+    first_pending: Ticket,
+    pending_bytes: usize,
+    /// No ticket from here on has left this process.
+    never_sent: Ticket,
+    ledgers: FxHashMap<LedgerId, Ledger>,
+    new_marks: Vec<LedgerId>,
+    confirmed: Extent,
+    announced_bytes: u64,
+    heartbeat_due: bool,
+}
+
+impl Writer {
+    pub fn new(shard: ShardId, epoch: Epoch, generation: OpenGeneration, replication: Replication) -> Self {
+        Self {
+            shard,
+            epoch,
+            replication: replication.for_seats(generation.seats.len()),
+            progress: generation.seats.iter().map(|_| SeatProgress::default()).collect(),
+            generation,
+            pending: VecDeque::new(),
+            first_pending: Ticket::default(),
+            pending_bytes: 0,
+            never_sent: Ticket::default(),
+            ledgers: FxHashMap::default(),
+            new_marks: Vec::new(),
+            confirmed: Extent::default(),
+            announced_bytes: 0,
+            heartbeat_due: true,
+        }
+    }
+
+    /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
+    pub fn roll_to(&mut self, generation: OpenGeneration) {
+        let old = std::mem::replace(self, Self::new(self.shard, self.epoch, generation, self.replication));
+        self.first_pending = old.first_pending;
+        self.never_sent = old.never_sent;
+        self.progress.iter_mut().for_each(|progress| progress.unsent = old.first_pending);
+        for pending in old.pending {
+            probe::reached("roll: rewrote an unconfirmed ticket");
+            match pending.entry {
+                Some(entry) => self.append(entry.ledger, entry.payload),
+                None => self.push(None, self.replication.all_seats()),
+            };
+        }
+    }
+
+    pub fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
+        let next_entry = &mut self.ledgers.entry(ledger).or_default().next_entry;
+        let id = std::mem::replace(next_entry, *next_entry + 1);
+        self.pending_bytes += payload.bytes.len();
+        self.push(Some(Entry { ledger, id, payload }), self.replication.write_set(ledger, id))
+    }
+
+    pub fn barrier(&mut self) -> Ticket {
+        let end = self.end();
+        if self.never_sent < end && !self.pending.is_empty() {
+            return Ticket(end.0 - 1);
+        }
+        self.push(None, self.replication.all_seats())
+    }
+
+    fn push(&mut self, entry: Option<Entry>, write_set: SeatSet) -> Ticket {
+        let ticket = self.end();
+        let taken_by =
+            if entry.is_none() && probe::planted(Bug::NoBarrier) { write_set } else { SeatSet::EMPTY };
+        self.pending.push_back(Pending { entry, write_set, taken_by });
+        ticket
+    }
+
+    /// Queues what each connected seat has not been sent.
+    pub fn flush(&mut self, env: &mut Env) {
+        let announce = self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= ANNOUNCE_BYTES;
+        let marks = if announce { self.take_new_marks() } else { Vec::new() };
+        for seat in 0..self.progress.len() {
+            let Some(place) = &self.generation.seats[seat] else { continue };
+            let Some(node) = env.nodes.get_mut(&place.node).filter(|node| node.occupies(place)) else {
+                continue;
+            };
+            if self.progress[seat].connection != node.connection() {
+                self.progress[seat].connection = node.connection();
+                self.send_again(seat);
+            }
+            self.send_unsent(seat, node, env.now.time);
+            if announce {
+                let tickets = Ticket::default()..Ticket::default();
+                node.outgoing.appends.push(Append { marks: marks.clone(), ..self.empty_append(tickets) });
+            }
+        }
+        self.never_sent = self.end();
+    }
+
+    fn send_unsent(&mut self, seat: usize, node: &mut Node, now: Time) {
+        let end = self.end();
+        if self.progress[seat].resting {
+            return;
+        }
+        if self.progress[seat].unsent < self.first_pending {
+            self.progress[seat].unsent = self.first_pending;
+            self.progress[seat].has_holes = true;
+        }
+        while self.progress[seat].unsent < end {
+            let start = self.progress[seat].unsent;
+            let mut append = self.empty_append(start..start);
+            let (mut bytes, mut wanted) = (0, false);
+            for pending in self.pending.range(self.index_of(start)..) {
+                append.tickets.end.0 += 1;
+                if pending.write_set.without(pending.taken_by).contains(seat) {
+                    wanted = true;
+                    bytes += pending.entry.as_ref().map_or(0, |entry| entry.payload.bytes.len());
+                    append.entries.extend(pending.entry.clone());
+                }
+                if bytes >= APPEND_BYTES {
+                    break;
+                }
+            }
+            self.progress[seat].unsent = append.tickets.end;
+            if wanted {
+                self.progress[seat].unanswered.push_back((append.tickets.end, now));
+                node.outgoing.appends.push(append);
+            }
+        }
+    }
+
+    /// Forgets what is on its way to the seat.
+    fn send_again(&mut self, seat: usize) {
+        let progress = &mut self.progress[seat];
+        progress.has_holes |= !progress.unanswered.is_empty();
+        progress.unanswered.clear();
+        progress.unsent = progress.unsent.min(self.first_pending);
+    }
+
+    fn empty_append(&self, tickets: Range<Ticket>) -> Append {
+        let (shard, epoch, generation) = (self.shard, self.epoch, self.generation.id);
+        Append { shard, epoch, generation, tickets, entries: Vec::new(), marks: Vec::new() }
+    }
+
+    fn take_new_marks(&mut self) -> Vec<(LedgerId, Extent)> {
+        self.heartbeat_due = false;
+        self.announced_bytes = self.confirmed.bytes;
+        let mark_of = |id| {
+            let ledger = self.ledgers.get_mut(&id).expect("a ledger with a mark exists");
+            ledger.mark_is_news = false;
+            (id, ledger.mark)
+        };
+        self.new_marks.drain(..).map(mark_of).collect()
+    }
+
+    pub fn seat_of(&self, node: &str) -> Option<usize> {
+        self.generation.seats.iter().position(|seat| seat.as_ref().is_some_and(|seat| seat.node == node))
+    }
+
+    /// The seat has synced its share of these tickets.
+    pub fn on_taken(&mut self, seat: usize, tickets: Range<Ticket>) {
+        let unanswered = &mut self.progress[seat].unanswered;
+        if let Some(index) = unanswered.iter().position(|&(end, _)| end == tickets.end) {
+            unanswered.remove(index);
+        }
+        let (start, end) = (self.index_of(tickets.start), self.index_of(tickets.end));
+        for pending in self.pending.range_mut(start.min(end)..end) {
+            if pending.write_set.contains(seat) {
+                pending.taken_by.insert(seat);
+            }
+        }
+    }
+
+    pub fn on_refused(&mut self, seat: usize) {
+        self.send_again(seat);
+        self.progress[seat].resting = true;
+    }
+
+    /// Reports every ticket that has become confirmed.
+    pub fn confirm(&mut self, events: &mut Vec<LogEvent>) {
+        while self.pending.front().is_some_and(|pending| self.has_quorum(pending)) {
+            let ticket = self.first_pending;
+            self.first_pending.0 += 1;
+            let Some(Entry { ledger, id, payload }) =
+                self.pending.pop_front().and_then(|pending| pending.entry)
+            else {
+                events.push(LogEvent::Passed(ticket));
+                continue;
+            };
+            let state = self.ledgers.get_mut(&ledger).expect("an entry's ledger exists");
+            assert_eq!(state.mark.entries, id, "entries are confirmed in order");
+            state.mark.push(&payload);
+            if !std::mem::replace(&mut state.mark_is_news, true) {
+                self.new_marks.push(ledger);
+            }
+            self.confirmed.push(&payload);
+            self.pending_bytes -= payload.bytes.len();
+            let position = Position { generation: self.generation.id, entry: id };
+            events.push(LogEvent::Confirmed { ticket, ledger, position, payload });
+        }
+    }
+
+    fn has_quorum(&self, pending: &Pending) -> bool {
+        match pending.entry {
+            Some(_) => pending.taken_by.len() >= self.replication.ack_quorum(),
+            // A recovery fences a veto quorum of every write set, and no more. Qa seats drawn from
+            // different write sets could all have escaped it.
+            None => self.replication.write_sets().any(|set| self.is_quorum(set, pending.taken_by)),
+        }
+    }
+
+    fn is_quorum(&self, write_set: SeatSet, seats: SeatSet) -> bool {
+        write_set.and(seats).len() >= self.replication.ack_quorum()
+    }
+
+    /// Asks for a heartbeat, and notices the seats that keep appends waiting.
+    pub fn tick(&mut self, env: &mut Env) {
+        self.heartbeat_due = true;
+        for seat in 0..self.progress.len() {
+            self.progress[seat].resting = false;
+            let Some(&(_, sent)) = self.progress[seat].unanswered.front() else { continue };
+            let Some(place) = &self.generation.seats[seat] else { continue };
+            if env.now.time - sent >= SLOW_AFTER && self.seat_health(seat, env) != Health::Down {
+                env.nodes.mark_slow(&place.node, env.now.time);
+            }
+            if env.now.time - sent >= RESEND_AFTER {
+                probe::reached("writer: resent after silence");
+                self.send_again(seat);
+            }
+        }
+    }
+
+    fn seat_health(&self, seat: usize, env: &Env) -> Health {
+        let occupied = |place: &Seat| env.nodes.get(&place.node).filter(|node| node.occupies(place));
+        let node = self.generation.seats[seat].as_ref().and_then(occupied);
+        node.map_or(Health::Down, |node| node.health(env.now.time))
+    }
+
+    /// The sum of the seats' healths in the worst write set. Holes cost a seat one step, so that a fresh
+    /// start on the same node counts as a gain.
+    pub fn health(&self, env: &Env) -> usize {
+        let of = |seat| {
+            (self.seat_health(seat, env) as usize).saturating_sub(self.progress[seat].has_holes.into())
+        };
+        self.replication.write_sets().map(|set| set.iter().map(of).sum()).min().unwrap_or(0)
+    }
+
+    /// Whether every write set has an ack quorum of seats at least this healthy.
+    pub fn has_quorums_of(&self, health: Health, env: &Env) -> bool {
+        let seats = (0..self.progress.len()).filter(|&seat| self.seat_health(seat, env) >= health).collect();
+        self.replication.write_sets().all(|set| self.is_quorum(set, seats))
+    }
+
+    /// Where each ledger ends if the generation is closed now.
+    pub fn marks(&self) -> BTreeMap<LedgerId, Extent> {
+        let written = self.ledgers.iter().filter(|(_, ledger)| ledger.mark.entries > 0);
+        written.map(|(&id, ledger)| (id, ledger.mark)).collect()
+    }
+
+    pub fn generation(&self) -> &OpenGeneration {
+        &self.generation
+    }
+
+    /// All the ledgers together.
+    pub fn confirmed(&self) -> Extent {
+        self.confirmed
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.pending_bytes
+    }
+
+    pub fn oldest_pending(&self) -> Option<Ticket> {
+        (!self.pending.is_empty()).then_some(self.first_pending)
+    }
+
+    fn end(&self) -> Ticket {
+        Ticket(self.first_pending.0 + self.pending.len() as u64)
+    }
+
+    fn index_of(&self, ticket: Ticket) -> usize {
+        ticket.0.saturating_sub(self.first_pending.0).min(self.pending.len() as u64) as usize
+    }
+}
