@@ -1,0 +1,52 @@
+//! The boundary between a lane's decisions and its driver: what comes in, and what goes out.
+
+use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
+use ledger::protocol::{Reply, Request};
+use pulsar_wire::{Body, Command, Frame};
+
+/// A client's connection. A driver never uses an id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// One attempt to connect to a storage node. A lane never uses an id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    ClientOpened(ClientId),
+    Client(ClientId, Frame),
+    /// A connection that was congested can take messages again.
+    ClientDrained(ClientId),
+    /// Not sent for a connection that the lane closed itself.
+    ClientClosed(ClientId),
+    Storage(LinkId, Reply),
+    /// The link failed to connect, broke, or overran its buffer. Not sent for one that the lane closed.
+    LinkClosed(LinkId),
+    Meta(MetaId, MetaReply),
+    Change(Change),
+}
+
+/// The way to the clients. Anything sent to a closed connection is dropped.
+pub trait Clients {
+    fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>);
+
+    /// Whether so much is waiting for this client that it should be sent no more messages. Once this
+    /// has returned true, [`Input::ClientDrained`] follows when there is room.
+    fn is_congested(&mut self, client: ClientId) -> bool;
+
+    /// Closes the connection, after trying to send what is queued.
+    fn close(&mut self, client: ClientId);
+}
+
+/// The way to the rest of the cluster.
+pub trait Peers {
+    /// Requests may follow at once; the driver holds them until the link is up.
+    fn connect(&mut self, link: LinkId, address: &str);
+
+    fn request(&mut self, link: LinkId, request: Request);
+
+    fn disconnect(&mut self, link: LinkId);
+
+    fn meta(&mut self, id: MetaId, request: MetaRequest);
+}

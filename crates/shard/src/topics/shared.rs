@@ -1,0 +1,162 @@
+//! What all the shards of a lane have in common: limits, budgets, counters and what is known of
+//! the clients. The budgets are the lane's, so that memory does not grow with the number of shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::log::Log;
+use ledger::meta::Retention;
+use ledger::{Now, Time};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::port::{ClientId, Clients};
+
+/// Everything that one call on a shard's topics may touch.
+pub struct Context<'a, L: Log, C: Clients> {
+    pub now: Now,
+    pub log: &'a mut L,
+    pub clients: &'a mut C,
+    pub shared: &'a mut Shared,
+}
+
+/// A producer or a consumer, by the id that its connection gave it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Attachment {
+    Producer(u64),
+    Consumer(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TopicTuning {
+    /// What a lane keeps for consumers that are a little behind. Beyond it they read from storage.
+    pub tail_cache_bytes: usize,
+    /// What a lane's reads may hold, fetched or on the way. Beyond it they wait. Backlogs get half.
+    pub read_budget_bytes: usize,
+    /// The size of one read.
+    pub read_bytes: u32,
+    /// How long an ack without a receipt may wait for others to share its write.
+    pub ack_delay_millis: u64,
+    /// A Shared or Key_Shared consumer gets no more while it has this many entries unacked.
+    pub unacked_entries_max: u32,
+    /// A Key_Shared subscription reads no further while this many entries wait for slow consumers.
+    pub parked_entries_max: usize,
+    /// A subscription reads no further while this many of its entries wait for their delivery time.
+    pub delayed_entries_max: usize,
+    /// The least that is written to the state ledger between two snapshots.
+    pub snapshot_gap_bytes: usize,
+    /// A larger write to the state ledger is split over several entries.
+    pub state_entry_bytes: usize,
+    /// How long a connection has to answer a ping before a rival takes its producer or consumer.
+    pub probe_millis: u64,
+    /// How long a producer with a generated name may stay away and still come back.
+    pub producer_memory_seconds: u64,
+    /// How often retention is applied.
+    pub retention_interval_millis: u64,
+}
+
+impl Default for TopicTuning {
+    fn default() -> Self {
+        Self {
+            tail_cache_bytes: 64 << 20,
+            read_budget_bytes: 128 << 20,
+            read_bytes: 1 << 20,
+            ack_delay_millis: 80,
+            unacked_entries_max: 50_000,
+            parked_entries_max: 10_000,
+            delayed_entries_max: 1_000_000,
+            snapshot_gap_bytes: 32 << 10,
+            state_entry_bytes: 512 << 10,
+            probe_millis: 3_000,
+            producer_memory_seconds: 6 * 3600,
+            retention_interval_millis: 5_000,
+        }
+    }
+}
+
+/// Counters since the lane started, then gauges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct TopicStats {
+    pub published_messages: u64,
+    pub published_bytes: u64,
+    /// Sends that were acknowledged without being stored again.
+    pub duplicates: u64,
+    pub delivered_messages: u64,
+    pub delivered_bytes: u64,
+    /// Entries delivered from the tail cache.
+    pub cache_hits: u64,
+    /// Entries delivered after a read from storage.
+    pub cache_misses: u64,
+    pub acks: u64,
+    pub state_bytes: u64,
+    pub snapshots: u64,
+
+    pub topics: usize,
+    pub producers: usize,
+    pub consumers: usize,
+    pub tail_cache_bytes: usize,
+    pub read_bytes: usize,
+}
+
+pub struct Shared {
+    /// Producers and consumers that are no longer attached, or were refused. The lane drains this
+    /// after every call, to drop its routes.
+    pub detached: Vec<(ClientId, Attachment)>,
+    /// Connections that the lane must close, because their clients cannot be told in any other way.
+    pub hang_up: Vec<ClientId>,
+    pub(super) tuning: TopicTuning,
+    pub(super) stats: TopicStats,
+    pub(super) retention: BTreeMap<SmolStr, Retention>,
+    /// When each connection was sent a ping that it has not answered yet.
+    pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
+    plain_clients: BTreeSet<ClientId>,
+}
+
+impl Shared {
+    /// The version that pulsar-rs speaks. It neither resends nor understands a broker's close commands.
+    const PLAIN_PROTOCOL: i32 = 12;
+
+    pub fn new(tuning: TopicTuning) -> Self {
+        Self {
+            detached: Vec::new(),
+            hang_up: Vec::new(),
+            tuning,
+            stats: TopicStats::default(),
+            retention: BTreeMap::new(),
+            unanswered_pings: BTreeMap::new(),
+            plain_clients: BTreeSet::new(),
+        }
+    }
+
+    /// `namespace` is `tenant/namespace`.
+    pub fn set_retention(&mut self, namespace: SmolStr, retention: Option<Retention>) {
+        match retention {
+            Some(retention) => self.retention.insert(namespace, retention),
+            None => self.retention.remove(&namespace),
+        };
+    }
+
+    pub fn stats(&self) -> TopicStats {
+        self.stats
+    }
+
+    pub fn client_connected(&mut self, client: ClientId, protocol_version: i32) {
+        if protocol_version <= Self::PLAIN_PROTOCOL {
+            self.plain_clients.insert(client);
+        }
+    }
+
+    /// The client has answered a ping.
+    pub fn client_ponged(&mut self, client: ClientId) {
+        self.unanswered_pings.remove(&client);
+    }
+
+    pub fn client_closed(&mut self, client: ClientId) {
+        self.plain_clients.remove(&client);
+        self.unanswered_pings.remove(&client);
+    }
+
+    pub(super) fn is_plain(&self, client: ClientId) -> bool {
+        self.plain_clients.contains(&client)
+    }
+}
