@@ -1,1 +1,19 @@
 //! The cluster's records in etcd.
+//!
+//! What each request means is written once, as small transactions on a [`kv::Store`]. Two stores run
+//! them: etcd, behind a [`Client`], and a deterministic [`MemoryStore`] for the simulator.
+
+pub mod broker;
+pub mod cluster;
+mod encoding;
+mod error;
+mod etcd;
+mod feed;
+mod key;
+pub mod kv;
+mod memory;
+mod seats;
+
+pub use error::{Error, Fatal};
+pub use etcd::{Client, Membership};
+pub use memory::MemoryStore;

@@ -1,0 +1,79 @@
+//! What each of a broker's requests means in the store.
+
+use ledger::meta::{MetaReply, MetaRequest, ShardLoad, Swap, Trim};
+use ledger::{ClosedGeneration, ShardRecord};
+
+use crate::kv::{Item, Lease, Op, Store, Txn, revision_of};
+use crate::{Error, key, seats};
+
+/// Carries out a request of the broker `name`, whose record is held by `lease`.
+pub async fn answer(
+    store: &impl Store,
+    name: &str,
+    lease: Option<Lease>,
+    request: MetaRequest,
+) -> Result<MetaReply, Error> {
+    Ok(match request {
+        MetaRequest::ReadShard(shard) => MetaReply::Shard(store.get(key::shard(shard)).await?),
+        MetaRequest::Swap(request) => swap(store, request).await?,
+        MetaRequest::ReadClosed(shard) => {
+            let items = store.list(key::closed_of(shard)).await?;
+            MetaReply::Closed(items.iter().map(Item::decode).collect::<Result<_, _>>()?)
+        }
+        MetaRequest::Trim(request) => trim(store, request).await?,
+        MetaRequest::ReadStorage(node) => {
+            MetaReply::Storage(store.get(key::storage(&node)).await?.map(|record| record.value))
+        }
+        MetaRequest::PublishLoad { lane, loads } => {
+            let key = format!("{}{lane}", key::loads_of(name));
+            store.transact(Txn::of([Op::put_leased(key, &loads, lease)])).await?;
+            MetaReply::Done
+        }
+        MetaRequest::ReadLoads => {
+            let items = store.list(key::LOADS.into()).await?;
+            let lanes: Vec<Vec<ShardLoad>> = items.iter().map(Item::decode).collect::<Result<_, _>>()?;
+            MetaReply::Loads(lanes.concat())
+        }
+        MetaRequest::PublishMoves(moves) => {
+            store.transact(Txn::of([Op::put(key::MOVES.into(), &moves)])).await?;
+            MetaReply::Done
+        }
+    })
+}
+
+async fn swap(store: &impl Store, swap: Swap) -> Result<MetaReply, Error> {
+    let key = key::shard(swap.shard);
+    let close = swap.closed.iter().flat_map(|closed| seats::rewrite(swap.shard, None, closed));
+    let txn = Txn::of(close.chain([Op::put(key.clone(), &swap.record)]))
+        .guarded(key.clone(), swap.expected)
+        .or_else(Op::Get(key));
+    let outcome = store.transact(txn).await?;
+    Ok(if outcome.guards_held {
+        MetaReply::Swapped(outcome.revision)
+    } else {
+        MetaReply::Shard(outcome.record(0)?)
+    })
+}
+
+/// Repair edits the same record, so a trim reads it afresh until its own write wins.
+async fn trim(store: &impl Store, trim: Trim) -> Result<MetaReply, Error> {
+    let (shard_key, closed_key) = (key::shard(trim.shard), key::closed(trim.shard, trim.generation));
+    loop {
+        let read = store.transact(Txn::of([shard_key.clone(), closed_key.clone()].map(Op::Get))).await?;
+        let shard = read.record::<ShardRecord>(0)?;
+        if shard.as_ref().is_none_or(|shard| shard.value.epoch != trim.epoch) {
+            return Ok(MetaReply::Shard(shard));
+        }
+        let Some(before) = read.record::<ClosedGeneration>(1)? else { return Ok(MetaReply::Done) };
+        let mut after = before.value.clone();
+        for ledger in &trim.ledgers {
+            after.ledgers.remove(ledger);
+        }
+        let txn = Txn::of(seats::rewrite(trim.shard, Some(&before.value), &after))
+            .guarded(shard_key.clone(), revision_of(&shard))
+            .guarded(closed_key.clone(), before.revision);
+        if after == before.value || store.transact(txn).await?.guards_held {
+            return Ok(MetaReply::Done);
+        }
+    }
+}

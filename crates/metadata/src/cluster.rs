@@ -1,0 +1,86 @@
+//! The records that describe a cluster: its settings, its storage nodes and its policies.
+
+use std::collections::BTreeMap;
+
+use ledger::meta::Retention;
+use ledger::{ClusterSettings, NodeName, Revision, StorageRecord, StorageState};
+
+use crate::kv::{Op, Store, Txn, revision_of};
+use crate::{Error, key};
+
+/// Writes a new cluster's settings, unless it has some. Returns those in force.
+pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
+    let txn = Txn::of([Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())])
+        .guarded(key::CLUSTER.into(), Revision::ABSENT)
+        .or_else(Op::Get(key::CLUSTER.into()));
+    let outcome = store.transact(txn).await?;
+    let found = outcome.record(outcome.reads.len() - 1)?;
+    Ok(found.expect("written now or before").value)
+}
+
+/// Announces a started storage node, and returns its record. What an operator said of a disk outlives
+/// a restart, so the state is not the node's to choose: a known disk keeps it, and a new one is active.
+pub async fn register_storage(
+    store: &impl Store,
+    name: &str,
+    record: StorageRecord,
+) -> Result<StorageRecord, Error> {
+    let registered = update_storage(store, name, |known| {
+        let state = known.filter(|known| known.disk == record.disk).map(|known| known.state);
+        Some(StorageRecord { state: state.unwrap_or(StorageState::Active), ..record.clone() })
+    });
+    Ok(registered.await?.expect("always written"))
+}
+
+/// Returns the record as it now stands, or `None` if no such node ever registered. A lost disk stays
+/// lost, because a recovery may already have counted on that.
+pub async fn set_storage_state(
+    store: &impl Store,
+    name: &str,
+    state: StorageState,
+) -> Result<Option<StorageRecord>, Error> {
+    update_storage(store, name, |known| {
+        known.map(
+            |known| if known.state == StorageState::Lost { known } else { StorageRecord { state, ..known } },
+        )
+    })
+    .await
+}
+
+async fn update_storage(
+    store: &impl Store,
+    name: &str,
+    update: impl Fn(Option<StorageRecord>) -> Option<StorageRecord>,
+) -> Result<Option<StorageRecord>, Error> {
+    loop {
+        let known = store.get(key::storage(name)).await?;
+        let revision = revision_of(&known);
+        let Some(record) = update(known.map(|known| known.value)) else { return Ok(None) };
+        let txn = Txn::of([Op::put(key::storage(name), &record)]).guarded(key::storage(name), revision);
+        if store.transact(txn).await?.guards_held {
+            return Ok(Some(record));
+        }
+    }
+}
+
+pub async fn storage_nodes(store: &impl Store) -> Result<BTreeMap<NodeName, StorageRecord>, Error> {
+    let items = store.list(key::STORAGE.into()).await?;
+    items.iter().map(|item| Ok((item.key[key::STORAGE.len()..].into(), item.decode()?))).collect()
+}
+
+pub async fn retention(store: &impl Store, namespace: &str) -> Result<Option<Retention>, Error> {
+    Ok(store.get(key::retention(namespace)).await?.map(|record| record.value))
+}
+
+pub async fn set_retention(
+    store: &impl Store,
+    namespace: &str,
+    retention: Option<Retention>,
+) -> Result<(), Error> {
+    let key = key::retention(namespace);
+    let op = match retention {
+        Some(retention) => Op::put(key, &retention),
+        None => Op::Delete(key),
+    };
+    store.transact(Txn::of([op])).await.map(drop)
+}

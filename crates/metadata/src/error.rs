@@ -1,0 +1,38 @@
+//! The two ways in which a request can fail: ask again, or stop.
+
+use ledger::{ClusterId, Revision};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request may have applied, or may apply at any later time.
+    #[error("the metadata store did not answer: {0}")]
+    Unknown(String),
+    #[error(transparent)]
+    Fatal(#[from] Fatal),
+}
+
+/// The metadata cannot be trusted. A node that went on might delete or overwrite data, so it stops.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fatal {
+    #[error("cannot use the etcd endpoints: {0}; give a list like [\"http://host:2379\"]")]
+    Endpoints(String),
+    #[error(
+        "the metadata store is empty, but this node belongs to cluster {ours}; \
+         check the `etcd` setting, or bring back the etcd members that have the data"
+    )]
+    Empty { ours: ClusterId },
+    #[error(
+        "the metadata store belongs to cluster {theirs}, but this node belongs to {ours}; \
+         check the `etcd` setting, or bring back the etcd members that have the data"
+    )]
+    Foreign { ours: ClusterId, theirs: ClusterId },
+    #[error(
+        "the metadata has gone backwards, from revision {seen} to {found}; \
+         bring back the etcd members that have the newest data"
+    )]
+    Backwards { seen: Revision, found: Revision },
+    #[error("the record {key} has format {found}, but this program reads only format {known}; upgrade it")]
+    Format { key: String, found: u8, known: u8 },
+    #[error("the record {key} is malformed ({reason}); does another program write under /ledgerline/?")]
+    Malformed { key: String, reason: String },
+}

@@ -1,0 +1,133 @@
+//! Many small transactions in one of etcd's, each with its own guards and its own outcome.
+//!
+//! The whole is guarded too: it does nothing unless the store is our cluster's, and at least as recent as
+//! we have ever seen it. So no write reaches metadata that is empty, foreign or has gone backwards.
+
+use std::collections::BTreeSet;
+
+use etcd_client::{Compare, CompareOp, TxnOp, TxnOpResponse, TxnResponse};
+use ledger::{ClusterSettings, Revision};
+
+use super::wire;
+use crate::encoding::encode;
+use crate::kv::{Op, Outcome, Txn};
+use crate::{Fatal, key};
+
+/// etcd's default limit, which counts a transaction's operations plus those of its largest child.
+const OPS_MAX: usize = 128;
+/// Well under etcd's default limit of 1.5 MiB.
+const BYTES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Batch {
+    txns: Vec<Txn>,
+    ops: usize,
+    largest_child: usize,
+    bytes: usize,
+    written: BTreeSet<String>,
+    guarded: BTreeSet<String>,
+    leased: bool,
+}
+
+impl Batch {
+    /// An empty batch has room for anything.
+    pub fn has_room_for(&self, txn: &Txn) -> bool {
+        let (ops, child) = size(txn);
+        let clock_op = 1;
+        let fits = clock_op + self.ops + ops + self.largest_child.max(child) <= OPS_MAX
+            && self.bytes + bytes(txn) <= BYTES_MAX;
+        // etcd judges every guard before it runs any operation, and refuses two writes of one key.
+        let clashes = txn.written_keys().any(|key| self.written.contains(key) || self.guarded.contains(key))
+            || txn.guards.iter().any(|(key, _)| self.written.contains(key));
+        // An expired lease fails the whole batch, and must not take a swap with it.
+        self.txns.is_empty() || (fits && !clashes && self.leased == is_leased(txn))
+    }
+
+    pub fn push(&mut self, txn: Txn) {
+        let (ops, child) = size(&txn);
+        self.ops += ops;
+        self.largest_child = self.largest_child.max(child);
+        self.bytes += bytes(&txn);
+        self.written.extend(txn.written_keys().map(String::from));
+        self.guarded.extend(txn.guards.iter().map(|(key, _)| key.clone()));
+        self.leased = is_leased(&txn);
+        self.txns.push(txn);
+    }
+
+    pub fn writes(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    /// `seen` is a revision that the clock is known to have reached.
+    pub fn request(&self, settings: &ClusterSettings, seen: Revision) -> etcd_client::Txn {
+        let clock = if self.writes() { Op::put(key::CLOCK.into(), &()) } else { Op::Get(key::CLOCK.into()) };
+        let mut ops = vec![wire::op(&clock)];
+        for txn in &self.txns {
+            // Left flat, a batch of reads is served without a write to etcd's log.
+            if txn.guards.is_empty() {
+                ops.extend(txn.then.iter().map(wire::op));
+            } else {
+                ops.push(TxnOp::txn(wire::txn(txn)));
+            }
+        }
+        etcd_client::Txn::new()
+            .when([
+                Compare::value(key::CLUSTER, CompareOp::Equal, encode(settings)),
+                Compare::mod_revision(key::CLOCK, CompareOp::Greater, seen.0 as i64 - 1),
+            ])
+            .and_then(ops)
+            .or_else([key::CLOCK, key::CLUSTER].map(|key| TxnOp::get(key, None)))
+    }
+
+    /// The clock's revision, and each transaction's outcome.
+    pub fn outcomes(
+        &self,
+        response: &TxnResponse,
+        settings: &ClusterSettings,
+        seen: Revision,
+    ) -> Result<(Revision, Vec<Outcome>), Fatal> {
+        let revision = wire::revision(response);
+        let mut responses = response.op_responses().into_iter();
+        let clock = wire::outcome(true, responses.next(), revision);
+        let clock = clock.reads.concat().first().map_or(Revision::ABSENT, |clock| clock.revision);
+        if !response.succeeded() {
+            let ours = settings.id;
+            return Err(match wire::outcome(true, responses, revision).record::<ClusterSettings>(0)? {
+                None => Fatal::Empty { ours },
+                Some(found) if found.value != *settings => Fatal::Foreign { ours, theirs: found.value.id },
+                Some(_) => Fatal::Backwards { seen, found: clock },
+            });
+        }
+        let outcome = |txn: &Txn| {
+            if txn.guards.is_empty() {
+                return wire::outcome(true, responses.by_ref().take(txn.then.len()), revision);
+            }
+            let Some(TxnOpResponse::Txn(child)) = responses.next() else {
+                unreachable!("etcd answers each operation in kind");
+            };
+            wire::outcome(child.succeeded(), child.op_responses(), revision)
+        };
+        Ok((if self.writes() { revision } else { clock }, self.txns.iter().map(outcome).collect()))
+    }
+}
+
+/// The operations that it adds to the batch, and those that it has as a child.
+fn size(txn: &Txn) -> (usize, usize) {
+    if txn.guards.is_empty() {
+        (txn.then.len(), 0)
+    } else {
+        (1, txn.guards.len().max(txn.then.len()).max(txn.otherwise.len()))
+    }
+}
+
+fn bytes(txn: &Txn) -> usize {
+    let op = |op: &Op| match op {
+        Op::Put { key, value, .. } => key.len() + value.len(),
+        Op::Get(key) | Op::List(key) | Op::Delete(key) => key.len(),
+    };
+    txn.ops().map(op).sum()
+}
+
+fn is_leased(txn: &Txn) -> bool {
+    txn.ops().any(|op| matches!(op, Op::Put { lease: Some(_), .. }))
+}

@@ -1,0 +1,197 @@
+//! A handle on one cluster's metadata in etcd.
+//!
+//! Nothing waits for a batch to fill: a batch is whatever queued up while earlier ones were in flight.
+//! A write is sent once, because only its author knows what a second try would mean.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use ledger::{ClusterId, ClusterSettings, Revision, StorageRecord};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+
+use super::batch::Batch;
+use super::endpoints::Endpoints;
+use crate::kv::{Outcome, Store, Txn};
+use crate::{Error, Fatal, cluster, key};
+
+/// Of reads, and again of writes. When it is full, callers wait.
+const QUEUE_MAX: usize = 4096;
+const BATCHES_IN_FLIGHT: usize = 2;
+const RETRY: Duration = Duration::from_millis(50);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
+type Answer = oneshot::Sender<Result<Outcome, Error>>;
+
+#[derive(Clone)]
+pub struct Client {
+    pub(super) shared: Arc<Shared>,
+    // Apart, so that reads wait for no fsync, and swaps for no long list.
+    reads: mpsc::Sender<(Txn, Answer)>,
+    writes: mpsc::Sender<(Txn, Answer)>,
+}
+
+pub(super) struct Shared {
+    pub endpoints: Endpoints,
+    settings: ClusterSettings,
+    /// The highest revision at which the clock was seen.
+    seen: AtomicU64,
+    fatal: watch::Sender<Option<Fatal>>,
+    transactions: AtomicU64,
+}
+
+impl Client {
+    /// Waits until etcd answers. A node that has data gives the cluster that it `belongs_to`, and is
+    /// refused by any other store; one that has none waits for a cluster to be created.
+    pub async fn connect(urls: &[String], belongs_to: Option<ClusterId>) -> Result<Self, Fatal> {
+        let endpoints = Endpoints::new(urls).await?;
+        let settings = persist("reading the cluster's settings", || async {
+            match (endpoints.get::<ClusterSettings>(key::CLUSTER.into()).await?, belongs_to) {
+                (Some(found), Some(ours)) if found.value.id != ours => {
+                    Err(Fatal::Foreign { ours, theirs: found.value.id }.into())
+                }
+                (Some(found), _) => Ok(found.value),
+                (None, Some(ours)) => Err(Fatal::Empty { ours }.into()),
+                (None, None) => {
+                    Err(Error::Unknown("it holds no cluster; `ledgerline meta` creates one".into()))
+                }
+            }
+        });
+        let settings = settings.await?;
+        Ok(Self::start(endpoints, settings))
+    }
+
+    /// Waits until etcd answers, and creates a cluster there unless it has one.
+    pub async fn create(urls: &[String], settings: ClusterSettings) -> Result<Self, Fatal> {
+        let endpoints = Endpoints::new(urls).await?;
+        let settings = persist("creating the cluster", || cluster::create(&endpoints, settings)).await?;
+        Ok(Self::start(endpoints, settings))
+    }
+
+    fn start(endpoints: Endpoints, settings: ClusterSettings) -> Self {
+        let (seen, fatal, transactions) = Default::default();
+        let shared = Arc::new(Shared { endpoints, settings, seen, fatal, transactions });
+        let [reads, writes] = [(); 2].map(|()| {
+            let (sender, queue) = mpsc::channel(QUEUE_MAX);
+            tokio::spawn(send_batches(shared.clone(), queue));
+            sender
+        });
+        Self { shared, reads, writes }
+    }
+
+    pub fn settings(&self) -> ClusterSettings {
+        self.shared.settings
+    }
+
+    /// How many transactions this client has sent to etcd.
+    pub fn transactions(&self) -> u64 {
+        self.shared.transactions.load(Ordering::Relaxed)
+    }
+
+    /// Waits until the metadata proves untrustworthy. From then on every request fails.
+    pub async fn fatal(&self) -> Fatal {
+        let mut fatal = self.shared.fatal.subscribe();
+        let found = fatal.wait_for(Option::is_some).await.expect("the sender lives in `self`");
+        found.clone().expect("waited for")
+    }
+
+    /// Keeps trying until it has [registered](cluster::register_storage) the node.
+    pub async fn register_storage(&self, name: &str, record: StorageRecord) -> Result<StorageRecord, Fatal> {
+        persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
+    }
+
+    /// Passes a fatal error on to [`Self::fatal`].
+    pub(super) fn report(&self, error: &Error) {
+        self.shared.report(error);
+    }
+}
+
+impl Store for Client {
+    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        let stopped = || Error::Unknown("this process is stopping".into());
+        let queue = if txn.writes() { &self.writes } else { &self.reads };
+        let (answer, answered) = oneshot::channel();
+        queue.send((txn, answer)).await.map_err(|_| stopped())?;
+        answered.await.map_err(|_| stopped())?
+    }
+}
+
+async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answer)>) {
+    let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+    let mut next = queue.recv().await;
+    while next.is_some() {
+        let permit = in_flight.clone().acquire_owned().await;
+        let (mut batch, mut answers) = (Batch::default(), Vec::new());
+        while let Some((txn, answer)) = next.take_if(|(txn, _)| batch.has_room_for(txn)) {
+            batch.push(txn);
+            answers.push(answer);
+            next = queue.try_recv().ok();
+        }
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            let outcomes = match shared.send(&batch).await {
+                Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
+                Err(error) => {
+                    shared.report(&error);
+                    vec![Err(error); answers.len()]
+                }
+            };
+            for (answer, outcome) in answers.into_iter().zip(outcomes) {
+                let _ = answer.send(outcome);
+            }
+            drop(permit);
+        });
+        if next.is_none() {
+            next = queue.recv().await;
+        }
+    }
+}
+
+impl Shared {
+    async fn send(&self, batch: &Batch) -> Result<Vec<Outcome>, Error> {
+        let mut tries = if batch.writes() { 1 } else { self.endpoints.len() };
+        loop {
+            if let Some(fatal) = self.fatal.borrow().clone() {
+                return Err(fatal.into());
+            }
+            let seen = Revision(self.seen.load(Ordering::Relaxed));
+            self.transactions.fetch_add(1, Ordering::Relaxed);
+            tries -= 1;
+            match self.endpoints.send(batch.request(&self.settings, seen)).await {
+                Ok(response) => {
+                    let (clock, outcomes) = batch.outcomes(&response, &self.settings, seen)?;
+                    self.seen.fetch_max(clock.0, Ordering::Relaxed);
+                    return Ok(outcomes);
+                }
+                Err(error) if tries == 0 => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn report(&self, error: &Error) {
+        if let Error::Fatal(fatal) = error {
+            self.fatal.send_modify(|first| *first = first.take().or(Some(fatal.clone())));
+        }
+    }
+}
+
+/// Repeats a request that is safe to repeat until it is answered.
+pub(super) async fn persist<T, F>(doing: &str, request: impl Fn() -> F) -> Result<T, Fatal>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    let mut complain_at = Instant::now() + Duration::from_secs(2);
+    loop {
+        match request().await {
+            Ok(answer) => return Ok(answer),
+            Err(Error::Fatal(fatal)) => return Err(fatal),
+            Err(Error::Unknown(reason)) if Instant::now() >= complain_at => {
+                tracing::warn!(reason, "waiting for etcd: {doing}");
+                complain_at = Instant::now() + COMPLAIN_EVERY;
+            }
+            Err(Error::Unknown(_)) => {}
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}

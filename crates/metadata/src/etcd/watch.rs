@@ -1,0 +1,143 @@
+//! Following the store.
+//!
+//! A watch that breaks, for any reason, starts again from a fresh snapshot. What is watched is small, and
+//! so a compacted history is no special case, and every resumption passes the checks of a read.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use etcd_client::{EventType, WatchOptions, WatchStream};
+use ledger::Revision;
+use ledger::meta::Change;
+
+use super::{Client, wire};
+use crate::feed::{self, Event};
+use crate::kv::{Op, Store, Txn};
+use crate::{Error, Fatal, key};
+
+/// A silent watch looks the same as a frozen member, so a read checks on the member this often.
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(50);
+
+pub(super) enum Update {
+    /// All that is there, and a deletion of whatever has gone since the last update.
+    Snapshot(Vec<Event>),
+    Events(Vec<Event>),
+    Broken,
+}
+
+impl Client {
+    /// Starts a broker's feed. The first call brings a snapshot that ends in `Following(true)`.
+    pub fn watch(&self, mut deliver: impl FnMut(Vec<Change>) + Send + 'static) {
+        self.follow(key::LIVE.into(), move |update| {
+            deliver(match update {
+                Update::Snapshot(events) => [feed::changes(&events)?, vec![Change::Following(true)]].concat(),
+                Update::Events(events) => feed::changes(&events)?,
+                Update::Broken => vec![Change::Following(false)],
+            });
+            Ok(())
+        });
+    }
+
+    pub(super) fn follow(
+        &self,
+        prefix: String,
+        deliver: impl FnMut(Update) -> Result<(), Fatal> + Send + 'static,
+    ) {
+        let follower =
+            Follower { client: self.clone(), prefix, deliver, keys: BTreeSet::new(), following: false };
+        tokio::spawn(follower.run());
+    }
+
+    async fn probe(&self) -> Error {
+        loop {
+            tokio::time::sleep(PROBE_EVERY).await;
+            if let Err(error) = self.transact(Txn::default()).await {
+                return error;
+            }
+        }
+    }
+}
+
+struct Follower<F> {
+    client: Client,
+    prefix: String,
+    deliver: F,
+    keys: BTreeSet<String>,
+    following: bool,
+}
+
+impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
+    async fn run(mut self) {
+        loop {
+            let Err(error) = self.follow().await;
+            if std::mem::take(&mut self.following) {
+                tracing::info!(%error, "the watch on {} broke", self.prefix);
+                let _ = (self.deliver)(Update::Broken);
+            } else {
+                tokio::time::sleep(RETRY).await;
+            }
+            if let Error::Fatal(_) = error {
+                return self.client.report(&error);
+            }
+        }
+    }
+
+    async fn follow(&mut self) -> Result<Infallible, Error> {
+        let client = self.client.clone();
+        let endpoints = &client.shared.endpoints;
+        let mut snapshot = client.transact(Txn::of([Op::List(self.prefix.clone())])).await?;
+        let turn = endpoints.turn();
+        let stream = self.open(snapshot.revision).await?;
+
+        let items = snapshot.reads.swap_remove(0);
+        let before = std::mem::replace(&mut self.keys, items.iter().map(|item| item.key.clone()).collect());
+        let gone = before.difference(&self.keys).cloned().map(Event::Deleted);
+        (self.deliver)(Update::Snapshot(gone.chain(items.into_iter().map(Event::Put)).collect()))?;
+        self.following = true;
+
+        let error = tokio::select! {
+            Err(error) = self.relay(stream) => error,
+            error = client.probe() => error,
+            () = endpoints.given_up(turn) => Error::Unknown("its member has stopped answering".into()),
+        };
+        endpoints.give_up(turn);
+        Err(error)
+    }
+
+    fn open(&self, after: Revision) -> impl Future<Output = Result<WatchStream, Error>> + use<F> {
+        let (client, prefix) = (self.client.clone(), self.prefix.clone());
+        let options = WatchOptions::new().with_prefix().with_start_revision(after.0 as i64 + 1);
+        let open = |member: etcd_client::Client| async move {
+            member.watch_client().max_decoding_message_size(usize::MAX).watch(prefix, Some(options)).await
+        };
+        async move { client.shared.endpoints.call(open).await }
+    }
+
+    async fn relay(&mut self, mut stream: WatchStream) -> Result<Infallible, Error> {
+        loop {
+            let response = stream.message().await.map_err(|error| Error::Unknown(error.to_string()))?;
+            let response = response.filter(|response| !response.canceled());
+            let response = response.ok_or_else(|| Error::Unknown("etcd ended the watch".into()))?;
+            let events: Vec<_> = response.events().iter().filter_map(|event| self.note(event)).collect();
+            if !events.is_empty() {
+                (self.deliver)(Update::Events(events))?;
+            }
+        }
+    }
+
+    fn note(&mut self, event: &etcd_client::Event) -> Option<Event> {
+        let item = wire::item(event.kv()?.clone());
+        Some(match event.event_type() {
+            EventType::Put => {
+                self.keys.insert(item.key.clone());
+                Event::Put(item)
+            }
+            EventType::Delete => {
+                self.keys.remove(&item.key);
+                Event::Deleted(item.key)
+            }
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! Our transactions in etcd's terms, and back.
+
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, TxnOp, TxnOpResponse, TxnResponse};
+use ledger::Revision;
+
+use super::endpoints::Endpoints;
+use crate::Error;
+use crate::kv::{Item, Op, Outcome, Store, Txn};
+
+/// The bare store, with no check of whose it is: for finding that out.
+impl Store for Endpoints {
+    async fn transact(&self, plain: Txn) -> Result<Outcome, Error> {
+        let response = self.send(txn(&plain)).await?;
+        Ok(outcome(response.succeeded(), response.op_responses(), revision(&response)))
+    }
+}
+
+impl Endpoints {
+    pub async fn send(&self, txn: etcd_client::Txn) -> Result<TxnResponse, Error> {
+        self.call(
+            |member| async move { member.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await },
+        )
+        .await
+    }
+}
+
+pub fn txn(txn: &Txn) -> etcd_client::Txn {
+    let guard = |(key, revision): &(String, Revision)| {
+        Compare::mod_revision(key.as_str(), CompareOp::Equal, revision.0 as i64)
+    };
+    etcd_client::Txn::new()
+        .when(txn.guards.iter().map(guard).collect::<Vec<_>>())
+        .and_then(txn.then.iter().map(op).collect::<Vec<_>>())
+        .or_else(txn.otherwise.iter().map(op).collect::<Vec<_>>())
+}
+
+pub fn op(op: &Op) -> TxnOp {
+    match op {
+        Op::Get(key) => TxnOp::get(key.as_str(), None),
+        Op::List(prefix) => TxnOp::get(prefix.as_str(), Some(GetOptions::new().with_prefix())),
+        Op::Put { key, value, lease } => TxnOp::put(
+            key.as_str(),
+            value.as_slice(),
+            lease.map(|lease| PutOptions::new().with_lease(lease.0)),
+        ),
+        Op::Delete(key) => TxnOp::delete(key.as_str(), None),
+    }
+}
+
+pub fn revision(response: &TxnResponse) -> Revision {
+    Revision(response.header().map_or(0, |header| header.revision() as u64))
+}
+
+pub fn outcome(
+    guards_held: bool,
+    responses: impl IntoIterator<Item = TxnOpResponse>,
+    revision: Revision,
+) -> Outcome {
+    let items = |response| match response {
+        TxnOpResponse::Get(mut found) => found.take_kvs().into_iter().map(item).collect(),
+        _ => Vec::new(),
+    };
+    Outcome { revision, guards_held, reads: responses.into_iter().map(items).collect() }
+}
+
+pub fn item(found: KeyValue) -> Item {
+    let revision = Revision(found.mod_revision() as u64);
+    let (key, value) = found.into_key_value();
+    Item { key: String::from_utf8_lossy(&key).into_owned(), value, revision }
+}

@@ -1,0 +1,48 @@
+//! From what a watch sees to what a broker hears.
+
+use ledger::ShardId;
+use ledger::meta::Change;
+
+use crate::kv::Item;
+use crate::{Fatal, key};
+
+/// One write to the store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Put(Item),
+    Deleted(String),
+}
+
+impl Event {
+    pub fn key(&self) -> &str {
+        match self {
+            Self::Put(Item { key, .. }) | Self::Deleted(key) => key,
+        }
+    }
+
+    /// `None` for a key that is none of a broker's business.
+    pub fn change(&self) -> Result<Option<Change>, Fatal> {
+        let item = match self {
+            Self::Put(item) => Some(item),
+            Self::Deleted(_) => None,
+        };
+        let under = |prefix| self.key().strip_prefix(prefix);
+        Ok(if let Some(shard) = under(key::SHARDS).and_then(|number| number.parse().ok()) {
+            item.map(Item::versioned).transpose()?.map(|record| Change::Shard(ShardId(shard), record))
+        } else if let Some(name) = under(key::BROKERS) {
+            Some(Change::Broker(name.into(), item.map(Item::decode).transpose()?))
+        } else if let Some(name) = under(key::STORAGE) {
+            Some(Change::Storage(name.into(), item.map(Item::decode).transpose()?))
+        } else if let Some(namespace) = under(key::RETENTION) {
+            Some(Change::Retention(namespace.into(), item.map(Item::decode).transpose()?))
+        } else if self.key() == key::MOVES {
+            Some(Change::Moves(item.map(Item::decode).transpose()?.unwrap_or_default()))
+        } else {
+            None
+        })
+    }
+}
+
+pub fn changes<'a>(events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<Change>, Fatal> {
+    events.into_iter().filter_map(|event| event.change().transpose()).collect()
+}

@@ -1,0 +1,56 @@
+//! Where each record lives. Numbers have a fixed width, so that keys sort as the numbers do.
+
+use ledger::{GenerationId, ShardId};
+
+/// The cluster's settings.
+pub const CLUSTER: &str = "/ledgerline/cluster";
+/// Rewritten by every write, so that its revision tells how recent the whole store is.
+pub const CLOCK: &str = "/ledgerline/clock";
+
+/// All that brokers watch. It stays small however much data the cluster keeps.
+pub const LIVE: &str = "/ledgerline/live/";
+pub const SHARDS: &str = "/ledgerline/live/shard/";
+pub const BROKERS: &str = "/ledgerline/live/broker/";
+pub const STORAGE: &str = "/ledgerline/live/storage/";
+pub const RETENTION: &str = "/ledgerline/live/retention/";
+pub const MOVES: &str = "/ledgerline/live/moves";
+
+pub const LOADS: &str = "/ledgerline/load/";
+const CLOSED: &str = "/ledgerline/closed/";
+const SEATS: &str = "/ledgerline/seat/";
+
+pub fn shard(shard: ShardId) -> String {
+    format!("{SHARDS}{:010}", shard.0)
+}
+
+pub fn broker(name: &str) -> String {
+    format!("{BROKERS}{name}")
+}
+
+pub fn storage(name: &str) -> String {
+    format!("{STORAGE}{name}")
+}
+
+pub fn retention(namespace: &str) -> String {
+    format!("{RETENTION}{namespace}")
+}
+
+pub fn loads_of(broker: &str) -> String {
+    format!("{LOADS}{broker}/")
+}
+
+pub fn closed_of(shard: ShardId) -> String {
+    format!("{CLOSED}{:010}/", shard.0)
+}
+
+pub fn closed(shard: ShardId, generation: GenerationId) -> String {
+    format!("{}{:020}", closed_of(shard), generation.0)
+}
+
+pub fn seats_of(node: &str) -> String {
+    format!("{SEATS}{node}/")
+}
+
+pub fn seat(node: &str, shard: ShardId, generation: GenerationId) -> String {
+    format!("{}{:010}/{:020}", seats_of(node), shard.0, generation.0)
+}

@@ -1,0 +1,113 @@
+//! The little that is asked of a store: linearizable transactions, guarded by revisions.
+
+use ledger::{Revision, Versioned};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::encoding::encode;
+use crate::{Error, Fatal};
+
+pub trait Store {
+    fn transact(&self, txn: Txn) -> impl Future<Output = Result<Outcome, Error>>;
+
+    /// Reads one record.
+    fn get<T: DeserializeOwned>(
+        &self,
+        key: String,
+    ) -> impl Future<Output = Result<Option<Versioned<T>>, Error>> {
+        async { Ok(self.transact(Txn::of([Op::Get(key)])).await?.record(0)?) }
+    }
+
+    /// Reads every record under a prefix, in the order of their keys.
+    fn list(&self, prefix: String) -> impl Future<Output = Result<Vec<Item>, Error>> {
+        async { Ok(self.transact(Txn::of([Op::List(prefix)])).await?.reads.swap_remove(0)) }
+    }
+}
+
+/// Runs `then` if every guarded key is at its revision, and `otherwise` if not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Txn {
+    pub guards: Vec<(String, Revision)>,
+    pub then: Vec<Op>,
+    pub otherwise: Vec<Op>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Op {
+    Get(String),
+    List(String),
+    Put { key: String, value: Vec<u8>, lease: Option<Lease> },
+    Delete(String),
+}
+
+/// A record put with a lease vanishes when the lease ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lease(pub i64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The store's revision afterwards, which is also that of all that was written.
+    pub revision: Revision,
+    pub guards_held: bool,
+    /// What each operation found; nothing for a write.
+    pub reads: Vec<Vec<Item>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Item {
+    pub key: String,
+    pub value: Vec<u8>,
+    pub revision: Revision,
+}
+
+impl Txn {
+    pub fn of(ops: impl IntoIterator<Item = Op>) -> Self {
+        Self { then: ops.into_iter().collect(), ..Self::default() }
+    }
+
+    pub fn guarded(mut self, key: String, revision: Revision) -> Self {
+        self.guards.push((key, revision));
+        self
+    }
+
+    pub fn or_else(mut self, op: Op) -> Self {
+        self.otherwise.push(op);
+        self
+    }
+
+    pub(crate) fn ops(&self) -> impl Iterator<Item = &Op> {
+        self.then.iter().chain(&self.otherwise)
+    }
+
+    pub(crate) fn written_keys(&self) -> impl Iterator<Item = &str> {
+        self.ops().filter_map(|op| match op {
+            Op::Put { key, .. } | Op::Delete(key) => Some(key.as_str()),
+            Op::Get(_) | Op::List(_) => None,
+        })
+    }
+
+    pub(crate) fn writes(&self) -> bool {
+        self.written_keys().next().is_some()
+    }
+}
+
+impl Op {
+    pub(crate) fn put(key: String, record: &impl Serialize) -> Self {
+        Self::put_leased(key, record, None)
+    }
+
+    pub(crate) fn put_leased(key: String, record: &impl Serialize, lease: Option<Lease>) -> Self {
+        Self::Put { key, value: encode(record), lease }
+    }
+}
+
+impl Outcome {
+    /// What the `Get` at this place in the transaction found.
+    pub(crate) fn record<T: DeserializeOwned>(&self, op: usize) -> Result<Option<Versioned<T>>, Fatal> {
+        self.reads[op].first().map(Item::versioned).transpose()
+    }
+}
+
+pub(crate) fn revision_of<T>(record: &Option<Versioned<T>>) -> Revision {
+    record.as_ref().map_or(Revision::ABSENT, |record| record.revision)
+}

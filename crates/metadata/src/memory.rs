@@ -1,0 +1,127 @@
+//! A metadata store in memory, which passes the same contract tests as etcd.
+//!
+//! It has no clock, thread or randomness, and every request is atomic. Delay and loss are for its
+//! caller to add.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
+use ledger::meta::{Change, MetaReply, MetaRequest, Retention};
+use ledger::{BrokerRecord, ClusterSettings, Revision, StorageRecord, StorageState};
+
+use crate::feed::{self, Event};
+use crate::kv::{Item, Op, Outcome, Store, Txn};
+use crate::{Error, broker, cluster, key};
+
+#[derive(Clone, Debug)]
+pub struct MemoryStore(RefCell<State>);
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    revision: Revision,
+    items: BTreeMap<String, Item>,
+    log: Vec<(Revision, Event)>,
+}
+
+impl MemoryStore {
+    pub fn new(settings: ClusterSettings) -> Self {
+        let store = Self(RefCell::default());
+        at_once(cluster::create(&store, settings));
+        store
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.0.borrow().revision
+    }
+
+    pub fn request(&self, broker: &str, request: MetaRequest) -> MetaReply {
+        at_once(broker::answer(self, broker, None, request))
+    }
+
+    pub fn register_storage(&self, name: &str, record: StorageRecord) -> StorageRecord {
+        at_once(cluster::register_storage(self, name, record))
+    }
+
+    pub fn set_storage_state(&self, name: &str, state: StorageState) -> Option<StorageRecord> {
+        at_once(cluster::set_storage_state(self, name, state))
+    }
+
+    pub fn set_retention(&self, namespace: &str, retention: Option<Retention>) {
+        at_once(cluster::set_retention(self, namespace, retention));
+    }
+
+    pub fn put_broker(&self, name: &str, record: BrokerRecord) {
+        at_once(self.transact(Txn::of([Op::put(key::broker(name), &record)])));
+    }
+
+    /// Ends a broker's lease.
+    pub fn expire_broker(&self, name: &str) {
+        let loads = at_once(self.list(key::loads_of(name))).into_iter().map(|item| item.key);
+        at_once(self.transact(Txn::of(loads.chain([key::broker(name)]).map(Op::Delete))));
+    }
+
+    /// What a broker's watch hears first.
+    pub fn snapshot(&self) -> Vec<Change> {
+        let events: Vec<_> = at_once(self.list(key::LIVE.into())).into_iter().map(Event::Put).collect();
+        let mut changes = feed::changes(&events).expect("this program wrote the records");
+        changes.push(Change::Following(true));
+        changes
+    }
+
+    /// What a broker's watch hears after `revision`, up to the present.
+    pub fn changes_after(&self, revision: Revision) -> Vec<Change> {
+        feed::changes(self.0.borrow().events_after(revision)).expect("this program wrote the records")
+    }
+}
+
+impl Store for MemoryStore {
+    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        Ok(self.0.borrow_mut().apply(txn))
+    }
+}
+
+impl State {
+    fn apply(&mut self, txn: Txn) -> Outcome {
+        let revision_of = |key| self.items.get(key).map_or(Revision::ABSENT, |item: &Item| item.revision);
+        let guards_held = txn.guards.iter().all(|(key, revision)| revision_of(key) == *revision);
+        let next = Revision(self.revision.0 + 1);
+        let ops = if guards_held { txn.then } else { txn.otherwise };
+        let reads = ops.into_iter().map(|op| self.run(op, next)).collect();
+        Outcome { revision: self.revision, guards_held, reads }
+    }
+
+    fn run(&mut self, op: Op, revision: Revision) -> Vec<Item> {
+        let event = match op {
+            Op::Get(key) => return self.items.get(&key).into_iter().cloned().collect(),
+            Op::List(prefix) => {
+                let from = self.items.range(prefix.clone()..).map(|(_, item)| item);
+                return from.take_while(|item| item.key.starts_with(&prefix)).cloned().collect();
+            }
+            Op::Put { key, value, lease: _ } => {
+                let item = Item { key: key.clone(), value, revision };
+                self.items.insert(key, item.clone());
+                Some(Event::Put(item))
+            }
+            Op::Delete(key) => self.items.remove(&key).map(|_| Event::Deleted(key)),
+        };
+        if let Some(event) = event {
+            self.revision = revision;
+            self.log.push((revision, event));
+        }
+        Vec::new()
+    }
+
+    fn events_after(&self, revision: Revision) -> impl Iterator<Item = &Event> {
+        let first = self.log.partition_point(|(at, _)| *at <= revision);
+        self.log[first..].iter().map(|(_, event)| event)
+    }
+}
+
+fn at_once<T>(request: impl Future<Output = Result<T, Error>>) -> T {
+    match pin!(request).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => result.expect("memory answers, and this program wrote the records"),
+        Poll::Pending => unreachable!("memory never waits"),
+    }
+}
