@@ -1,4 +1,8 @@
 //! What a broker decides: ownership, topics, deduplication, subscriptions and dispatch, without I/O.
 
+mod lane;
 pub mod port;
 pub mod topics;
+
+pub use lane::{Counters, Fatal, Lane, LaneConfig, LaneStats, Tuning};
+pub use port::{ClientId, Clients, Input, LinkId, Peers};

@@ -52,6 +52,13 @@ pub struct Nodes {
     changed: bool,
 }
 
+impl Outgoing {
+    pub fn is_empty(&self) -> bool {
+        let no_reads = self.tail_reads.is_empty() && self.backlog_reads.is_empty();
+        self.appends.is_empty() && self.fences.is_empty() && self.copies.is_empty() && no_reads
+    }
+}
+
 impl Node {
     pub fn occupant(&self) -> Option<&Seat> {
         self.occupant.as_ref()

@@ -20,6 +20,7 @@ impl Topics {
         false
     }
     pub fn handle(&mut self, _: ClientId, _: Frame, _: &mut Context<impl Log, impl Clients>) {}
+    pub fn refuse_send(&mut self, _: ClientId, _: u64, _: &mut Context<impl Log, impl Clients>) {}
     pub fn on_log(&mut self, _: LogEvent, _: &mut Context<impl Log, impl Clients>) {}
     pub fn client_closed(&mut self, _: ClientId, _: &mut Context<impl Log, impl Clients>) {}
     pub fn client_drained(&mut self, _: ClientId, _: &mut Context<impl Log, impl Clients>) {}

@@ -1,0 +1,41 @@
+//! What a lane is told when it starts.
+
+use ledger::owner::LogTuning;
+use ledger::{ClusterSettings, Owner};
+use serde::{Deserialize, Serialize};
+
+use crate::topics::TopicTuning;
+
+#[derive(Clone, Debug)]
+pub struct LaneConfig {
+    pub me: Owner,
+    /// Which of the broker's lanes this is.
+    pub lane: u16,
+    pub settings: ClusterSettings,
+    pub tuning: Tuning,
+    /// Must differ between runs of a process, since swaps are recognised by numbers drawn from it.
+    pub seed: u64,
+}
+
+/// Every size is for one lane.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Publishes are not read from their sockets while this much waits to be confirmed.
+    pub unconfirmed_bytes: usize,
+    /// Whether the balancer may move shards.
+    pub balance: bool,
+    pub log: LogTuning,
+    pub topics: TopicTuning,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            unconfirmed_bytes: 32 << 20,
+            balance: true,
+            log: LogTuning::default(),
+            topics: TopicTuning::default(),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! What the lane has heard of the other brokers and of who owns what.
+//!
+//! Any of it may be stale. It steers clients and prompts claims, but every claim is a compare-and-swap,
+//! so a stale view costs time and nothing else.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use ledger::meta::Move;
+use ledger::{BrokerRecord, NodeName, Owner, ShardId, ShardRecord, Time, Versioned};
+use rustc_hash::FxBuildHasher;
+
+/// An accused broker is left out of the order of succession until its lease would have run out.
+const SHUN_FOR: Duration = Duration::from_secs(12);
+
+#[derive(Debug)]
+pub struct Member {
+    pub record: BrokerRecord,
+    /// When the record last changed.
+    pub since: Time,
+    /// When the witnesses last said that it had failed a shard.
+    pub accused_at: Option<Time>,
+    name_hash: u64,
+}
+
+#[derive(Debug)]
+pub struct Known {
+    pub record: Versioned<ShardRecord>,
+    /// When this revision was first seen.
+    pub since: Time,
+}
+
+#[derive(Debug)]
+pub struct Directory {
+    me: Owner,
+    /// Indexed by shard.
+    shards: Vec<Option<Known>>,
+    members: BTreeMap<NodeName, Member>,
+    /// When each broker's record vanished, until it returns.
+    departed: BTreeMap<NodeName, Time>,
+    following_since: Option<Time>,
+    pub moves: Vec<Move>,
+}
+
+impl Directory {
+    pub fn new(me: Owner, shards: u32) -> Self {
+        Self {
+            me,
+            shards: (0..shards).map(|_| None).collect(),
+            members: BTreeMap::new(),
+            departed: BTreeMap::new(),
+            following_since: None,
+            moves: Vec::new(),
+        }
+    }
+
+    pub fn me(&self) -> &Owner {
+        &self.me
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.following_since.is_some()
+    }
+
+    pub fn set_following(&mut self, following: bool, now: Time) {
+        self.following_since = following.then(|| self.following_since.unwrap_or(now));
+    }
+
+    pub fn shard(&self, shard: ShardId) -> Option<&Known> {
+        self.shards.get(shard.0 as usize)?.as_ref()
+    }
+
+    /// Every shard that has a record.
+    pub fn shards(&self) -> impl Iterator<Item = (ShardId, &Known)> {
+        (0..).map(ShardId).zip(&self.shards).filter_map(|(shard, known)| Some((shard, known.as_ref()?)))
+    }
+
+    /// Records arrive by the watch and in replies, in no common order; the newest is kept.
+    pub fn set_shard(&mut self, shard: ShardId, record: Versioned<ShardRecord>, now: Time) {
+        if let Some(known) = self.shards.get_mut(shard.0 as usize)
+            && known.as_ref().is_none_or(|known| known.record.revision < record.revision)
+        {
+            *known = Some(Known { record, since: now });
+        }
+    }
+
+    pub fn set_broker(&mut self, name: NodeName, record: Option<BrokerRecord>, now: Time) {
+        match record {
+            Some(record) if self.members.get(&name).is_some_and(|member| member.record == record) => {}
+            Some(record) => {
+                self.departed.remove(&name);
+                let name_hash = FxBuildHasher.hash_one(name.as_bytes());
+                self.members.insert(name, Member { record, since: now, accused_at: None, name_hash });
+            }
+            None => {
+                if self.members.remove(&name).is_some() {
+                    self.departed.insert(name, now);
+                }
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        for member in self.members.values_mut() {
+            member.accused_at.take_if(|at| now - *at >= SHUN_FOR);
+        }
+        self.departed.retain(|_, since| now - *since < SHUN_FOR);
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members.get(name)
+    }
+
+    /// The record of this very run of the broker.
+    pub fn member(&self, owner: &Owner) -> Option<&Member> {
+        self.named(&owner.name).filter(|member| member.record.incarnation == owner.incarnation)
+    }
+
+    /// For how long, as far as this lane can vouch, a broker has had no record.
+    pub fn absent_for(&self, name: &str, now: Time) -> Duration {
+        let following_since = self.following_since.unwrap_or(now);
+        now - self.departed.get(name).map_or(following_since, |&since| since.max(following_since))
+    }
+
+    pub fn accuse(&mut self, owner: &Owner, now: Time) {
+        if let Some(member) = self.members.get_mut(&owner.name)
+            && member.record.incarnation == owner.incarnation
+            && *owner != self.me
+        {
+            member.accused_at = Some(now);
+        }
+    }
+
+    /// The brokers that can be given shards.
+    pub fn available(&self) -> impl Iterator<Item = (&NodeName, &Member)> {
+        self.members.iter().filter(|(_, member)| !member.record.leaving && member.accused_at.is_none())
+    }
+
+    /// This broker's own record, if it is in a position to claim shards.
+    pub fn claimant(&self) -> Option<&Member> {
+        self.member(&self.me).filter(|member| self.is_following() && !member.record.leaving)
+    }
+
+    /// Every broker can work out a shard's order of succession by itself: it is by a hash of the shard
+    /// and the broker's name, so that a dead broker's shards spread over all the others.
+    fn successors(&self, shard: ShardId) -> impl Iterator<Item = (u64, &Member)> {
+        let owner = self.shard(shard).map(|known| &known.record.value.owner);
+        self.available()
+            .filter(move |(name, member)| {
+                owner.is_none_or(|owner| {
+                    owner.name != **name || owner.incarnation != member.record.incarnation
+                })
+            })
+            .map(move |(_, member)| (member.precedence(shard), member))
+    }
+
+    pub fn first_successor(&self, shard: ShardId) -> Option<&Member> {
+        self.successors(shard).max_by_key(|&(precedence, _)| precedence).map(|(_, member)| member)
+    }
+
+    /// How many successors come before this broker, counting no further than `limit`.
+    pub fn rank(&self, shard: ShardId, limit: usize) -> usize {
+        let mine = self.member(&self.me).map_or(0, |me| me.precedence(shard));
+        self.successors(shard).filter(|&(precedence, _)| precedence > mine).take(limit).count()
+    }
+}
+
+impl Member {
+    fn precedence(&self, shard: ShardId) -> u64 {
+        // SplitMix64's finaliser: every bit of the name and of the shard moves every bit of the result.
+        let mut mixed = self.name_hash.wrapping_add(u64::from(shard.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+}

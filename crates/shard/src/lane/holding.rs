@@ -1,0 +1,110 @@
+//! A shard in this lane's hands, from the claim until it is lost.
+
+use std::time::Duration;
+
+use ledger::owner::{Env, ShardLog, Takeover};
+use ledger::{Epoch, Revision, ShardId, Time};
+
+use super::attach::HeldAttach;
+use super::failover::Reason;
+use crate::topics::Topics;
+
+pub struct Holding {
+    pub shard: ShardId,
+    pub phase: Phase,
+    pub reason: Reason,
+    pub claimed_at: Time,
+    /// The revision that the claim replaced. The store can never rightly show an older one.
+    pub claimed_from: Revision,
+    /// Attaches that came before the shard was ready, in order.
+    pub held: Vec<HeldAttach>,
+    pub is_touched: bool,
+    /// When the lane's earliest timer for this shard is due.
+    pub timer: Time,
+    /// This shard's part of the lane's total.
+    pub unconfirmed_bytes: usize,
+}
+
+pub enum Phase {
+    TakingOver(Box<Takeover>),
+    /// The log has its end, and the topics are reading their state from it.
+    Loading(Open),
+    Serving(Open),
+}
+
+pub struct Open {
+    pub log: Box<ShardLog>,
+    pub topics: Box<Topics>,
+}
+
+impl Open {
+    fn alert(&self) -> Option<String> {
+        self.topics.alerts().next().map(str::to_owned)
+    }
+}
+
+impl Holding {
+    pub fn is_ready(&self) -> bool {
+        matches!(self.phase, Phase::Serving(_))
+    }
+
+    pub fn open(&self) -> Option<&Open> {
+        match &self.phase {
+            Phase::TakingOver(_) => None,
+            Phase::Loading(open) | Phase::Serving(open) => Some(open),
+        }
+    }
+
+    pub fn open_mut(&mut self) -> Option<&mut Open> {
+        match &mut self.phase {
+            Phase::TakingOver(_) => None,
+            Phase::Loading(open) | Phase::Serving(open) => Some(open),
+        }
+    }
+
+    /// `None` until the claim is known to have applied.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match &self.phase {
+            Phase::TakingOver(takeover) => takeover.claimed_epoch(),
+            Phase::Loading(open) | Phase::Serving(open) => Some(open.log.record().value.epoch),
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.phase {
+            Phase::TakingOver(takeover) => takeover.deadline(),
+            Phase::Loading(open) | Phase::Serving(open) => open.log.deadline().min(open.topics.deadline()),
+        }
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        if let Some(open) = self.open_mut() {
+            open.log.tick(env);
+        }
+    }
+
+    pub fn on_health_changed(&mut self, env: &Env) {
+        if let Some(open) = self.open_mut() {
+            open.log.on_health_changed(env);
+        }
+    }
+
+    /// Why the shard has been stuck for longer than `patience`, if it has.
+    pub fn alert(&self, now: Time, patience: Duration) -> Option<String> {
+        let is_overdue = now - self.claimed_at >= patience;
+        match &self.phase {
+            Phase::TakingOver(takeover) => is_overdue.then(|| takeover.obstacle()),
+            Phase::Loading(open) => open.alert().or_else(|| {
+                is_overdue
+                    .then(|| "its state cannot be read; bring back the storage nodes that are down".into())
+            }),
+            Phase::Serving(open) if open.log.stalled_for(now) < patience => open.alert(),
+            Phase::Serving(open) if open.log.is_rolling() => {
+                Some("it was rolling when the metadata store stopped answering".into())
+            }
+            Phase::Serving(_) => {
+                Some("too few storage nodes take its writes; start more, or make room on them".into())
+            }
+        }
+    }
+}

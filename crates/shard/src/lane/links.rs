@@ -1,0 +1,251 @@
+//! The lane's connections to the storage nodes: one for each node and class of work.
+//!
+//! Write links are kept up always, since they are how the lane knows which nodes can take seats. Read
+//! links are opened when there is something to read.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledger::owner::{Env, Node};
+use ledger::protocol::{Append, Class, Hello, Reply, Request, VERSION};
+use ledger::{ClusterId, Incarnation, NodeName, ShardId, StorageRecord, Time};
+use rustc_hash::FxHashMap;
+
+use crate::port::{LinkId, Peers};
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// Keeps the node's free space current, and shows a dead node that has none of this lane's seats.
+const PING_EVERY: Duration = Duration::from_secs(2);
+/// A node that leaves a request unanswered for this long is slow...
+const SLOW_AFTER: Duration = Duration::from_secs(1);
+/// ...and after this long its link is dropped: it may have lost power without closing it.
+const DEAD_AFTER: Duration = Duration::from_secs(4);
+/// A read link may rightly be silent for longer, behind a busy disk.
+const READS_DEAD_AFTER: Duration = Duration::from_secs(10);
+/// A frame ends with the append that takes it past this size.
+const FRAME_BYTES: usize = 2 << 20;
+
+const CLASSES: [Class; 3] = [Class::Write, Class::Tail, Class::Backlog];
+
+#[derive(Debug)]
+struct Link {
+    node: NodeName,
+    class: Class,
+    /// When the first request since the last reply was sent.
+    waiting_since: Option<Time>,
+    pinged_at: Time,
+    /// The shards whose owners the node has been asked to report on.
+    watched: Vec<ShardId>,
+}
+
+#[derive(Debug)]
+pub struct Links {
+    cluster: ClusterId,
+    by_id: FxHashMap<LinkId, Link>,
+    by_node: BTreeMap<NodeName, [Option<LinkId>; CLASSES.len()]>,
+    reconnect_at: Time,
+    opened: u64,
+}
+
+impl Links {
+    pub fn new(cluster: ClusterId) -> Self {
+        Self {
+            cluster,
+            by_id: FxHashMap::default(),
+            by_node: BTreeMap::new(),
+            reconnect_at: Time::NEVER,
+            opened: 0,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.reconnect_at
+    }
+
+    pub fn set_record(
+        &mut self,
+        name: NodeName,
+        record: Option<StorageRecord>,
+        env: &mut Env,
+        out: &mut impl Peers,
+    ) {
+        let answering = env.nodes.get(&name).and_then(Node::occupant).map(|seat| seat.incarnation);
+        let recorded = env.nodes.get(&name).map(|node| node.record.incarnation);
+        let incarnation = record.as_ref().map(|record| record.incarnation);
+        if incarnation != recorded && incarnation != answering || record.is_none() {
+            // The process behind these links has ended, though their sockets may not show it.
+            self.disconnect_node(&name, env, out);
+        }
+        env.nodes.set_record(name, record);
+        self.reconnect_at = env.now.time;
+    }
+
+    /// Deals with what concerns the link itself, and hands on any other reply with its sender.
+    pub fn receive(
+        &mut self,
+        id: LinkId,
+        reply: Reply,
+        env: &mut Env,
+        out: &mut impl Peers,
+    ) -> Option<(NodeName, Reply)> {
+        let link = self.by_id.get_mut(&id)?;
+        link.waiting_since = None;
+        match reply {
+            Reply::Welcome(welcome) if link.class == Class::Write && welcome.seat.node == link.node => {
+                env.nodes.welcomed(welcome);
+            }
+            Reply::Welcome(_) => {}
+            Reply::Unwelcome(reason) => {
+                tracing::warn!(node = %link.node, "a storage node refused this broker: {reason}");
+                self.disconnect(id, env, out);
+            }
+            Reply::Status(status) => env.nodes.set_status(&link.node, status),
+            reply => return Some((link.node.clone(), reply)),
+        }
+        None
+    }
+
+    pub fn closed(&mut self, id: LinkId, env: &mut Env) {
+        let Some(link) = self.by_id.remove(&id) else { return };
+        self.by_node.get_mut(&link.node).expect("a link is listed under its node")[link.class as usize] =
+            None;
+        if link.class == Class::Write {
+            if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
+                tracing::warn!(node = %link.node, "lost the connection to a storage node");
+            }
+            env.nodes.disconnected(&link.node);
+            self.reconnect_at = self.reconnect_at.min(env.now.time + RECONNECT_AFTER);
+        }
+    }
+
+    fn disconnect(&mut self, id: LinkId, env: &mut Env, out: &mut impl Peers) {
+        out.disconnect(id);
+        self.closed(id, env);
+    }
+
+    fn disconnect_node(&mut self, name: &str, env: &mut Env, out: &mut impl Peers) {
+        for id in self.by_node.get(name).copied().into_iter().flatten().flatten() {
+            self.disconnect(id, env, out);
+        }
+    }
+
+    pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
+        let now = env.now.time;
+        for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
+            let Some(link) = self.by_id.get_mut(&id) else { continue };
+            let waited = link.waiting_since.map_or(Duration::ZERO, |since| now - since);
+            if link.class != Class::Write {
+                if waited >= READS_DEAD_AFTER {
+                    self.disconnect(id, env, out);
+                }
+            } else if waited >= DEAD_AFTER {
+                let node = link.node.clone();
+                self.disconnect_node(&node, env, out);
+            } else if waited >= SLOW_AFTER {
+                if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
+                    env.nodes.mark_slow(&link.node, now);
+                }
+            } else if now - link.pinged_at >= PING_EVERY {
+                link.pinged_at = now;
+                self.send(id, Request::Ping, now, out);
+            }
+        }
+    }
+
+    /// Tells each connected node which shards to report on, where that has changed.
+    pub fn watch(&mut self, mut wanted: BTreeMap<&NodeName, Vec<ShardId>>, out: &mut impl Peers) {
+        for (node, ids) in &self.by_node {
+            let Some(id) = ids[Class::Write as usize] else { continue };
+            let link = self.by_id.get_mut(&id).expect("a listed link exists");
+            let shards = wanted.remove(node).unwrap_or_default();
+            if link.watched != shards {
+                link.watched.clone_from(&shards);
+                out.request(id, Request::Watch(shards));
+            }
+        }
+    }
+
+    /// Sends what the shards have queued.
+    pub fn flush(&mut self, env: &mut Env, out: &mut impl Peers) {
+        let now = env.now.time;
+        if self.reconnect_at <= now {
+            self.reconnect_at = Time::NEVER;
+            for (name, node) in env.nodes.iter() {
+                self.open(name, node, Class::Write, now, out);
+            }
+        }
+        for (name, node) in env.nodes.iter_mut().filter(|(_, node)| !node.outgoing.is_empty()) {
+            let outgoing = std::mem::take(&mut node.outgoing);
+            let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { continue };
+            let write = self.open(name, node, Class::Write, now, out);
+            if !outgoing.fences.is_empty() {
+                self.send(write, Request::Fence(outgoing.fences), now, out);
+            }
+            for copy in outgoing.copies {
+                self.send(write, Request::Copy(copy), now, out);
+            }
+            self.send_appends(write, incarnation, outgoing.appends, now, out);
+            for (class, reads) in
+                [(Class::Tail, outgoing.tail_reads), (Class::Backlog, outgoing.backlog_reads)]
+            {
+                if !reads.is_empty() {
+                    let id = self.open(name, node, class, now, out);
+                    self.send(id, Request::Read(reads), now, out);
+                }
+            }
+        }
+    }
+
+    fn send_appends(
+        &mut self,
+        id: LinkId,
+        incarnation: Incarnation,
+        mut rest: Vec<Append>,
+        now: Time,
+        out: &mut impl Peers,
+    ) {
+        while !rest.is_empty() {
+            let mut bytes = 0;
+            let fills_frame = |append: &Append| {
+                bytes += append.entries.iter().map(|entry| entry.payload.bytes.len()).sum::<usize>();
+                bytes >= FRAME_BYTES
+            };
+            let later = rest.iter().position(fills_frame).map(|last| rest.split_off(last + 1));
+            let appends = std::mem::replace(&mut rest, later.unwrap_or_default());
+            self.send(id, Request::Append { incarnation, appends }, now, out);
+        }
+    }
+
+    fn open(
+        &mut self,
+        name: &NodeName,
+        node: &Node,
+        class: Class,
+        now: Time,
+        out: &mut impl Peers,
+    ) -> LinkId {
+        if let Some(id) = self.by_node.get(name).and_then(|ids| ids[class as usize]) {
+            return id;
+        }
+        self.opened += 1;
+        let id = LinkId(self.opened);
+        self.by_node.entry(name.clone()).or_default()[class as usize] = Some(id);
+        self.by_id.insert(
+            id,
+            Link { node: name.clone(), class, waiting_since: None, pinged_at: now, watched: Vec::new() },
+        );
+        out.connect(id, &node.record.address);
+        self.send(
+            id,
+            Request::Hello(Hello { version: VERSION, cluster: self.cluster, node: name.clone(), class }),
+            now,
+            out,
+        );
+        id
+    }
+
+    fn send(&mut self, id: LinkId, request: Request, now: Time, out: &mut impl Peers) {
+        self.by_id.get_mut(&id).expect("requests go to open links").waiting_since.get_or_insert(now);
+        out.request(id, request);
+    }
+}

@@ -1,0 +1,127 @@
+//! Telling a client which broker serves a topic.
+//!
+//! A client that is sent to a frozen broker waits there for half a minute, and one that is refused backs
+//! off. So while a shard is between owners, the lookup is held until there is a good answer.
+
+use std::time::Duration;
+
+use ledger::{ShardId, Time};
+use pulsar_wire::{
+    Command, Lookup, LookupOutcome, LookupResponse, PartitionedMetadata, PartitionedMetadataResponse,
+    PartitionsOutcome, ServerError, TopicName,
+};
+
+use super::directory::Member;
+use super::{HELD_MAX, HOLD_FOR, Lane};
+use crate::port::{ClientId, Clients};
+
+/// A broker is not named for this long after the witnesses last accused it.
+const AVOID_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub struct HeldLookup {
+    client: ClientId,
+    request_id: u64,
+    shard: ShardId,
+    until: Time,
+}
+
+impl Lane {
+    pub(super) fn look_up(&mut self, client: ClientId, lookup: &Lookup, clients: &mut impl Clients) {
+        let request_id = lookup.request_id;
+        match TopicName::parse(&lookup.topic) {
+            Ok(topic) => {
+                let patience = if self.held_lookups.len() < HELD_MAX { HOLD_FOR } else { Duration::ZERO };
+                let until = self.env.now.time + patience;
+                self.answer_or_hold(
+                    HeldLookup { client, request_id, shard: self.shard_of(&topic), until },
+                    clients,
+                );
+            }
+            Err(error) => clients.send(
+                client,
+                &failure(request_id, ServerError::InvalidTopicName, error.to_string()),
+                None,
+            ),
+        }
+    }
+
+    pub(super) fn retry_lookups(&mut self, clients: &mut impl Clients) {
+        for lookup in std::mem::take(&mut self.held_lookups) {
+            self.answer_or_hold(lookup, clients);
+        }
+    }
+
+    fn answer_or_hold(&mut self, lookup: HeldLookup, clients: &mut impl Clients) {
+        let answer = match self.destination(lookup.shard) {
+            Some((outcome, broker)) => LookupResponse {
+                request_id: lookup.request_id,
+                outcome: outcome.into(),
+                broker_url: Some(broker.record.url_for(lookup.shard)),
+                authoritative: outcome == LookupOutcome::Connect,
+                ..Default::default()
+            }
+            .into(),
+            // Any other transient error would make the client close its whole connection.
+            None if lookup.until <= self.env.now.time => failure(
+                lookup.request_id,
+                ServerError::Metadata,
+                "the topic has no owner yet; try again".into(),
+            ),
+            None => return self.held_lookups.push(lookup),
+        };
+        clients.send(lookup.client, &answer, None);
+    }
+
+    fn destination(&self, shard: ShardId) -> Option<(LookupOutcome, &Member)> {
+        let directory = &self.directory;
+        let me = directory.member(directory.me());
+        if self.holding(shard).is_some_and(|holding| holding.epoch().is_some()) {
+            return me.map(|me| (LookupOutcome::Connect, me));
+        }
+        // With a stale view, the best guess is only someone better to ask.
+        let outcome = if directory.is_following() { LookupOutcome::Connect } else { LookupOutcome::Redirect };
+        let Some(known) = directory.shard(shard) else {
+            return directory
+                .first_successor(shard)
+                .filter(|_| directory.is_following())
+                .map(|first| (outcome, first));
+        };
+        let owner = &known.record.value.owner;
+        let is_this_lane =
+            owner == directory.me() && me.is_some_and(|me| shard.lane(me.record.lanes) == self.config.lane);
+        let is_suspect =
+            |member: &Member| member.accused_at.is_some_and(|at| self.env.now.time - at < AVOID_FOR);
+        match directory.member(owner).filter(|member| !is_this_lane && !is_suspect(member)) {
+            Some(owner) => Some((outcome, owner)),
+            // This lane was deposed while cut off from the metadata store, and cannot learn by whom.
+            None if is_this_lane && !directory.is_following() => {
+                directory.first_successor(shard).map(|first| (outcome, first))
+            }
+            None => None,
+        }
+    }
+}
+
+fn failure(request_id: u64, error: ServerError, message: String) -> Command {
+    let outcome = LookupOutcome::Failed.into();
+    LookupResponse {
+        request_id,
+        outcome,
+        error: Some(error.into()),
+        message: Some(message),
+        ..Default::default()
+    }
+    .into()
+}
+
+/// No topic is partitioned.
+pub fn partitions(request: &PartitionedMetadata) -> Command {
+    let mut response = PartitionedMetadataResponse { request_id: request.request_id, ..Default::default() };
+    if let Err(error) = TopicName::parse(&request.topic) {
+        response.outcome = PartitionsOutcome::Failed.into();
+        response.error = Some(ServerError::InvalidTopicName.into());
+        response.message = Some(error.to_string());
+    }
+    response.into()
+}

@@ -1,0 +1,237 @@
+//! One thread's worth of a broker: the shards that it holds, its clients and its storage links.
+//!
+//! A lane shares nothing with the broker's other lanes, so the path of a message takes no lock. Inputs
+//! only mark shards as touched; [`Lane::flush`] then does each shard's work once and sends each storage
+//! node one frame, which is where the cost of a message gets shared across topics.
+
+mod attach;
+mod balancer;
+mod clock;
+mod config;
+mod directory;
+mod failover;
+mod holding;
+mod links;
+mod lookup;
+mod ownership;
+mod plan;
+mod session;
+mod stats;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledger::log::LogEvent;
+use ledger::meta::{Change, MetaId, MetaReply};
+use ledger::owner::Env;
+use ledger::protocol::Reply;
+use ledger::{Now, ShardId, Time};
+use rustc_hash::FxHashMap;
+
+use self::balancer::Balancer;
+use self::clock::AwakeClock;
+pub use self::config::{LaneConfig, Tuning};
+use self::directory::Directory;
+use self::failover::Failover;
+use self::holding::Holding;
+use self::links::Links;
+use self::lookup::HeldLookup;
+use self::session::Sessions;
+pub use self::stats::{Counters, Fatal, LaneStats};
+use crate::port::{Clients, Input, LinkId, Peers};
+use crate::topics::Shared;
+
+/// The pace of heartbeats, and of everything else that needs no precise time.
+const TICK: Duration = Duration::from_millis(250);
+/// How long a lookup or an attach waits for a takeover: within the clients' default operation timeout.
+const HOLD_FOR: Duration = Duration::from_secs(20);
+/// Beyond this many waiting lookups, or attaches to one shard, more are refused.
+const HELD_MAX: usize = 100_000;
+
+pub struct Lane {
+    config: LaneConfig,
+    clock: AwakeClock,
+    next_tick: Time,
+    env: Env,
+    links: Links,
+    directory: Directory,
+    failover: Failover,
+    balancer: Balancer,
+    sessions: Sessions,
+    held_lookups: Vec<HeldLookup>,
+    /// A record has changed that a held lookup may be waiting for.
+    lookups_may_resolve: bool,
+    /// Indexed by shard.
+    holdings: Vec<Option<Box<Holding>>>,
+    /// The shards that have work for the next flush.
+    touched: Vec<ShardId>,
+    timers: BTreeSet<(Time, ShardId)>,
+    shared: Shared,
+    /// Scratch space, empty between calls.
+    events: Vec<LogEvent>,
+    /// Who waits for each metadata reply: a shard, or else the balancer.
+    meta_waiters: FxHashMap<MetaId, Option<ShardId>>,
+    unconfirmed_bytes: usize,
+    alerts: BTreeMap<ShardId, String>,
+    counters: Counters,
+    fatal: Option<Fatal>,
+}
+
+impl Lane {
+    pub fn new(config: LaneConfig, now: Now) -> Self {
+        let settings = config.settings;
+        Self {
+            clock: AwakeClock::new(now.time),
+            next_tick: now.time + TICK,
+            env: Env::new(now, settings.replication, config.tuning.log, config.seed),
+            links: Links::new(settings.id),
+            directory: Directory::new(config.me.clone(), settings.shards),
+            failover: Failover::default(),
+            balancer: Balancer::new(now.time),
+            sessions: Sessions::default(),
+            held_lookups: Vec::new(),
+            lookups_may_resolve: false,
+            holdings: (0..settings.shards).map(|_| None).collect(),
+            touched: Vec::new(),
+            timers: BTreeSet::new(),
+            shared: Shared::new(config.tuning.topics.clone()),
+            events: Vec::new(),
+            meta_waiters: FxHashMap::default(),
+            unconfirmed_bytes: 0,
+            alerts: BTreeMap::new(),
+            counters: Counters::default(),
+            fatal: None,
+            config,
+        }
+    }
+
+    /// Takes one input. Call [`Lane::flush`] after any number of them.
+    pub fn handle(&mut self, now: Now, input: Input, out: &mut (impl Clients + Peers)) {
+        self.env.now = self.clock.read(now);
+        match input {
+            Input::ClientOpened(client) => self.sessions.open(client, self.env.now.time),
+            Input::Client(client, frame) => self.on_frame(client, frame, out),
+            Input::ClientDrained(client) => self.on_client_drained(client, out),
+            Input::ClientClosed(client) => self.on_client_closed(client, out),
+            Input::Storage(link, reply) => self.on_storage(link, reply, out),
+            Input::LinkClosed(link) => self.links.closed(link, &mut self.env),
+            Input::Meta(id, reply) => self.on_meta(id, reply, out),
+            Input::Change(change) => self.on_change(change, out),
+        }
+    }
+
+    /// Runs the timers and the touched shards, and sends what they have queued.
+    pub fn flush(&mut self, now: Now, out: &mut (impl Clients + Peers)) {
+        self.env.now = self.clock.read(now);
+        let now = self.env.now.time;
+        if self.next_tick <= now {
+            self.next_tick = now + TICK;
+            self.tick(out);
+        }
+        if self.env.nodes.take_changed() {
+            self.for_each_holding(|holding, env| holding.on_health_changed(env));
+        }
+        while let Some(&(_, shard)) = self.timers.first().filter(|&&(due, _)| due <= now) {
+            self.timers.pop_first();
+            self.touch(shard);
+        }
+        while !(self.touched.is_empty() && self.shared.hang_up.is_empty()) {
+            while let Some(client) = self.shared.hang_up.pop() {
+                self.close_client(client, out);
+            }
+            while let Some(shard) = self.touched.pop() {
+                self.flush_shard(shard, out);
+            }
+        }
+        if std::mem::take(&mut self.lookups_may_resolve) {
+            self.retry_lookups(out);
+        }
+        self.links.flush(&mut self.env, out);
+        for (id, waiter, request) in self.env.meta_requests.drain(..) {
+            self.meta_waiters.insert(id, waiter);
+            out.meta(id, request);
+        }
+    }
+
+    /// When [`Lane::flush`] must next be called, even without input.
+    pub fn deadline(&self) -> Time {
+        let timer = self.timers.first().map_or(Time::NEVER, |&(due, _)| due);
+        self.clock.to_driver(timer.min(self.next_tick).min(self.links.deadline()))
+    }
+
+    /// While this is false, the driver should read no more publishes.
+    pub fn accepts_publishes(&self) -> bool {
+        self.unconfirmed_bytes < self.config.tuning.unconfirmed_bytes
+    }
+
+    /// A reason to stop the broker.
+    pub fn fatal(&self) -> Option<&Fatal> {
+        self.fatal.as_ref()
+    }
+
+    fn tick(&mut self, out: &mut (impl Clients + Peers)) {
+        self.links.tick(&mut self.env, out);
+        self.sessions.tick(self.env.now.time, out, &mut self.shared.hang_up);
+        self.for_each_holding(|holding, env| holding.tick(env));
+        self.spread_seats();
+        self.raise_alerts();
+        self.refuse_overdue_attaches(out);
+        self.directory.tick(self.env.now.time);
+        self.claim_what_is_due();
+        self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
+        self.balance();
+        self.lookups_may_resolve = true;
+    }
+
+    fn on_storage(&mut self, link: LinkId, reply: Reply, out: &mut (impl Clients + Peers)) {
+        let Some((node, reply)) = self.links.receive(link, reply, &mut self.env, out) else { return };
+        match reply {
+            Reply::Appended(replies) => {
+                for reply in replies {
+                    self.with_log(reply.shard, out, |log, _, events| log.on_appended(&node, reply, events));
+                }
+            }
+            Reply::Read(results) => {
+                for result in results {
+                    self.with_log(result.shard, out, |log, _, events| {
+                        log.on_read(&node, result, events);
+                        Ok(())
+                    });
+                }
+            }
+            Reply::Fenced(reply) => {
+                self.with_takeover(reply.fence.shard, &node, |takeover, seat| {
+                    takeover.on_fenced(seat, reply)
+                });
+            }
+            Reply::Copied(reply) => {
+                self.with_takeover(reply.fence.shard, &node, |takeover, seat| {
+                    takeover.on_copied(seat, reply)
+                });
+            }
+            Reply::Suspicions(suspicions) => self.on_suspicions(node, suspicions),
+            _ => tracing::warn!(%node, "a storage node sent a reply that nothing asked for"),
+        }
+    }
+
+    fn on_meta(&mut self, id: MetaId, reply: MetaReply, out: &mut impl Clients) {
+        match self.meta_waiters.remove(&id) {
+            Some(Some(shard)) => self.on_shard_meta(shard, id, reply, out),
+            Some(None) => self.balancer.on_reply(reply),
+            None => {}
+        }
+    }
+
+    fn on_change(&mut self, change: Change, out: &mut (impl Clients + Peers)) {
+        let now = self.env.now.time;
+        self.lookups_may_resolve = true;
+        match change {
+            Change::Shard(shard, record) => self.on_shard_record(shard, record, out),
+            Change::Broker(name, record) => self.directory.set_broker(name, record, now),
+            Change::Storage(name, record) => self.links.set_record(name, record, &mut self.env, out),
+            Change::Moves(moves) => self.directory.moves = moves,
+            Change::Retention(namespace, retention) => self.shared.set_retention(namespace, retention),
+            Change::Following(following) => self.directory.set_following(following, now),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Clients' connections: the handshake, keep-alive, and where each command goes.
+
+use std::time::Duration;
+
+use ledger::{ShardId, Time};
+use pulsar_wire::{
+    Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, GetOrCreateSchemaResponse,
+    GetSchemaResponse, PROTOCOL_VERSION, ServerError, refuse_unsupported,
+};
+use rustc_hash::FxHashMap;
+
+use super::Lane;
+use crate::port::{ClientId, Clients};
+use crate::topics::Attachment;
+
+/// A client that has been silent for this long is pinged, and after twice as long it is dropped.
+const KEEP_ALIVE: Duration = Duration::from_secs(30);
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct Session {
+    greeted: bool,
+    heard_at: Time,
+    /// The shard of each producer and consumer, from the moment that it asks to attach.
+    routes: FxHashMap<Attachment, ShardId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Sessions {
+    by_client: FxHashMap<ClientId, Session>,
+    swept_at: Time,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.by_client.len()
+    }
+
+    pub fn open(&mut self, client: ClientId, now: Time) {
+        self.by_client
+            .insert(client, Session { greeted: false, heard_at: now, routes: FxHashMap::default() });
+    }
+
+    pub fn route(&self, client: ClientId, attachment: Attachment) -> Option<ShardId> {
+        self.by_client.get(&client)?.routes.get(&attachment).copied()
+    }
+
+    /// False if the client has gone.
+    pub fn set_route(&mut self, client: ClientId, attachment: Attachment, shard: ShardId) -> bool {
+        self.by_client.get_mut(&client).map(|session| session.routes.insert(attachment, shard)).is_some()
+    }
+
+    pub fn unroute(&mut self, client: ClientId, attachment: Attachment, shard: ShardId) {
+        if let Some(session) = self.by_client.get_mut(&client)
+            && session.routes.get(&attachment) == Some(&shard)
+        {
+            session.routes.remove(&attachment);
+        }
+    }
+
+    fn shards_of(&self, client: ClientId) -> Vec<ShardId> {
+        let mut shards: Vec<_> = self
+            .by_client
+            .get(&client)
+            .into_iter()
+            .flat_map(|session| session.routes.values().copied())
+            .collect();
+        shards.sort_unstable();
+        shards.dedup();
+        shards
+    }
+
+    /// Pings the quiet clients, and lists those that have been silent for too long.
+    pub fn tick(&mut self, now: Time, clients: &mut impl Clients, dead: &mut Vec<ClientId>) {
+        if now - self.swept_at < SWEEP_EVERY {
+            return;
+        }
+        self.swept_at = now;
+        for (&client, session) in &self.by_client {
+            let silent_for = now - session.heard_at;
+            if silent_for >= if session.greeted { 2 * KEEP_ALIVE } else { SWEEP_EVERY } {
+                dead.push(client);
+            } else if session.greeted && silent_for >= KEEP_ALIVE {
+                clients.send(client, &Command::Ping, None);
+            }
+        }
+    }
+}
+
+impl Lane {
+    pub(super) fn on_frame(&mut self, client: ClientId, frame: Frame, clients: &mut impl Clients) {
+        let Some(session) = self.sessions.by_client.get_mut(&client) else { return };
+        session.heard_at = self.env.now.time;
+        if !std::mem::replace(&mut session.greeted, true) {
+            return match &frame.command {
+                Command::Connect(connect) => self.greet(client, connect, clients),
+                _ => self.hang_up(client, "the first command must be Connect", clients),
+            };
+        }
+        if let Some(attachment) = attachment_of(&frame.command) {
+            return self.on_attached_frame(client, attachment, frame, clients);
+        }
+        let answer = match frame.command {
+            Command::Producer(_) | Command::Subscribe(_) => return self.attach(client, frame, clients),
+            Command::Lookup(lookup) => return self.look_up(client, &lookup, clients),
+            Command::Pong => return self.shared.client_ponged(client),
+            Command::Ping => Command::Pong,
+            Command::PartitionedMetadata(request) => super::lookup::partitions(&request),
+            Command::Unsupported { kind, request_id: Some(request_id) } => {
+                refuse_unsupported(kind, request_id)
+            }
+            command => match refuse_feature(&command) {
+                Some(refusal) => refusal,
+                None => {
+                    return self.hang_up(client, "it sent a command that a broker does not take", clients);
+                }
+            },
+        };
+        clients.send(client, &answer, None);
+    }
+
+    fn greet(&mut self, client: ClientId, connect: &Connect, clients: &mut impl Clients) {
+        if connect.proxy_to_broker_url.is_some() {
+            return self.hang_up(client, "this is a broker, not a proxy", clients);
+        }
+        self.shared.client_connected(client, connect.protocol_version);
+        let connected = Connected {
+            server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
+            protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),
+            max_message_size: Some(DEFAULT_MAX_MESSAGE_SIZE as i32),
+            feature_flags: Some(FeatureFlags {
+                partition_metadata_without_creation: true,
+                ..Default::default()
+            }),
+        };
+        clients.send(client, &connected.into(), None);
+    }
+
+    fn hang_up(&mut self, client: ClientId, reason: &str, clients: &mut impl Clients) {
+        tracing::warn!(client = client.0, "closing a client's connection: {reason}");
+        clients.send(client, &Command::error(pulsar_wire::NO_REQUEST, ServerError::NotAllowed, reason), None);
+        self.close_client(client, clients);
+    }
+
+    pub(super) fn close_client(&mut self, client: ClientId, clients: &mut impl Clients) {
+        if self.sessions.by_client.contains_key(&client) {
+            clients.close(client);
+            self.on_client_closed(client, clients);
+        }
+    }
+
+    pub(super) fn on_client_drained(&mut self, client: ClientId, clients: &mut impl Clients) {
+        for shard in self.sessions.shards_of(client) {
+            self.with_topics(shard, clients, |topics, cx| topics.client_drained(client, cx));
+        }
+    }
+
+    pub(super) fn on_client_closed(&mut self, client: ClientId, clients: &mut impl Clients) {
+        let shards = self.sessions.shards_of(client);
+        self.sessions.by_client.remove(&client);
+        for shard in shards {
+            self.with_topics(shard, clients, |topics, cx| topics.client_closed(client, cx));
+        }
+        self.shared.client_closed(client);
+    }
+}
+
+/// The producer or consumer that a command is from.
+fn attachment_of(command: &Command) -> Option<Attachment> {
+    Some(match command {
+        Command::Send(send) | Command::DamagedSend(send) => Attachment::Producer(send.producer_id),
+        Command::CloseProducer(close) => Attachment::Producer(close.producer_id),
+        Command::Ack(ack) => Attachment::Consumer(ack.consumer_id),
+        Command::Flow(flow) => Attachment::Consumer(flow.consumer_id),
+        Command::Redeliver(redeliver) => Attachment::Consumer(redeliver.consumer_id),
+        Command::Seek(seek) => Attachment::Consumer(seek.consumer_id),
+        Command::GetLastMessageId(request) => Attachment::Consumer(request.consumer_id),
+        Command::ConsumerStats(request) => Attachment::Consumer(request.consumer_id),
+        Command::Unsubscribe(request) => Attachment::Consumer(request.consumer_id),
+        Command::CloseConsumer(close) => Attachment::Consumer(close.consumer_id),
+        _ => return None,
+    })
+}
+
+/// The answer to a request for something that Ledgerline does not offer.
+fn refuse_feature(command: &Command) -> Option<Command> {
+    let no_schemas = || Some("Ledgerline keeps no schemas".to_owned());
+    Some(match command {
+        Command::GetSchema(request) => {
+            let error = Some(ServerError::TopicNotFound.into());
+            GetSchemaResponse {
+                request_id: request.request_id,
+                error,
+                message: no_schemas(),
+                ..Default::default()
+            }
+            .into()
+        }
+        Command::GetOrCreateSchema(request) => {
+            let error = Some(ServerError::IncompatibleSchema.into());
+            GetOrCreateSchemaResponse {
+                request_id: request.request_id,
+                error,
+                message: no_schemas(),
+                schema_version: None,
+            }
+            .into()
+        }
+        Command::GetTopicsOfNamespace(request) => {
+            let message = "Ledgerline does not support pattern subscriptions; name the topics";
+            Command::error(request.request_id, ServerError::NotAllowed, message)
+        }
+        _ => return None,
+    })
+}

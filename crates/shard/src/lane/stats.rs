@@ -1,0 +1,83 @@
+//! What a lane reports about itself.
+
+use std::time::Duration;
+
+use ledger::{GenerationId, ShardId};
+
+use super::Lane;
+use crate::topics::TopicStats;
+
+/// A takeover or a write that has been stuck for this long needs an operator's eye.
+const ALERT_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, Default)]
+pub struct LaneStats {
+    pub owned_shards: usize,
+    /// Those of them that are claimed but not served yet.
+    pub starting_shards: usize,
+    pub clients: usize,
+    pub storage_nodes_up: usize,
+    pub unconfirmed_bytes: usize,
+    /// Whether its view of the metadata is current.
+    pub following: bool,
+    pub counters: Counters,
+    pub topics: TopicStats,
+    /// One sentence for each shard that is stuck, saying what to do.
+    pub alerts: Vec<String>,
+}
+
+/// Since the lane started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub takeovers: u64,
+    /// From the claim until the shard was ready, summed.
+    pub takeover_time: Duration,
+    pub shards_lost: u64,
+    pub rolls: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fatal {
+    #[error(
+        "the metadata store has gone backwards: it says that shard {shard} is at generation {recorded}, but a \
+         storage node holds generation {stored}. Nothing was changed; point this node at the current metadata"
+    )]
+    BehindStorage { shard: ShardId, recorded: GenerationId, stored: GenerationId },
+    #[error(
+        "the metadata store has gone backwards: its record of shard {shard} is older than one that it gave \
+         before. Nothing was changed; point this node at the current metadata"
+    )]
+    BehindItself { shard: ShardId },
+}
+
+impl Lane {
+    pub fn stats(&self) -> LaneStats {
+        LaneStats {
+            owned_shards: self.holdings().count(),
+            starting_shards: self.holdings().filter(|holding| !holding.is_ready()).count(),
+            clients: self.sessions.len(),
+            storage_nodes_up: self.env.nodes.connected(),
+            unconfirmed_bytes: self.unconfirmed_bytes,
+            following: self.directory.is_following(),
+            counters: self.counters,
+            topics: self.shared.stats(),
+            alerts: self
+                .alerts
+                .iter()
+                .map(|(shard, alert)| format!("shard {shard} is stuck: {alert}"))
+                .collect(),
+        }
+    }
+
+    /// Logs each alert once, when it appears or changes.
+    pub(super) fn raise_alerts(&mut self) {
+        let now = self.env.now.time;
+        let alerts =
+            self.holdings().filter_map(|holding| Some((holding.shard, holding.alert(now, ALERT_AFTER)?)));
+        let alerts = alerts.collect();
+        let earlier = std::mem::replace(&mut self.alerts, alerts);
+        for (shard, alert) in self.alerts.iter().filter(|&(shard, alert)| earlier.get(shard) != Some(alert)) {
+            tracing::error!("shard {shard} is stuck: {alert}");
+        }
+    }
+}
