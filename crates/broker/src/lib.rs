@@ -1,1 +1,19 @@
-//! The broker's driver: sockets, threads and timers around the shard crate.
+//! The broker's driver: sockets, threads and signals around [`shard::Lane`], which makes every decision.
+//!
+//! Each lane is a thread with its own port, storage links and shards, so a message takes no lock and
+//! crosses no thread. One more thread, the control thread, speaks to etcd and serves HTTP.
+
+mod config;
+mod control;
+mod error;
+mod event_loop;
+mod handle;
+mod metrics;
+mod ports;
+mod shutdown;
+mod status;
+mod throttle;
+
+pub use config::{Config, Limits};
+pub use control::run;
+pub use error::Error;

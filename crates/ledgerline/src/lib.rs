@@ -1,5 +1,6 @@
 //! The command line: one module for each subcommand, each with its `Args` and a `run`.
 
+mod broker;
 pub mod cluster;
 mod process;
 pub mod settings;
@@ -18,6 +19,8 @@ enum Command {
     /// Lay out, start, inspect and stop a whole cluster.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
+    Broker(broker::Args),
 }
 
 /// Runs the subcommand that the process's arguments name.
@@ -26,6 +29,7 @@ pub fn main() -> ExitCode {
     process::prepare();
     let outcome = match command {
         Command::Cluster(command) => cluster::run(command),
+        Command::Broker(args) => broker::run(&args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,53 @@
+//! A broker's settings. The keys of its TOML file are these fields.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+use std::thread;
+
+use ledger::NodeName;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Unique in the cluster.
+    pub name: NodeName,
+    /// Where to serve clients. Lane `i` listens on this port plus `i`.
+    pub listen: SocketAddr,
+    /// The host name by which clients reach this broker.
+    pub advertise: String,
+    /// Where to serve `/ready` and `/metrics`.
+    pub http: SocketAddr,
+    /// The client URLs of the etcd members.
+    pub etcd: Vec<String>,
+    /// The number of lanes.
+    #[serde(default = "default_threads")]
+    pub threads: NonZeroU16,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub tuning: shard::Tuning,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// With more than this waiting for a client, it is sent no more messages.
+    pub client_queue_bytes: usize,
+    /// With more than this waiting for a storage node, the link to it is closed.
+    pub link_queue_bytes: usize,
+    /// How long a stopping broker waits for others to take its shards.
+    pub handover_seconds: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { client_queue_bytes: 256 << 10, link_queue_bytes: 128 << 20, handover_seconds: 10 }
+    }
+}
+
+/// One for each core, up to a number whose ports are easy to set aside.
+fn default_threads() -> NonZeroU16 {
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    NonZeroU16::new(cores as u16).expect("at least one core")
+}

@@ -1,0 +1,18 @@
+//! Why a broker could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot listen on {address}: {error}; free the port, or change `{key}`")]
+    Listen { key: &'static str, address: SocketAddr, error: io::Error },
+    #[error("{threads} threads need a port each from {port} up; give `listen` a port that leaves room")]
+    Ports { port: u16, threads: u16 },
+    #[error(transparent)]
+    Metadata(#[from] metadata::Fatal),
+    #[error(transparent)]
+    Lane(#[from] shard::Fatal),
+    #[error("the operating system refused: {0}")]
+    System(#[from] io::Error),
+}

@@ -1,0 +1,173 @@
+//! One lane's thread. A turn hands the lane all that has arrived, and then writes all that it has to say,
+//! so the busier the lane, the more messages share each frame and each system call.
+
+use std::convert::Infallible;
+use std::sync::mpsc::Receiver;
+
+use ledger::{Now, Time, protocol};
+use net::{Clock, ConnectionId, Event, Network};
+use pulsar_wire::{Command, DEFAULT_MAX_FRAME, NO_REQUEST, ServerError};
+use shard::{ClientId, Clients, Input, Lane, LinkId};
+
+use crate::Error;
+use crate::handle::{REPORT_INTERVAL, Report};
+use crate::ports::{Outside, Peer, Ports};
+use crate::throttle::Throttle;
+
+pub struct EventLoop {
+    lane: Lane,
+    outside: Outside,
+    throttle: Throttle,
+    clock: Clock,
+    now: Now,
+    report_due: Time,
+}
+
+impl EventLoop {
+    pub fn new(lane: Lane, outside: Outside, clock: Clock) -> Self {
+        let now = clock.now();
+        Self { lane, outside, throttle: Throttle::default(), clock, now, report_due: now.time }
+    }
+
+    pub fn run(
+        mut self,
+        network: &mut Network<Peer>,
+        inbox: &Receiver<Vec<Input>>,
+    ) -> Result<Infallible, Error> {
+        loop {
+            network.wait(self.clock.until(self.lane.deadline().min(self.report_due)))?;
+            self.now = self.clock.now();
+            for input in inbox.try_iter().flatten() {
+                self.feed(network, input);
+            }
+            while let Some(event) = network.next_event() {
+                self.on_event(network, event);
+            }
+            self.end_turn(network);
+            if let Some(fatal) = self.lane.fatal() {
+                return Err(fatal.clone().into());
+            }
+        }
+    }
+
+    fn feed(&mut self, network: &mut Network<Peer>, input: Input) {
+        self.lane.handle(self.now, input, &mut Ports { network, outside: &mut self.outside });
+    }
+
+    fn on_event(&mut self, network: &mut Network<Peer>, event: Event<Peer>) {
+        match event {
+            Event::Incoming(socket) => {
+                let id = network.adopt(socket, Peer::Client);
+                self.feed(network, Input::ClientOpened(ClientId(id.0)));
+            }
+            Event::Readable(id) => match network.state(id).copied() {
+                Some(Peer::Client) => network.read(id, |network, bytes| self.read_client(network, id, bytes)),
+                Some(Peer::Storage(link)) => {
+                    network.read(id, |network, bytes| self.read_link(network, id, link, bytes));
+                }
+                Some(Peer::DeafClient) | None => {}
+            },
+            Event::Drained(id) => {
+                if let Some(peer @ Peer::DeafClient) = network.state(id) {
+                    *peer = Peer::Client;
+                    network.resume(id);
+                }
+                self.feed(network, Input::ClientDrained(ClientId(id.0)));
+            }
+            Event::Closed { id, state: Peer::Client | Peer::DeafClient, error } => {
+                tracing::debug!(client = id.0, %error, "a client's connection closed");
+                self.feed(network, Input::ClientClosed(ClientId(id.0)));
+            }
+            Event::Closed { state: Peer::Storage(link), error, .. } => {
+                tracing::debug!(link = link.0, %error, "a storage link closed");
+                self.outside.links.remove(&link);
+                self.feed(network, Input::LinkClosed(link));
+            }
+        }
+    }
+
+    /// Returns the bytes consumed.
+    fn read_client(&mut self, network: &mut Network<Peer>, id: ConnectionId, bytes: &[u8]) -> usize {
+        let (client, mut consumed) = (ClientId(id.0), 0);
+        // Deliveries alone stop short of this, so only replies that go unread can reach it.
+        let unread_replies = self.outside.limits.client_queue_bytes * 2 + DEFAULT_MAX_FRAME;
+        while network.state(id).is_some() {
+            if network.is_congested(id, unread_replies) {
+                network.pause(id);
+                *network.state(id).expect("checked above") = Peer::DeafClient;
+                break;
+            }
+            match pulsar_wire::decode(&bytes[consumed..], DEFAULT_MAX_FRAME) {
+                Ok(None) => break,
+                Ok(Some((frame, _)))
+                    if matches!(frame.command, Command::Send(_)) && !self.lane.accepts_publishes() =>
+                {
+                    self.throttle.hold(network, id, consumed > 0);
+                    break;
+                }
+                Ok(Some((frame, length))) => {
+                    consumed += length;
+                    self.feed(network, Input::Client(client, frame));
+                }
+                Err(error) => {
+                    tracing::warn!(peer = ?network.peer(id), %error, "closing a client's connection");
+                    self.outside.stats.malformed_frames += 1;
+                    let reason = Command::error(NO_REQUEST, ServerError::NotAllowed, error.to_string());
+                    network.write(id, |output| pulsar_wire::encode(&reason, None, output));
+                    network.close(id);
+                    self.feed(network, Input::ClientClosed(client));
+                }
+            }
+        }
+        consumed
+    }
+
+    /// Returns the bytes consumed.
+    fn read_link(
+        &mut self,
+        network: &mut Network<Peer>,
+        id: ConnectionId,
+        link: LinkId,
+        bytes: &[u8],
+    ) -> usize {
+        let mut consumed = 0;
+        while network.state(id).is_some() {
+            match protocol::decode(&bytes[consumed..]) {
+                Ok(None) => break,
+                Ok(Some((reply, length))) => {
+                    consumed += length;
+                    self.feed(network, Input::Storage(link, reply));
+                }
+                Err(error) => {
+                    tracing::warn!(peer = ?network.peer(id), %error, "closing a storage link");
+                    self.outside.stats.malformed_frames += 1;
+                    Ports { network, outside: &mut self.outside }.break_link(link);
+                }
+            }
+        }
+        consumed
+    }
+
+    fn end_turn(&mut self, network: &mut Network<Peer>) {
+        self.now = self.clock.now();
+        for id in self.throttle.due_for_keep_alive(network, self.now.time) {
+            Ports { network, outside: &mut self.outside }.send(ClientId(id.0), &Command::Pong, None);
+            self.feed(network, Input::Client(ClientId(id.0), Command::Pong.into()));
+        }
+        loop {
+            self.lane.flush(self.now, &mut Ports { network, outside: &mut self.outside });
+            let Some(closed) = self.outside.broken_links.pop_front() else { break };
+            self.feed(network, closed);
+        }
+        network.flush();
+        if self.lane.accepts_publishes() {
+            self.throttle.release_some(network);
+        }
+        self.outside.stats.turns += 1;
+        if self.now.time >= self.report_due {
+            self.report_due = self.now.time + REPORT_INTERVAL;
+            self.outside.stats.throttled_clients = self.throttle.held();
+            self.outside.lane.publish(Report { lane: self.lane.stats(), sockets: self.outside.stats });
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! How the control thread reaches a lane, and learns how it is doing, without ever waiting for its loop.
+
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use net::Waker;
+use shard::{Input, LaneStats};
+
+/// A lane that lets this much pile up is beyond recovery, and the process ends.
+const INBOX_BATCHES: usize = 1 << 16;
+
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub lane: LaneStats,
+    pub sockets: SocketStats,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SocketStats {
+    pub throttled_clients: usize,
+    pub malformed_frames: u64,
+    pub overrun_links: u64,
+    pub turns: u64,
+}
+
+#[derive(Clone)]
+pub struct LaneHandle(Arc<Shared>);
+
+struct Shared {
+    inbox: SyncSender<Vec<Input>>,
+    waker: Arc<Waker>,
+    report: Mutex<(Instant, Report)>,
+}
+
+impl LaneHandle {
+    pub fn new(waker: Arc<Waker>) -> (Self, Receiver<Vec<Input>>) {
+        let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
+        let report = Mutex::new((Instant::now(), Report::default()));
+        (Self(Arc::new(Shared { inbox, waker, report })), receiver)
+    }
+
+    pub fn send(&self, inputs: Vec<Input>) {
+        match self.0.inbox.try_send(inputs) {
+            Ok(()) => self.0.waker.wake().expect("a waker stays usable"),
+            Err(TrySendError::Full(_)) => panic!("a lane has stopped taking input"),
+            // The lane has ended, and has told the control thread why.
+            Err(TrySendError::Disconnected(_)) => {}
+        }
+    }
+
+    pub fn publish(&self, report: Report) {
+        *self.0.report.lock().expect("a panic ends the process") = (Instant::now(), report);
+    }
+
+    pub fn report(&self) -> Report {
+        self.0.report.lock().expect("a panic ends the process").1.clone()
+    }
+
+    pub fn is_hung(&self) -> bool {
+        self.0.report.lock().expect("a panic ends the process").0.elapsed() > HUNG_AFTER
+    }
+}

@@ -1,0 +1,55 @@
+//! The broker's metrics, summed over its lanes. None has a label for a topic or a shard, so a scrape
+//! costs the same with 50,000 topics as with one.
+
+use net::status::Metrics;
+
+use crate::handle::Report;
+
+/// A name, its help, and one lane's value.
+type Row<T> = (&'static str, &'static str, fn(&Report) -> T);
+
+#[rustfmt::skip]
+const COUNTERS: &[Row<u64>] = &[
+    ("published_messages",    "Messages stored",                           |r| r.lane.topics.published_messages),
+    ("published_bytes",       "Bytes of messages stored",                  |r| r.lane.topics.published_bytes),
+    ("duplicates",            "Resent messages that were already stored",  |r| r.lane.topics.duplicates),
+    ("delivered_messages",    "Messages sent to consumers",                |r| r.lane.topics.delivered_messages),
+    ("delivered_bytes",       "Bytes of messages sent to consumers",       |r| r.lane.topics.delivered_bytes),
+    ("tail_cache_hits",       "Entries delivered from memory",             |r| r.lane.topics.cache_hits),
+    ("tail_cache_misses",     "Entries delivered from a storage node",     |r| r.lane.topics.cache_misses),
+    ("acks",                  "Acks from consumers",                       |r| r.lane.topics.acks),
+    ("state_bytes",           "Bytes written to state ledgers",            |r| r.lane.topics.state_bytes),
+    ("snapshots",             "Snapshots written to state ledgers",        |r| r.lane.topics.snapshots),
+    ("takeovers",             "Shards claimed and opened",                 |r| r.lane.counters.takeovers),
+    ("takeover_microseconds", "Time from claim to serving",                |r| r.lane.counters.takeover_time.as_micros() as u64),
+    ("shards_lost",           "Shards that another broker claimed",        |r| r.lane.counters.shards_lost),
+    ("rolls",                 "Generations rolled",                        |r| r.lane.counters.rolls),
+    ("malformed_frames",      "Frames that closed their connection",       |r| r.sockets.malformed_frames),
+    ("overrun_links",         "Storage links closed for not keeping up",   |r| r.sockets.overrun_links),
+    ("turns",                 "Turns of the lanes' loops",                 |r| r.sockets.turns),
+];
+
+#[rustfmt::skip]
+const GAUGES: &[Row<usize>] = &[
+    ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
+    ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
+    ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len()),
+    ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
+    ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
+    ("consumers",         "Attached consumers and readers",              |r| r.lane.topics.consumers),
+    ("clients",           "Clients' connections",                        |r| r.lane.clients),
+    ("throttled_clients", "Connections left unread because of overload", |r| r.sockets.throttled_clients),
+    ("storage_links",     "Write links that are up",                     |r| r.lane.storage_nodes_up),
+    ("unconfirmed_bytes", "Bytes on their way to storage nodes",         |r| r.lane.unconfirmed_bytes),
+    ("tail_cache_bytes",  "Bytes in the tail cache",                     |r| r.lane.topics.tail_cache_bytes),
+    ("read_bytes",        "Bytes held for reads from storage nodes",     |r| r.lane.topics.read_bytes),
+];
+
+pub fn export(reports: &[Report], metrics: &mut Metrics) {
+    for (name, help, value) in COUNTERS {
+        metrics.counter(&format!("broker_{name}"), help, reports.iter().map(value).sum());
+    }
+    for (name, help, value) in GAUGES {
+        metrics.gauge(&format!("broker_{name}"), help, reports.iter().map(value).sum::<usize>() as u64);
+    }
+}

@@ -1,0 +1,37 @@
+//! `ledgerline broker`: serves Pulsar clients, and keeps nothing on disk.
+
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::settings::Sources;
+
+#[derive(clap::Args, Serialize)]
+pub struct Args {
+    #[command(flatten)]
+    #[serde(skip)]
+    sources: Sources,
+    /// The node's name, unique in its cluster.
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to serve clients. Thread i listens on this port plus i.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The host name by which others reach this node.
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// Where to serve /ready and /metrics.
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+    /// The client URLs of the etcd members.
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd: Option<Vec<String>>,
+    /// How many threads serve shards.
+    #[arg(long, value_name = "N")]
+    threads: Option<u16>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    Ok(::broker::run(args.sources.load(args)?)?)
+}
