@@ -18,19 +18,29 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub struct Throttle {
     waiting: VecDeque<ConnectionId>,
+    released: Vec<ConnectionId>,
+    /// How many of those have gone back to the front, where they keep their order.
+    passed_over: usize,
     keep_alive_due: Time,
 }
 
 impl Throttle {
-    /// One that was `served` in this turn goes behind those that were not.
+    /// A client goes to the back, unless its turn has come and it was not `served`.
     pub fn hold<T>(&mut self, network: &mut Network<T>, id: ConnectionId, served: bool) {
         network.pause(id);
-        if served { self.waiting.push_back(id) } else { self.waiting.push_front(id) }
+        if served || !self.released.contains(&id) {
+            self.waiting.push_back(id);
+        } else {
+            self.waiting.insert(self.passed_over.min(self.waiting.len()), id);
+            self.passed_over += 1;
+        }
     }
 
     pub fn release_some<T>(&mut self, network: &mut Network<T>) {
+        self.passed_over = 0;
         let count = self.waiting.len().min(RESUMES_PER_TURN);
-        self.waiting.drain(..count).for_each(|id| network.resume(id));
+        self.released = self.waiting.drain(..count).collect();
+        self.released.iter().for_each(|&id| network.resume(id));
     }
 
     pub fn held(&self) -> usize {
