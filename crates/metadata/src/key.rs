@@ -6,6 +6,8 @@ use ledger::{GenerationId, ShardId};
 pub const CLUSTER: &str = "/ledgerline/cluster";
 /// Rewritten by every write, so that its revision tells how recent the whole store is.
 pub const CLOCK: &str = "/ledgerline/clock";
+/// Written by a starting etcd member, to prove that the others have a quorum without it.
+pub const BARRIER: &str = "/ledgerline/barrier";
 
 /// All that brokers watch. It stays small however much data the cluster keeps.
 pub const LIVE: &str = "/ledgerline/live/";

@@ -11,6 +11,7 @@ mod etcd;
 mod feed;
 mod key;
 pub mod kv;
+pub mod member;
 mod memory;
 mod seats;
 

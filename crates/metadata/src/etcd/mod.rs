@@ -8,4 +8,5 @@ mod watch;
 mod wire;
 
 pub use client::Client;
+pub(crate) use endpoints::Endpoints;
 pub use membership::Membership;

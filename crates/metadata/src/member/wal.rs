@@ -1,0 +1,92 @@
+//! Where a member's Raft log ends, read from etcd's write-ahead log.
+//!
+//! etcd tells this to nobody, and not at all while it is stopped. The format has stood since etcd 3.0:
+//! numbered files of length-prefixed protobuf records, under one running CRC32C.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+/// Ordered as Raft orders logs: the greatest holds every committed entry that any of the others holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+const ENTRY: i64 = 2;
+const CHECKSUM: i64 = 4;
+const SNAPSHOT: i64 = 5;
+
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = 1)]
+    kind: i64,
+    #[prost(uint32, tag = 2)]
+    crc: u32,
+    #[prost(bytes, tag = 3)]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = 2)]
+    term: u64,
+    #[prost(uint64, tag = 3)]
+    index: u64,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = 1)]
+    index: u64,
+    #[prost(uint64, tag = 2)]
+    term: u64,
+}
+
+/// Zero if there is no log.
+pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
+    let mut files: Vec<_> = match fs::read_dir(etcd_dir.join("member/wal")) {
+        Ok(files) => files.map(|file| Ok(file?.path())).collect::<io::Result<_>>()?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(error) => return Err(error),
+    };
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+    files.sort();
+    let (mut entry, mut snapshot) = (None, LogEnd::default());
+    while let (None, Some(file)) = (entry, files.pop()) {
+        let (mut file, mut crc) = (BufReader::new(File::open(file)?), 0);
+        while let Some(record) = next_record(&mut file, &mut crc)? {
+            match record.kind {
+                // Not the greatest but the last: a new leader may have cut the log back.
+                ENTRY => {
+                    let Entry { term, index } = Entry::decode(record.data.as_slice())?;
+                    entry = Some(LogEnd { term, index });
+                }
+                SNAPSHOT => {
+                    let Snapshot { term, index } = Snapshot::decode(record.data.as_slice())?;
+                    snapshot = snapshot.max(LogEnd { term, index });
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(entry.unwrap_or_default().max(snapshot))
+}
+
+/// `None` at the end of the file, at its preallocated zeros, and at a torn record.
+fn next_record(file: &mut impl Read, crc: &mut u32) -> io::Result<Option<Record>> {
+    let mut read = |bytes: u64| {
+        let mut buffer = Vec::new();
+        file.by_ref().take(bytes).read_to_end(&mut buffer).map(|_| buffer)
+    };
+    let Ok(frame) = read(8)?.try_into().map(u64::from_le_bytes) else { return Ok(None) };
+    let (length, padding) = (frame & (u64::MAX >> 8), (frame >> 56) & 7);
+    let Ok(record) = Record::decode(read(length)?.as_slice()) else { return Ok(None) };
+    read(padding)?;
+    *crc = if record.kind == CHECKSUM { record.crc } else { crc32c::crc32c_append(*crc, &record.data) };
+    Ok((length > 0 && *crc == record.crc).then_some(record))
+}

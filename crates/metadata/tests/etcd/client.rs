@@ -1,0 +1,182 @@
+//! The client: shared transactions, failover, leases, and metadata that must not be trusted.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use ledger::meta::{Change, MetaReply, MetaRequest};
+use ledger::*;
+use metadata::{Client, Error, Fatal, Membership, broker};
+use rustix::process::Signal;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::cluster::{Members, eventually};
+use crate::records::*;
+
+pub struct Feed(mpsc::UnboundedReceiver<Change>);
+
+impl Feed {
+    pub fn of(client: &Client) -> Self {
+        let (sender, changes) = mpsc::unbounded_channel();
+        client.watch(move |changes| changes.into_iter().for_each(|change| drop(sender.send(change))));
+        Self(changes)
+    }
+
+    pub async fn next(&mut self) -> Change {
+        tokio::time::timeout(Duration::from_secs(90), self.0.recv()).await.expect("a change").unwrap()
+    }
+
+    async fn until(&mut self, wanted: impl Fn(&Change) -> bool) {
+        while !wanted(&self.next().await) {}
+    }
+}
+
+async fn ask_all(member: &Membership, requests: impl Iterator<Item = MetaRequest>) -> Vec<MetaReply> {
+    let ask = |request| {
+        let (reply, replied) = oneshot::channel();
+        member.request(request, |answer| drop(reply.send(answer)));
+        replied
+    };
+    let mut replies = Vec::new();
+    for replied in requests.map(ask).collect::<Vec<_>>() {
+        replies.push(replied.await.unwrap());
+    }
+    replies
+}
+
+/// Writes a shard's first record, however many tries it takes.
+pub async fn claim(client: &Client, shard: u32) {
+    let request = || broker::answer(client, "broker", None, swap(shard, Revision::ABSENT, 1, None));
+    eventually("a swap", async || request().await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn shards_share_transactions_but_each_swap_stands_alone() {
+    let members = Members::start(3).await;
+    let client = members.client().await;
+    let member = client.join("broker".into(), broker_record(), || false).await.unwrap();
+    claim(&client, 7).await;
+
+    let (before, began) = (client.transactions(), Instant::now());
+    let closes = (0..350).chain([349]).map(|shard| swap(shard, Revision::ABSENT, 2, Some(closed(1))));
+    let replies = ask_all(&member, closes).await;
+    let (transactions, closed_in) = (client.transactions() - before, began.elapsed());
+    let reads = ask_all(&member, (0..350).map(|shard| MetaRequest::ReadClosed(ShardId(shard)))).await;
+    println!("350 closes: {transactions} transactions, {closed_in:?}; with reads: {:?}", began.elapsed());
+
+    assert!(transactions <= 10);
+    assert!(!matches!(replies[7], MetaReply::Swapped(_)));
+    assert!(!replies[349..].iter().all(|reply| matches!(reply, MetaReply::Swapped(_))));
+    for (shard, (reply, read)) in replies.iter().zip(&reads).enumerate().take(349) {
+        // On a starved machine a batch may time out, and then either outcome is right.
+        if *reply != MetaReply::Unknown && *read != MetaReply::Unknown {
+            assert_eq!(matches!(reply, MetaReply::Swapped(_)), shard != 7);
+            assert_eq!(*read, MetaReply::Closed((shard != 7).then(|| closed(1)).into_iter().collect()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn requests_and_the_watch_outlive_each_member_frozen_and_dead() {
+    let mut members = Members::start(3).await;
+    let client = members.client().await;
+    let mut feed = Feed::of(&client);
+    let mut write_and_hear = async |fault: &str, shard: usize| {
+        let began = Instant::now();
+        claim(&client, shard as u32).await;
+        feed.until(|change| matches!(change, Change::Shard(id, _) if id.0 == shard as u32)).await;
+        println!("{fault}: {:?}", began.elapsed());
+    };
+    for member in 0..3 {
+        members.signal(member, Signal::STOP).await;
+        write_and_hear("frozen", member).await;
+        members.kill([member]).await;
+        members.restart([member]).await;
+    }
+    for member in 0..3 {
+        members.kill([member]).await;
+        write_and_hear("dead", 10 + member).await;
+        members.restart([member]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_broker_is_listed_while_it_is_healthy() {
+    let members = Members::start(1).await;
+    let client = members.client().await;
+    let mut feed = Feed::of(&client);
+    let healthy = Arc::new(AtomicBool::new(false));
+    let is_healthy = healthy.clone();
+    let is_healthy = move || is_healthy.load(Ordering::Relaxed);
+    let member = client.join("broker".into(), broker_record(), is_healthy).await.unwrap();
+    let mut listed = async |record| {
+        feed.until(|change| *change == Change::Broker("broker".into(), Option::clone(&record))).await
+    };
+
+    listed(Some(broker_record())).await;
+    listed(None).await;
+    healthy.store(true, Ordering::Relaxed);
+    listed(Some(broker_record())).await;
+    member.set_leaving();
+    listed(Some(BrokerRecord { leaving: true, ..broker_record() })).await;
+    member.exit().await;
+    listed(None).await;
+}
+
+#[tokio::test]
+async fn a_lease_outlasts_a_loss_of_quorum_that_is_longer_than_itself() {
+    let mut members = Members::start(3).await;
+    let client = members.client().await;
+    let _member = client.join("broker".into(), broker_record(), || true).await.unwrap();
+    let listing = async || metadata::kv::Store::list(&client, "/ledgerline/live/broker/".into()).await;
+    let before = crate::cluster::eventually_some("a read", async || listing().await.ok()).await;
+    let mut feed = Feed::of(&client);
+    feed.until(|change| *change == Change::Following(true)).await;
+
+    members.kill([0, 1]).await;
+    feed.until(|change| *change == Change::Following(false)).await;
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    members.restart([0, 1]).await;
+    feed.until(|change| *change == Change::Following(true)).await;
+    claim(&client, 1).await;
+    assert_eq!(crate::cluster::eventually_some("a read", async || listing().await.ok()).await, before);
+}
+
+/// Tries a swap until the client gives up for good, and shows that it wrote nothing.
+async fn refusal(members: &Members, client: &Client) -> Fatal {
+    let request = || broker::answer(client, "broker", None, swap(99, Revision::ABSENT, 1, None));
+    eventually("a refusal", async || matches!(request().await, Err(Error::Fatal(_)))).await;
+    let mut etcd = etcd_client::Client::connect([members.url(0)], None).await.unwrap();
+    assert_eq!(etcd.get("/ledgerline/live/shard/0000000099", None).await.unwrap().count(), 0);
+    client.fatal().await
+}
+
+#[tokio::test]
+async fn metadata_that_has_gone_backwards_is_never_written() {
+    let mut members = Members::start(1).await;
+    let client = members.client().await;
+    members.kill([0]).await;
+    let copy = members.copy_disk(0);
+    members.restart([0]).await;
+    claim(&client, 1).await;
+    members.kill([0]).await;
+    members.replace_disk(0, Some(&copy));
+    members.restart([0]).await;
+    assert!(matches!(refusal(&members, &client).await, Fatal::Backwards { .. }));
+}
+
+#[tokio::test]
+async fn metadata_that_is_empty_or_foreign_is_never_written() {
+    let mut members = Members::start(1).await;
+    let (first, second) = (members.client().await, members.client().await);
+    let ours = first.settings().id;
+    let mut etcd = etcd_client::Client::connect([members.url(0)], None).await.unwrap();
+    etcd.delete("", Some(etcd_client::DeleteOptions::new().with_all_keys())).await.unwrap();
+    assert_eq!(refusal(&members, &first).await, Fatal::Empty { ours });
+    assert_eq!(Client::connect(&[members.url(0)], Some(ours)).await.err(), Some(Fatal::Empty { ours }));
+
+    members.kill([0]).await;
+    members.restart([0]).await;
+    assert!(matches!(refusal(&members, &second).await, Fatal::Foreign { .. }));
+    assert!(matches!(Client::connect(&[members.url(0)], Some(ours)).await, Err(Fatal::Foreign { .. })));
+}

@@ -1,0 +1,115 @@
+//! What both stores must do alike, so that what the simulator proves holds on etcd.
+
+use ledger::meta::{Change, MetaReply, MetaRequest, Move, Retention, ShardLoad, Trim};
+use ledger::*;
+use metadata::kv::Store;
+use metadata::{MemoryStore, broker, cluster};
+
+use crate::client::Feed;
+use crate::cluster::Members;
+use crate::records::*;
+
+#[tokio::test]
+async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
+    let members = Members::start(1).await;
+    let etcd = members.client().await;
+    let memory = MemoryStore::new(etcd.settings());
+    let mut feed = Feed::of(&etcd);
+    assert_eq!([feed.next().await], *memory.snapshot());
+
+    contract(&memory).await;
+    contract(&etcd).await;
+
+    let without_revision = |change| match change {
+        Change::Shard(id, record) => Change::Shard(id, Versioned { revision: Revision::ABSENT, ..record }),
+        other => other,
+    };
+    for change in memory.changes_after(Revision::ABSENT) {
+        assert_eq!(without_revision(feed.next().await), without_revision(change));
+    }
+}
+
+async fn contract(store: &impl Store) {
+    a_swap_applies_only_at_its_revision(store).await;
+    only_the_owner_trims(store).await;
+    a_lost_disk_stays_lost(store).await;
+    policies_and_loads_are_read_back(store).await;
+}
+
+async fn ask(store: &impl Store, request: MetaRequest) -> MetaReply {
+    broker::answer(store, "broker", None, request).await.unwrap()
+}
+
+async fn a_swap_applies_only_at_its_revision(store: &impl Store) {
+    assert_eq!(ask(store, MetaRequest::ReadShard(ShardId(1))).await, MetaReply::Shard(None));
+    assert_eq!(ask(store, swap(1, Revision(1), 1, None)).await, MetaReply::Shard(None));
+    let MetaReply::Swapped(revision) = ask(store, swap(1, Revision::ABSENT, 1, None)).await else { panic!() };
+    let current = MetaReply::Shard(Some(Versioned { revision, value: shard_record(1) }));
+    assert_eq!(ask(store, swap(1, Revision::ABSENT, 2, Some(closed(1)))).await, current);
+    assert_eq!(ask(store, MetaRequest::ReadShard(ShardId(1))).await, current);
+    assert_eq!(ask(store, MetaRequest::ReadClosed(ShardId(1))).await, MetaReply::Closed(Vec::new()));
+}
+
+async fn only_the_owner_trims(store: &impl Store) {
+    let mut revision = Revision::ABSENT;
+    for generation in [9, 10] {
+        let MetaReply::Swapped(next) = ask(store, swap(2, revision, 5, Some(closed(generation)))).await
+        else {
+            panic!()
+        };
+        revision = next;
+    }
+    let trim = |epoch, ledger| {
+        let (epoch, ledgers) = (Epoch(epoch), vec![LedgerId(ledger)]);
+        ask(store, MetaRequest::Trim(Trim { shard: ShardId(2), epoch, generation: GenerationId(9), ledgers }))
+    };
+    let read = || ask(store, MetaRequest::ReadClosed(ShardId(2)));
+    assert!(matches!(trim(4, 1).await, MetaReply::Shard(Some(_))));
+    assert_eq!(read().await, MetaReply::Closed(vec![closed(9), closed(10)]));
+
+    assert_eq!(trim(5, 1).await, MetaReply::Done);
+    let mut trimmed = closed(9);
+    trimmed.ledgers.remove(&LedgerId(1));
+    assert_eq!(read().await, MetaReply::Closed(vec![trimmed, closed(10)]));
+
+    assert_eq!([trim(5, 2).await, trim(5, 2).await], [MetaReply::Done, MetaReply::Done]);
+    assert_eq!(read().await, MetaReply::Closed(vec![closed(10)]));
+    assert_eq!(
+        store.list("/ledgerline/seat/".into()).await.unwrap().len(),
+        3,
+        "one key for each holder of 10"
+    );
+}
+
+async fn a_lost_disk_stays_lost(store: &impl Store) {
+    let register =
+        async |disk| cluster::register_storage(store, "a", storage_record(disk)).await.unwrap().state;
+    let set =
+        async |state| cluster::set_storage_state(store, "a", state).await.unwrap().map(|node| node.state);
+    assert_eq!(set(StorageState::Lost).await, None);
+    assert_eq!(register(1).await, StorageState::Active);
+    set(StorageState::Draining).await;
+    assert_eq!(register(1).await, StorageState::Draining);
+    set(StorageState::Lost).await;
+    assert_eq!(set(StorageState::Active).await, Some(StorageState::Lost));
+    assert_eq!(register(1).await, StorageState::Lost);
+    assert_eq!(register(2).await, StorageState::Active);
+    assert_eq!(
+        ask(store, MetaRequest::ReadStorage("a".into())).await,
+        MetaReply::Storage(Some(storage_record(2)))
+    );
+}
+
+async fn policies_and_loads_are_read_back(store: &impl Store) {
+    for retention in [Some(Retention { bytes: Some(1), ..Retention::default() }), None] {
+        cluster::set_retention(store, "public/default", retention).await.unwrap();
+        assert_eq!(cluster::retention(store, "public/default").await.unwrap(), retention);
+    }
+    let loads = [0, 1].map(|shard| ShardLoad { shard: ShardId(shard), rate: 7 });
+    for (lane, load) in (0..).zip(loads) {
+        ask(store, MetaRequest::PublishLoad { lane, loads: vec![load] }).await;
+    }
+    assert_eq!(ask(store, MetaRequest::ReadLoads).await, MetaReply::Loads(loads.into()));
+    let moves = vec![Move { shard: ShardId(1), epoch: Epoch(1), to: "other".into() }];
+    assert_eq!(ask(store, MetaRequest::PublishMoves(moves)).await, MetaReply::Done);
+}

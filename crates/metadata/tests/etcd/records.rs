@@ -1,0 +1,42 @@
+//! Records to write.
+
+use ledger::meta::{MetaRequest, Swap};
+use ledger::*;
+
+pub fn shard_record(epoch: u64) -> ShardRecord {
+    let owner = Owner { name: "broker".into(), incarnation: Incarnation(1) };
+    ShardRecord { epoch: Epoch(epoch), owner, open: None, written_by: SwapId(epoch) }
+}
+
+pub fn closed(generation: u64) -> ClosedGeneration {
+    let seat = |node: &str| Some(Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) });
+    let open = OpenGeneration { id: GenerationId(generation), seats: ["a", "b", "c"].map(seat).into() };
+    let ledgers = [1, 2].map(|ledger| (LedgerId(ledger), Extent { entries: 1, bytes: 1 }));
+    open.close(ledgers.into(), Vec::new(), WallTime(0)).unwrap()
+}
+
+pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGeneration>) -> MetaRequest {
+    MetaRequest::Swap(Swap { shard: ShardId(shard), expected, record: shard_record(epoch), closed })
+}
+
+pub fn storage_record(disk: u64) -> StorageRecord {
+    StorageRecord {
+        address: "host:1".into(),
+        http_port: 2,
+        disk: DiskId(disk),
+        incarnation: Incarnation(1),
+        rack: None,
+        state: StorageState::Active,
+    }
+}
+
+pub fn broker_record() -> BrokerRecord {
+    BrokerRecord {
+        incarnation: Incarnation(1),
+        host: "host".into(),
+        port: 1,
+        lanes: 1,
+        http_port: 2,
+        leaving: false,
+    }
+}
