@@ -2,6 +2,7 @@
 
 mod broker;
 pub mod cluster;
+mod meta;
 mod process;
 pub mod settings;
 
@@ -21,6 +22,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
     Broker(broker::Args),
+    /// Run a member of the metadata store: etcd, let vote only when its disk can do no harm.
+    Meta(meta::Args),
 }
 
 /// Runs the subcommand that the process's arguments name.
@@ -30,6 +33,7 @@ pub fn main() -> ExitCode {
     let outcome = match command {
         Command::Cluster(command) => cluster::run(command),
         Command::Broker(args) => broker::run(&args),
+        Command::Meta(args) => meta::run(&args),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -78,7 +78,7 @@ impl Layout {
     }
 
     pub fn etcd_members(&self) -> BTreeMap<String, String> {
-        self.of(Role::Meta).map(|meta| (meta.name(), meta.http_url(meta.peer_port()))).collect()
+        self.of(Role::Meta).map(|meta| (meta.name(), meta.http_url(meta.http_port()))).collect()
     }
 
     pub fn service_url(&self) -> String {

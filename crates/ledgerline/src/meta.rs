@@ -1,0 +1,44 @@
+//! `ledgerline meta`: runs one member of the metadata store.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use crate::settings::Sources;
+
+#[derive(clap::Args, Serialize)]
+pub struct Args {
+    #[command(flatten)]
+    #[serde(skip)]
+    sources: Sources,
+    /// The member's name. The key `members` gives every member's name with the URL of its --http port.
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to serve brokers and storage nodes.
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where to serve the other members.
+    #[arg(long, value_name = "IP:PORT")]
+    peer_listen: Option<SocketAddr>,
+    /// The host name by which others reach this node.
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// Where to serve /ready and /metrics.
+    #[arg(long, value_name = "IP:PORT")]
+    http: Option<SocketAddr>,
+    /// Where etcd keeps its data.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// For one start, when members are gone for good. Either way may lose metadata.
+    ///
+    /// trust-disk: this disk is not an old copy, so vote without hearing from all the others.
+    /// alone: most disks are lost, so carry on from this one; the others rejoin from empty directories.
+    #[arg(long, value_parser = ["trust-disk", "alone"])]
+    recover: Option<String>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    Ok(metadata::member::run(args.sources.load(args)?)?)
+}
