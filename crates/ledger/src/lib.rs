@@ -10,8 +10,10 @@ pub mod meta;
 pub mod owner;
 pub mod protocol;
 mod record;
+pub mod replica;
 mod replication;
 mod time;
+pub mod witness;
 
 pub use entry::{Entry, Extent, Payload, Position};
 pub use id::{

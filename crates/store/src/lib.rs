@@ -1,5 +1,33 @@
-//! A storage node's journal, generation files and index, behind a disk interface.
+//! A storage node's whole logic, without threads, clock or sockets, behind a disk interface.
+//!
+//! An entry is first written to the [`journal`], where one sync covers many entries of many shards.
+//! It waits in its generation's [`buffer`] until a [`flush`] adds it, in a chunk sorted by ledger, to
+//! the generation's file in the [`archive`]. Once that file is synced, the journal's space is reused.
+//!
+//! [`Node`] decides and never blocks. What needs the disk comes out of it as a [`Job`], which a driver
+//! runs on any thread, and the simulator at any moment.
 
+mod archive;
+mod buffer;
+mod chore;
 mod disk;
+mod error;
+mod flush;
+pub mod identity;
+mod job;
+mod journal;
+mod key;
+mod node;
+mod settings;
+mod space;
+mod stats;
 
+pub use chore::{Chore, ChoreId, ChoreResult, Holdings};
 pub use disk::{Access, Disk};
+pub use error::{Fatal, OpenError};
+pub use job::{Done, Job, Queue};
+pub use key::Key;
+pub use ledger::witness::ConnectionId;
+pub use node::{Node, Output, Setup};
+pub use settings::Settings;
+pub use stats::Stats;

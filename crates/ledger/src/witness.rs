@@ -1,0 +1,227 @@
+//! A storage node's testimony on whether shards' owners are alive.
+//!
+//! No promise rests on it: a false accusation costs a needless takeover, nothing more. Still, silence
+//! counts only while the witness itself was listening, or a node that was frozen for a while would
+//! wake up and accuse everyone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::protocol::Suspicion;
+use crate::{Epoch, ShardId, Time};
+
+/// Names one connection to a storage node. Never reused within an incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Twice an owner's longest interval between appends.
+const SILENCE: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// The witness looks at its clock at every report. What exceeds this between two looks was its own pause.
+const STEP_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Default)]
+pub struct Witness {
+    shards: FxHashMap<ShardId, Testimony>,
+    watchers: BTreeMap<ConnectionId, Watcher>,
+    /// The time that the witness has spent listening.
+    listened: Time,
+    last_look: Time,
+    next_report: Time,
+}
+
+#[derive(Debug, Default)]
+struct Testimony {
+    epoch: Epoch,
+    speaker: Speaker,
+    /// When the owner last spoke, or its connection closed; by the time spent listening.
+    since: Time,
+    watchers: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Speaker {
+    #[default]
+    Unknown,
+    Connected(ConnectionId),
+    Closed,
+}
+
+#[derive(Debug, Default)]
+struct Watcher {
+    /// Sorted.
+    shards: Vec<ShardId>,
+    has_suspicions: bool,
+}
+
+impl Witness {
+    /// Call before anything else, whenever time has passed. A node that has stopped reading its sockets
+    /// is not `listening`.
+    pub fn advance(&mut self, now: Time, listening: bool) {
+        if listening {
+            self.listened = self.listened + (now - self.last_look).min(STEP_MAX);
+        }
+        self.last_look = self.last_look.max(now);
+    }
+
+    /// The holder of `epoch` has sent an append, a fence or a copy.
+    pub fn heard(&mut self, connection: ConnectionId, shard: ShardId, epoch: Epoch) {
+        let testimony = self.shards.entry(shard).or_default();
+        if epoch >= testimony.epoch {
+            testimony.epoch = epoch;
+            testimony.speaker = Speaker::Connected(connection);
+            testimony.since = self.listened;
+        }
+    }
+
+    /// Replaces the shards that `connection` watches.
+    pub fn watch(&mut self, connection: ConnectionId, mut shards: Vec<ShardId>) {
+        shards.sort_unstable();
+        shards.dedup();
+        for &shard in &shards {
+            let testimony = self.shards.entry(shard).or_default();
+            // Nobody watched because the shard had no seat here, so its owner had no reason to speak.
+            if testimony.watchers == 0 && !testimony.is_fresh(self.listened) {
+                testimony.speaker = Speaker::Unknown;
+                testimony.since = self.listened;
+            }
+            testimony.watchers += 1;
+        }
+        let watcher = self.watchers.entry(connection).or_default();
+        let earlier = std::mem::replace(&mut watcher.shards, shards);
+        self.release(&earlier);
+    }
+
+    pub fn closed(&mut self, connection: ConnectionId) {
+        if let Some(watcher) = self.watchers.remove(&connection) {
+            self.release(&watcher.shards);
+        }
+        for testimony in self.shards.values_mut() {
+            if testimony.speaker == Speaker::Connected(connection) {
+                testimony.speaker = Speaker::Closed;
+                testimony.since = self.listened;
+                self.next_report = self.last_look;
+            }
+        }
+    }
+
+    /// When [`Witness::report`] next has something to do.
+    pub fn deadline(&self) -> Time {
+        if self.watchers.is_empty() { Time::NEVER } else { self.next_report }
+    }
+
+    /// Tells each watcher its suspicions, if a report is due.
+    pub fn report(&mut self, mut send: impl FnMut(ConnectionId, Vec<Suspicion>)) {
+        if self.last_look < self.deadline() {
+            return;
+        }
+        self.next_report = self.last_look + REPORT_INTERVAL;
+        let mut all: Vec<_> = self
+            .shards
+            .iter()
+            .filter_map(|(&shard, testimony)| testimony.suspicion(shard, self.listened))
+            .collect();
+        all.sort_unstable_by_key(|suspicion| suspicion.shard);
+        for (&connection, watcher) in &mut self.watchers {
+            let is_watched = |suspicion: &&Suspicion| watcher.shards.binary_search(&suspicion.shard).is_ok();
+            let suspicions: Vec<_> = all.iter().filter(is_watched).copied().collect();
+            let had_suspicions = std::mem::replace(&mut watcher.has_suspicions, !suspicions.is_empty());
+            if had_suspicions || watcher.has_suspicions {
+                send(connection, suspicions);
+            }
+        }
+    }
+
+    fn release(&mut self, shards: &[ShardId]) {
+        for shard in shards {
+            self.shards.get_mut(shard).expect("a watched shard has a testimony").watchers -= 1;
+        }
+    }
+}
+
+impl Testimony {
+    fn is_fresh(&self, listened: Time) -> bool {
+        self.speaker != Speaker::Unknown && listened - self.since < SILENCE / 2
+    }
+
+    fn suspicion(&self, shard: ShardId, listened: Time) -> Option<Suspicion> {
+        let closed = self.speaker == Speaker::Closed;
+        let elapsed = listened - self.since;
+        let millis = u32::try_from(elapsed.as_millis()).unwrap_or(u32::MAX);
+        let suspicion = Suspicion { shard, epoch: self.epoch, closed, millis };
+        (self.watchers > 0 && (closed || elapsed >= SILENCE)).then_some(suspicion)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWNER: ConnectionId = ConnectionId(1);
+    const WATCHER: ConnectionId = ConnectionId(2);
+    const SHARD: ShardId = ShardId(9);
+
+    fn watching() -> Witness {
+        let mut witness = Witness::default();
+        witness.watch(WATCHER, vec![SHARD]);
+        witness.heard(OWNER, SHARD, Epoch(3));
+        witness
+    }
+
+    /// The last report made while `steps` steps of `millis` each go by.
+    fn pass(witness: &mut Witness, steps: u32, millis: u64, listening: bool) -> Option<Vec<Suspicion>> {
+        let mut last = None;
+        for _ in 0..steps {
+            witness.advance(witness.last_look + Duration::from_millis(millis), listening);
+            witness.report(|_, suspicions| last = Some(suspicions));
+        }
+        last
+    }
+
+    #[test]
+    fn silence_is_reported_after_a_second_and_withdrawn_once() {
+        let mut witness = watching();
+        assert_eq!(pass(&mut witness, 9, 100, true), None);
+        let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: false, millis: 1000 };
+        assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![suspicion]));
+        witness.heard(OWNER, SHARD, Epoch(3));
+        assert_eq!(pass(&mut witness, 1, 100, true), Some(vec![]));
+        assert_eq!(pass(&mut witness, 1, 100, true), None);
+    }
+
+    #[test]
+    fn a_close_is_reported_at_once() {
+        let mut witness = watching();
+        pass(&mut witness, 1, 100, true);
+        witness.closed(OWNER);
+        let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: true, millis: 0 };
+        assert_eq!(pass(&mut witness, 1, 0, true), Some(vec![suspicion]));
+    }
+
+    #[test]
+    fn a_deposed_owner_does_not_vouch_for_its_successor() {
+        let mut witness = watching();
+        pass(&mut witness, 9, 100, true);
+        witness.heard(ConnectionId(3), SHARD, Epoch(2));
+        assert!(pass(&mut witness, 1, 100, true).is_some());
+    }
+
+    #[test]
+    fn a_witness_that_was_frozen_or_deaf_accuses_nobody() {
+        assert_eq!(pass(&mut watching(), 1, 20_000, true), None);
+        assert_eq!(pass(&mut watching(), 200, 100, false), None);
+    }
+
+    #[test]
+    fn silence_from_before_the_watch_does_not_count() {
+        let mut witness = watching();
+        witness.watch(WATCHER, vec![]);
+        witness.closed(OWNER);
+        pass(&mut witness, 50, 100, true);
+        witness.watch(WATCHER, vec![SHARD]);
+        assert_eq!(pass(&mut witness, 9, 100, true), None);
+        assert!(pass(&mut witness, 1, 100, true).is_some());
+    }
+}

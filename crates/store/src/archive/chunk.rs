@@ -1,0 +1,189 @@
+//! The unit in which a generation's file grows: a header, then runs of entries, sorted by ledger.
+//!
+//! The header lists the runs, so a file can be indexed from itself alone.
+//!
+//! | bytes | header | | bytes | entry |
+//! |---|---|---|---|---|
+//! | 4 | magic, with the version | | 4 | length |
+//! | 4 | length of the fields | | 4 | the payload's CRC32C, xor a hash of the entry's whole name |
+//! | 4 | CRC32C of the cluster, the key and the fields | | | payload |
+//! | | fields ([`Header`]) | | | |
+//!
+//! An entry keeps the checksum that its producer gave it, and passes only under its own name. So a
+//! stale or misdirected index can make a read miss, but never make it return another entry.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use ledger::{ClusterId, Entry, EntryId, Extent, LedgerId, Payload};
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+
+pub(super) const MAGIC: &[u8; 4] = b"LLC1";
+pub(super) const PREFIX_BYTES: usize = 12;
+const ENTRY_PREFIX_BYTES: usize = 8;
+/// Bounds the search for the runs that cover an entry.
+pub(super) const RUN_ENTRIES_MAX: u32 = 1024;
+
+#[derive(Debug, Default)]
+pub(crate) struct Chunk {
+    /// Each list is sorted by id.
+    pub ledgers: BTreeMap<LedgerId, Vec<Entry>>,
+    pub marks: Vec<(LedgerId, Extent)>,
+}
+
+/// Consecutive entries of one ledger, side by side in the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Run {
+    pub first: EntryId,
+    pub offset: u64,
+    pub entries: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Header {
+    /// Where the chunk starts in the generation's file.
+    pub offset: u64,
+    pub marks: Vec<(LedgerId, Extent)>,
+    runs: Vec<ListedRun>,
+    /// Of the header itself, as encoded.
+    #[serde(skip)]
+    pub length: usize,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct ListedRun {
+    ledger: LedgerId,
+    first: EntryId,
+    entries: u32,
+    bytes: u32,
+}
+
+/// Ties checksums to one generation of one cluster.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Binding(u64);
+
+impl Binding {
+    pub fn new(cluster: ClusterId, key: Key) -> Self {
+        Self(mix(mix(mix(cluster.0) ^ u64::from(key.shard.0)) ^ key.generation.0))
+    }
+
+    fn of_entry(self, ledger: LedgerId, id: EntryId) -> u32 {
+        // Never zero, or a hole in the file would read as an intact empty entry.
+        (mix(mix(self.0 ^ u64::from(ledger.0)) ^ id) as u32).max(1)
+    }
+
+    fn checksum(self, fields: &[u8]) -> u32 {
+        crc32c::crc32c_append(crc32c::crc32c(&self.0.to_le_bytes()), fields)
+    }
+}
+
+/// Spreads every bit over the whole word. It is part of the format.
+fn mix(word: u64) -> u64 {
+    let word = (word ^ word >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (word ^ word >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9).rotate_left(32)
+}
+
+impl FromIterator<Entry> for Chunk {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
+        let mut chunk = Self::default();
+        entries.into_iter().for_each(|entry| chunk.ledgers.entry(entry.ledger).or_default().push(entry));
+        chunk.ledgers.values_mut().for_each(|entries| entries.sort_by_key(|entry| entry.id));
+        chunk
+    }
+}
+
+impl Chunk {
+    /// The chunk as it must lie at `offset`, header first.
+    pub(super) fn encode(&self, binding: Binding, offset: u64, run_bytes: u64) -> (Header, Vec<u8>) {
+        let mut header = Header { offset, marks: self.marks.clone(), runs: self.runs(run_bytes), length: 0 };
+        let mut bytes = header.encode(binding);
+        header.length = bytes.len();
+        bytes.reserve_exact((header.end() - offset) as usize - header.length);
+        for Entry { ledger, id, payload } in self.ledgers.values().flatten() {
+            bytes.put_u32_le(payload.bytes.len() as u32);
+            bytes.put_u32_le(payload.crc ^ binding.of_entry(*ledger, *id));
+            bytes.put_slice(&payload.bytes);
+        }
+        (header, bytes)
+    }
+
+    fn runs(&self, run_bytes: u64) -> Vec<ListedRun> {
+        let mut runs: Vec<ListedRun> = Vec::with_capacity(self.ledgers.len());
+        for entry in self.ledgers.values().flatten() {
+            let bytes = (ENTRY_PREFIX_BYTES + entry.payload.bytes.len()) as u32;
+            let continues = |run: &&mut ListedRun| {
+                let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
+                has_room && run.ledger == entry.ledger && entry.id - run.first == u64::from(run.entries)
+            };
+            match runs.last_mut().filter(continues) {
+                Some(run) => (run.entries, run.bytes) = (run.entries + 1, run.bytes + bytes),
+                None => runs.push(ListedRun { ledger: entry.ledger, first: entry.id, entries: 1, bytes }),
+            }
+        }
+        runs
+    }
+}
+
+impl Header {
+    pub fn encode(&self, binding: Binding) -> Vec<u8> {
+        let fields = postcard::to_stdvec(self).expect("writing to memory cannot fail");
+        let (length, crc) = (fields.len() as u32, binding.checksum(&fields));
+        [MAGIC, &length.to_le_bytes(), &crc.to_le_bytes(), &fields[..]].concat()
+    }
+
+    /// The length that the header at the start of `bytes` claims to have.
+    pub fn claimed_length(bytes: &[u8]) -> Option<usize> {
+        let mut prefix = bytes.get(..PREFIX_BYTES)?.strip_prefix(MAGIC)?;
+        Some(PREFIX_BYTES + prefix.get_u32_le() as usize)
+    }
+
+    /// The header at the start of `bytes`, if it is intact and this generation's.
+    pub fn decode(binding: Binding, bytes: &[u8]) -> Option<Self> {
+        let length = Self::claimed_length(bytes)?;
+        let fields = bytes.get(PREFIX_BYTES..length)?;
+        if binding.checksum(fields).to_le_bytes() != bytes[8..PREFIX_BYTES] {
+            return None;
+        }
+        postcard::from_bytes(fields).ok().map(|header| Self { length, ..header })
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (LedgerId, Run)> {
+        let mut next = self.offset + self.length as u64;
+        self.runs.iter().map(move |&ListedRun { ledger, first, entries, bytes }| {
+            let offset = next;
+            next += u64::from(bytes);
+            (ledger, Run { first, offset, entries, bytes })
+        })
+    }
+
+    /// Where the chunk ends.
+    pub fn end(&self) -> u64 {
+        self.offset + self.length as u64 + self.runs.iter().map(|run| u64::from(run.bytes)).sum::<u64>()
+    }
+}
+
+impl Run {
+    pub fn ids(&self) -> Range<EntryId> {
+        self.first..self.first.saturating_add(self.entries.into())
+    }
+
+    /// The intact entries from `from` on, given what the file holds in the run's place.
+    pub fn decode(
+        &self,
+        binding: Binding,
+        ledger: LedgerId,
+        mut bytes: Bytes,
+        from: EntryId,
+    ) -> impl Iterator<Item = Entry> + use<> {
+        let framed = self.ids().map_while(move |id| {
+            let (length, stored) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u32_le().ok()?);
+            let bytes = (length <= bytes.len()).then(|| bytes.split_to(length))?;
+            Some(Entry { ledger, id, payload: Payload { crc: stored ^ binding.of_entry(ledger, id), bytes } })
+        });
+        framed.filter(move |entry| entry.id >= from && entry.payload.is_intact())
+    }
+}

@@ -1,0 +1,130 @@
+//! Where a generation's runs lie.
+//!
+//! The index file holds copies of chunk headers, each added only after its chunk was synced. So it
+//! never points at data that a crash can take back, and it needs no sync of its own: whatever it lacks
+//! is found by walking the generation's file from header to header.
+
+use std::collections::BTreeMap;
+
+use ledger::{EntryId, Extent, LedgerId};
+use memchr::memmem;
+
+use super::chunk::{Binding, Header, MAGIC, RUN_ENTRIES_MAX, Run};
+use crate::{Access, Disk};
+
+/// Enough for most headers.
+const GLANCE_BYTES: usize = 4 << 10;
+const SCAN_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Index {
+    /// Each list is sorted by first entry. Runs may overlap.
+    pub ledgers: BTreeMap<LedgerId, Vec<Run>>,
+    pub marks: BTreeMap<LedgerId, Extent>,
+    /// Chunks that the index file does not vouch for. A crash may have torn them behind the header.
+    pub unvouched: Vec<Header>,
+    /// Where the next chunk can go: past the file's end, and past what any header claims.
+    pub end: u64,
+    /// Some of the file belongs to no known chunk.
+    pub has_gaps: bool,
+    /// A read failed, so another try might find more.
+    pub is_incomplete: bool,
+    runs: usize,
+}
+
+/// A generation's file, as far as indexing it goes.
+pub(super) struct Source<'a> {
+    pub disk: &'a dyn Disk,
+    pub name: &'a str,
+    pub length: u64,
+    pub binding: Binding,
+}
+
+impl Index {
+    pub fn load(source: &Source, index_file: &[u8]) -> Self {
+        let starts = memmem::find_iter(index_file, MAGIC);
+        let vouched = starts.filter_map(|start| Header::decode(source.binding, &index_file[start..]));
+        let vouched: BTreeMap<_, _> = vouched.map(|header| (header.offset, header)).collect();
+        let mut index = Self::default();
+        for header in vouched.into_values() {
+            index.walk(source, header.offset.min(source.length));
+            if header.end() <= source.length {
+                index.add(&header);
+            } else {
+                index.has_gaps = true;
+                index.end = index.end.max(header.end());
+            }
+        }
+        index.walk(source, source.length);
+        index
+    }
+
+    pub fn add(&mut self, header: &Header) {
+        for (ledger, run) in header.runs() {
+            let runs = self.ledgers.entry(ledger).or_default();
+            runs.insert(runs.partition_point(|other| other.first <= run.first), run);
+            self.runs += 1;
+        }
+        for &(ledger, mark) in &header.marks {
+            let known = self.marks.entry(ledger).or_default();
+            *known = mark.max(*known);
+        }
+        self.end = self.end.max(header.end());
+    }
+
+    /// The runs that should hold this entry.
+    pub fn covering(&self, ledger: LedgerId, id: EntryId) -> impl Iterator<Item = &Run> {
+        let runs = self.ledgers.get(&ledger).map_or(&[][..], Vec::as_slice);
+        let earlier = runs[..runs.partition_point(|run| run.first <= id)].iter().rev();
+        let in_reach = earlier.take_while(move |run| id - run.first < RUN_ENTRIES_MAX.into());
+        in_reach.filter(move |run| run.ids().contains(&id))
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = (LedgerId, &Run)> {
+        self.ledgers.iter().flat_map(|(&ledger, runs)| runs.iter().map(move |run| (ledger, run)))
+    }
+
+    /// Roughly; lists have room to spare.
+    pub fn memory_bytes(&self) -> u64 {
+        (size_of::<Self>() + 128 * self.ledgers.len() + self.runs * size_of::<Run>() * 3 / 2) as u64
+    }
+
+    /// Finds the chunks between what is known so far and `until`.
+    fn walk(&mut self, source: &Source, until: u64) {
+        while self.end < until {
+            if let Some(header) = self.header_at(source, self.end) {
+                self.add(&header);
+                self.unvouched.push(header);
+            } else {
+                probe::reached("store: gap in a generation file");
+                self.has_gaps = true;
+                self.end = self.next_magic(source, self.end + 1, until);
+            }
+        }
+    }
+
+    fn header_at(&mut self, source: &Source, offset: u64) -> Option<Header> {
+        let mut bytes = self.read(source, offset, GLANCE_BYTES);
+        let length =
+            Header::claimed_length(&bytes).filter(|&length| offset + length as u64 <= source.length)?;
+        if length > bytes.len() {
+            bytes = self.read(source, offset, length);
+        }
+        Header::decode(source.binding, &bytes).filter(|header| header.offset == offset)
+    }
+
+    fn next_magic(&mut self, source: &Source, from: u64, until: u64) -> u64 {
+        let found = (from..until).step_by(SCAN_BYTES).find_map(|offset| {
+            let bytes = self.read(source, offset, SCAN_BYTES.min((until - offset) as usize) + MAGIC.len());
+            memmem::find(&bytes, MAGIC).map(|start| offset + start as u64)
+        });
+        found.map_or(until, |offset| offset.min(until))
+    }
+
+    /// Always prompt, because a fence or a flush may be waiting for the file's lock.
+    fn read(&mut self, source: &Source, offset: u64, length: usize) -> Vec<u8> {
+        let result = source.disk.read(source.name, offset, length, Access::Prompt);
+        self.is_incomplete |= result.is_err();
+        result.unwrap_or_default()
+    }
+}

@@ -1,0 +1,156 @@
+//! Reading entries from a generation's file. Only the runs asked for are read, and whatever fails its
+//! checksum is remembered as damage: never returned, and never taken for absence.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use ledger::protocol::{Fence, Fenced, Span};
+use ledger::{Entry, EntryId, Extent, GenerationId, LedgerId, Payload};
+use probe::Bug;
+use rangemap::RangeSet;
+
+use super::chunk::Run;
+use super::{Archive, File, lock};
+use crate::{Access, Disk, Key};
+
+/// Whatever a reader asks for, an answer stops here.
+const ANSWER_BYTES_MAX: u64 = 4 << 20;
+
+/// The start of a span, as it is gathered.
+pub(crate) struct Answer {
+    pub payloads: Vec<Payload>,
+    wanted: Range<EntryId>,
+    room: u64,
+}
+
+impl Answer {
+    pub fn new(span: &Span) -> Self {
+        let room = u64::from(span.bytes_max).clamp(1, ANSWER_BYTES_MAX);
+        Self { payloads: Vec::new(), wanted: span.entries.clone(), room }
+    }
+
+    /// The entry that the answer needs next, unless it is complete.
+    pub fn next(&self) -> Option<EntryId> {
+        (self.room > 0 && !self.wanted.is_empty()).then_some(self.wanted.start)
+    }
+
+    /// Takes entries for as long as each is the next.
+    pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
+        for entry in entries {
+            if self.next() != Some(entry.id) {
+                break;
+            }
+            self.wanted.start += 1;
+            self.room = self.room.saturating_sub(entry.payload.bytes.len().max(1) as u64);
+            self.payloads.push(entry.payload);
+        }
+    }
+}
+
+/// The end of a generation: the marks, and the entries at or above them.
+#[derive(Debug, Default)]
+pub(crate) struct Tail {
+    marks: BTreeMap<LedgerId, Extent>,
+    entries: BTreeMap<(LedgerId, EntryId), Entry>,
+    is_damaged: bool,
+}
+
+impl Tail {
+    pub fn raise_mark(&mut self, ledger: LedgerId, mark: Extent) {
+        if mark > self.mark(ledger) {
+            self.marks.insert(ledger, mark);
+        }
+    }
+
+    pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
+        self.entries.extend(entries.map(|entry| ((entry.ledger, entry.id), entry)));
+    }
+
+    pub fn into_reply(mut self, fence: Fence, newest_generation: GenerationId) -> Fenced {
+        let entries = std::mem::take(&mut self.entries).into_values();
+        Fenced {
+            fence,
+            entries: entries.filter(|entry| entry.id >= self.mark(entry.ledger).entries).collect(),
+            marks: self.marks.into_iter().collect(),
+            damaged: self.is_damaged && !probe::planted(Bug::DamageIsAbsence),
+            newest_generation,
+        }
+    }
+
+    fn mark(&self, ledger: LedgerId) -> Extent {
+        self.marks.get(&ledger).copied().unwrap_or_default()
+    }
+
+    /// The run's first entry that belongs to the tail and is not in it yet.
+    fn first_lacking(&self, ledger: LedgerId, run: &Run) -> Option<EntryId> {
+        let mut ids = run.first.max(self.mark(ledger).entries)..run.ids().end;
+        ids.find(|&id| !self.entries.contains_key(&(ledger, id)))
+    }
+}
+
+impl Archive {
+    /// The start of the span, up to an entry that is missing or damaged.
+    pub fn read(&self, disk: &dyn Disk, key: Key, span: &Span, access: Access) -> Vec<Payload> {
+        let Some(file) = self.file(key) else { return Vec::new() };
+        let index = self.index(disk, &file);
+        let mut answer = Answer::new(span);
+        while let Some(next) = answer.next() {
+            let advanced = index.covering(span.ledger, next).any(|run| {
+                let bytes = self.fetch(disk, &file, run, access).unwrap_or_default();
+                answer.extend(run.decode(file.binding, span.ledger, bytes.clone(), next));
+                if answer.next().is_some_and(|id| run.ids().contains(&id)) {
+                    self.verify(&file, span.ledger, run, bytes);
+                }
+                answer.next() != Some(next)
+            });
+            if !advanced {
+                break;
+            }
+        }
+        answer.payloads
+    }
+
+    /// Adds what the file knows to `tail`.
+    pub fn complete_tail(&self, disk: &dyn Disk, key: Key, tail: &mut Tail) {
+        let Some(file) = self.file(key) else { return };
+        let index = self.index(disk, &file);
+        index.marks.iter().for_each(|(&ledger, &mark)| tail.raise_mark(ledger, mark));
+        let mut doubted = Vec::new();
+        for (ledger, run) in index.runs() {
+            let Some(first) = tail.first_lacking(ledger, run) else { continue };
+            let bytes = self.fetch(disk, &file, run, Access::Prompt).unwrap_or_default();
+            tail.extend(run.decode(file.binding, ledger, bytes, first));
+            doubted.push((ledger, run));
+        }
+        let lacks_some = doubted.into_iter().any(|(ledger, run)| tail.first_lacking(ledger, run).is_some());
+        if lacks_some || index.has_gaps {
+            probe::reached("store: fence finds damage");
+            tail.is_damaged = true;
+        }
+    }
+
+    pub(super) fn fetch(&self, disk: &dyn Disk, file: &File, run: &Run, access: Access) -> io::Result<Bytes> {
+        self.counters.bytes_read.fetch_add(run.bytes.into(), Relaxed);
+        disk.read(&file.name, run.offset, run.bytes as usize, access).map(Bytes::from)
+    }
+
+    /// Returns the run's intact entries, and records whether those are all of them.
+    pub(super) fn verify(&self, file: &File, ledger: LedgerId, run: &Run, bytes: Bytes) -> Vec<Entry> {
+        let entries: Vec<_> = run.decode(file.binding, ledger, bytes, 0).collect();
+        let mut state = lock(&file.state);
+        if entries.len() == run.entries as usize {
+            state.damaged.remove(&run.offset);
+            return entries;
+        }
+        let intact: RangeSet<_> = entries.iter().map(|entry| entry.id..entry.id + 1).collect();
+        if state.damaged.insert(run.offset, intact.into_iter().collect()).is_none() && !state.is_removed {
+            probe::reached("store: damaged run");
+            tracing::warn!(file = file.name, offset = run.offset, "found entries that fail their checksum");
+            self.counters.damaged_runs.fetch_add(1, Relaxed);
+        }
+        entries
+    }
+}

@@ -1,0 +1,97 @@
+//! Whose data directory this is.
+//!
+//! A node that lost its disk id would have all its seats counted as gone, so the file repeats one
+//! checksummed line, and any intact copy will do. With none, the disk gets a new id. That is always
+//! safe, and what it holds stays readable, because checksums are bound to the cluster, not to the disk.
+
+use ledger::{ClusterId, DiskId, NodeName};
+
+use crate::error::{DIRECTORY, DiskResult, WriteError, fitted};
+use crate::{Access, Disk, OpenError};
+
+const FILE: &str = "identity";
+const DRAFT: &str = "identity.new";
+const FILE_BYTES_MAX: usize = 64 << 10;
+const COPIES: usize = 32;
+/// Covers every file in the directory.
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub disk: DiskId,
+    pub node: NodeName,
+}
+
+impl Identity {
+    /// `None` if the directory is new, or no copy is intact.
+    pub fn read(disk: &dyn Disk) -> Result<Option<Self>, OpenError> {
+        Self::find(&contents(disk)?)
+    }
+
+    /// Checks that the directory is this node's, or makes it so if it is nobody's. Returns its disk id.
+    pub(crate) fn establish(self, disk: &dyn Disk) -> Result<DiskId, OpenError> {
+        let contents = contents(disk)?;
+        let Some(found) = Self::find(&contents)? else {
+            self.write(disk)?;
+            return Ok(self.disk);
+        };
+        if found.cluster != self.cluster {
+            return Err(OpenError::ForeignCluster { found: found.cluster, expected: self.cluster });
+        }
+        if found.node != self.node {
+            return Err(OpenError::ForeignNode { found: found.node, expected: self.node });
+        }
+        if contents != found.encode().as_bytes() {
+            probe::reached("store: damaged identity rewritten");
+            fitted(found.write(disk))?;
+        }
+        Ok(found.disk)
+    }
+
+    fn write(&self, disk: &dyn Disk) -> Result<(), WriteError> {
+        disk.remove(DRAFT).or_fatal(DRAFT)?;
+        disk.write(DRAFT, 0, self.encode().as_bytes(), Access::Prompt).or_full(DRAFT)?;
+        disk.sync(DRAFT).or_fatal(DRAFT)?;
+        disk.rename(DRAFT, FILE).or_full(FILE)?;
+        Ok(disk.sync_directory().or_fatal(DIRECTORY)?)
+    }
+
+    fn encode(&self) -> String {
+        let fields =
+            format!("format={FORMAT} cluster={} disk={} node={}", self.cluster, self.disk, self.node);
+        format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes())).repeat(COPIES)
+    }
+
+    fn find(contents: &[u8]) -> Result<Option<Self>, OpenError> {
+        let Some((format, fields)) = contents.split(|&byte| byte == b'\n').find_map(intact_line) else {
+            return Ok(None);
+        };
+        if format != FORMAT {
+            return Err(OpenError::UnknownFormat(format));
+        }
+        Ok(Self::parse(fields))
+    }
+
+    fn parse(fields: &str) -> Option<Self> {
+        let (cluster, fields) = fields.strip_prefix("cluster=")?.split_once(" disk=")?;
+        let (disk, node) = fields.split_once(" node=")?;
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        Some(Self { cluster: ClusterId(number(cluster)?), disk: DiskId(number(disk)?), node: node.into() })
+    }
+}
+
+fn contents(disk: &dyn Disk) -> Result<Vec<u8>, OpenError> {
+    match disk.read(FILE, 0, FILE_BYTES_MAX, Access::Prompt) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+        result => Ok(result.or_fatal(FILE)?),
+    }
+}
+
+/// The line's format, and its other fields.
+fn intact_line(line: &[u8]) -> Option<(u32, &str)> {
+    let (crc, fields) = str::from_utf8(line).ok()?.split_once(' ')?;
+    let (format, others) = fields.strip_prefix("format=")?.split_once(' ')?;
+    let is_intact = u32::from_str_radix(crc, 16) == Ok(crc32c::crc32c(fields.as_bytes()));
+    is_intact.then_some((format.parse().ok()?, others))
+}

@@ -1,0 +1,104 @@
+//! Work that blocks on the disk. The node orders what must be ordered, so jobs may run on any threads,
+//! in any order, after any delay; but each must be run once, and its [`Done`] handed back.
+
+use std::sync::Arc;
+
+use ledger::GenerationId;
+use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
+
+use crate::archive::{Archive, Tail};
+use crate::chore::{self, Buffered};
+use crate::error::{DIRECTORY, DiskResult, fitted};
+use crate::flush::Flush;
+use crate::journal::{Commit, Preparation};
+use crate::{Access, Chore, ChoreId, ConnectionId, Disk, Fatal, Key, Output};
+
+/// Jobs of one queue should never wait behind those of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Queue {
+    /// One at a time.
+    Journal,
+    /// One at a time.
+    Flush,
+    /// Preparing segments and measuring free space.
+    Upkeep,
+    /// Fences that need the disk, and tail reads.
+    Prompt,
+    Backlog,
+    Chores,
+}
+
+#[derive(Debug)]
+pub struct Job(pub(crate) Work);
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Commit(Commit),
+    Prepare(Preparation),
+    Flush(Arc<Archive>, Flush),
+    Measure,
+    Fence { archive: Arc<Archive>, to: ConnectionId, fence: Fence, newest: GenerationId, tail: Tail },
+    Read { archive: Arc<Archive>, to: ConnectionId, class: Class, reads: Vec<Read> },
+    Chore { archive: Arc<Archive>, id: ChoreId, chore: Chore, buffered: Buffered },
+}
+
+/// A job that has run.
+#[derive(Debug)]
+pub struct Done(pub(crate) Outcome);
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Committed { commit: Commit, fitted: bool },
+    Prepared { preparation: Preparation, fitted: bool },
+    Flushed { flush: Flush, fitted: bool },
+    Measured { free_bytes: u64 },
+    Answered(Box<Output>),
+}
+
+impl Job {
+    pub fn queue(&self) -> Queue {
+        match self.0 {
+            Work::Commit(_) => Queue::Journal,
+            Work::Flush(..) => Queue::Flush,
+            Work::Prepare(_) | Work::Measure => Queue::Upkeep,
+            Work::Read { class: Class::Backlog, .. } => Queue::Backlog,
+            Work::Read { .. } | Work::Fence { .. } => Queue::Prompt,
+            Work::Chore { .. } => Queue::Chores,
+        }
+    }
+
+    /// After an error the node must not be used again.
+    pub fn run(self, disk: &dyn Disk) -> Result<Done, Fatal> {
+        let answer = |output| Outcome::Answered(Box::new(output));
+        Ok(Done(match self.0 {
+            Work::Commit(mut commit) => Outcome::Committed { fitted: fitted(commit.run(disk))?, commit },
+            Work::Prepare(preparation) => {
+                Outcome::Prepared { fitted: fitted(preparation.run(disk))?, preparation }
+            }
+            Work::Flush(archive, mut flush) => {
+                Outcome::Flushed { fitted: fitted(flush.run(&archive, disk))?, flush }
+            }
+            Work::Measure => Outcome::Measured { free_bytes: disk.free_bytes().or_fatal(DIRECTORY)? },
+            Work::Fence { archive, to, fence, newest, mut tail } => {
+                archive.complete_tail(
+                    disk,
+                    Key { shard: fence.shard, generation: fence.generation },
+                    &mut tail,
+                );
+                answer(Output::Reply(to, Reply::Fenced(tail.into_reply(fence, newest))))
+            }
+            Work::Read { archive, to, class, reads } => {
+                let access = if class == Class::Backlog { Access::Background } else { Access::Prompt };
+                let results = reads.into_iter().map(|Read { id, shard, span }| {
+                    let payloads =
+                        archive.read(disk, Key { shard, generation: span.generation }, &span, access);
+                    ReadResult { id, shard, payloads }
+                });
+                answer(Output::Reply(to, Reply::Read(results.collect())))
+            }
+            Work::Chore { archive, id, chore, buffered } => {
+                answer(Output::Chore(id, chore::run(chore, buffered, &archive, disk)?))
+            }
+        }))
+    }
+}

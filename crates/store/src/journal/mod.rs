@@ -1,0 +1,258 @@
+//! The journal: a ring of segments, written one batch at a time.
+//!
+//! A batch is whatever arrived while the one before it was being synced, so nothing ever waits for a
+//! timer. A segment is recycled only when no generation is *pinned* to it or to an earlier one.
+
+mod batch;
+mod replay;
+mod segment;
+
+use std::collections::VecDeque;
+
+use ledger::{ClusterId, Entry, Extent, LedgerId};
+
+use self::batch::Batch;
+pub(crate) use self::replay::Replay;
+pub(crate) use self::segment::{Preparation, SegmentId};
+use crate::error::{DiskResult, WriteError};
+use crate::{Disk, Key, Settings};
+
+/// Intake stops when no spare is left, so there is one more than a switch of segments needs.
+const SPARES_WANTED: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct BatchNumber(u64);
+
+impl BatchNumber {
+    const FIRST: Self = Self(1);
+
+    fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Place {
+    segment: SegmentId,
+    offset: u64,
+}
+
+/// The work of writing and syncing one batch.
+#[derive(Debug)]
+pub(crate) struct Commit {
+    batch: Batch,
+    cluster: ClusterId,
+    place: Place,
+    block_bytes: u64,
+}
+
+impl Commit {
+    pub fn run(&mut self, disk: &dyn Disk) -> Result<(), WriteError> {
+        let (name, offset) = (self.place.segment.name(), self.place.offset);
+        let write = |bytes: &[u8]| disk.commit(&name, offset, bytes);
+        self.batch.sealed(self.cluster, self.place, self.block_bytes, write).or_full(&name)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.batch.padded_bytes(self.block_bytes)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Journal {
+    cluster: ClusterId,
+    settings: Settings,
+    /// Segments that are written no more, oldest first.
+    finished: VecDeque<SegmentId>,
+    /// Where the next batch goes. A start never continues a segment, whose tail may be torn.
+    head: Option<Place>,
+    spares: VecDeque<SegmentId>,
+    newest_segment: SegmentId,
+    is_preparing: bool,
+    open: Batch,
+    closed: VecDeque<Batch>,
+    is_committing: bool,
+    /// The last batch that holds an entry. Marks alone are not worth a sync.
+    wanted: BatchNumber,
+    synced: BatchNumber,
+    backlog_bytes: u64,
+    spare_memory: Vec<u8>,
+}
+
+impl Journal {
+    /// `finished` were replayed. No file has a number above `newest_segment`.
+    pub fn new(
+        cluster: ClusterId,
+        settings: Settings,
+        finished: Vec<SegmentId>,
+        newest_segment: SegmentId,
+    ) -> Self {
+        Self {
+            cluster,
+            settings,
+            finished: finished.into(),
+            head: None,
+            spares: VecDeque::new(),
+            newest_segment,
+            is_preparing: false,
+            open: Batch::new(BatchNumber::FIRST, Vec::new()),
+            closed: VecDeque::new(),
+            is_committing: false,
+            wanted: BatchNumber::default(),
+            synced: BatchNumber::default(),
+            backlog_bytes: 0,
+            spare_memory: Vec::new(),
+        }
+    }
+
+    /// The entries are durable once [`Journal::wanted`], as it is after this call, is synced.
+    pub fn record(&mut self, key: Key, mut entries: &[Entry], marks: &[(LedgerId, Extent)]) {
+        let batch_bytes = self.settings.segment_bytes / 8;
+        loop {
+            let mut bytes = self.open.record_bytes();
+            let fitting = entries.iter().take_while(|entry| {
+                let has_room = bytes < batch_bytes;
+                bytes += entry.payload.bytes.len() as u64;
+                has_room
+            });
+            let (part, rest) = entries.split_at(fitting.count());
+            let before = self.open.record_bytes();
+            self.open.push(key, part, if rest.is_empty() { marks } else { &[] });
+            self.backlog_bytes += self.open.record_bytes() - before;
+            if !part.is_empty() {
+                self.wanted = self.open.number;
+            }
+            if self.open.record_bytes() >= batch_bytes {
+                self.close_batch();
+            }
+            if rest.is_empty() {
+                return;
+            }
+            entries = rest;
+        }
+    }
+
+    pub fn wanted(&self) -> BatchNumber {
+        self.wanted
+    }
+
+    pub fn synced(&self) -> BatchNumber {
+        self.synced
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.backlog_bytes >= self.settings.segment_bytes / 2
+    }
+
+    /// Whether `bytes` more can be written even if the disk has no room for another segment.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        let segment_bytes = self.settings.segment_bytes;
+        let in_head = self.head.map_or(0, |head| segment_bytes.saturating_sub(head.offset));
+        // Half is set aside for padding, and for the ends of segments that a batch did not fit.
+        self.backlog_bytes + bytes <= (in_head + self.spares.len() as u64 * segment_bytes) / 2
+    }
+
+    pub fn has_spare(&self) -> bool {
+        !self.spares.is_empty()
+    }
+
+    /// No later than the segment that the next record will be in.
+    pub fn pin(&self) -> SegmentId {
+        let next = self.head.map(|head| head.segment).or(self.spares.front().copied());
+        next.unwrap_or(self.newest_segment)
+    }
+
+    /// Generations pinned to this segment or an earlier one hold the journal up.
+    pub fn overdue(&self, is_out_of_space: bool) -> Option<SegmentId> {
+        let kept = if is_out_of_space { 0 } else { self.segments_max() * 3 / 4 };
+        self.finished.len().checked_sub(kept + 1).map(|index| self.finished[index])
+    }
+
+    pub fn file_bytes(&self) -> u64 {
+        self.segments() as u64 * self.settings.segment_bytes
+    }
+
+    pub fn start_commit(&mut self) -> Option<Commit> {
+        if self.is_committing {
+            return None;
+        }
+        if self.closed.is_empty() && self.open.number == self.wanted {
+            self.close_batch();
+        }
+        let bytes = self.closed.front()?.padded_bytes(self.settings.block_bytes);
+        // A batch larger than a segment gets one to itself, and makes it grow.
+        let fits = |head: &Place| head.offset == 0 || head.offset + bytes <= self.settings.segment_bytes;
+        let place = self.head.filter(fits).or_else(|| self.switch_segment())?;
+        self.is_committing = true;
+        let batch = self.closed.pop_front()?;
+        Some(Commit { batch, cluster: self.cluster, place, block_bytes: self.settings.block_bytes })
+    }
+
+    /// A commit that did not fit is tried again at the same place.
+    pub fn finish_commit(&mut self, commit: Commit, fitted: bool) {
+        self.is_committing = false;
+        if !fitted {
+            return self.closed.push_front(commit.batch);
+        }
+        self.head = Some(Place { offset: commit.place.offset + commit.bytes(), ..commit.place });
+        self.synced = commit.batch.number;
+        self.backlog_bytes -= commit.batch.record_bytes();
+        self.spare_memory = commit.batch.into_memory();
+    }
+
+    /// Recycles the oldest segment if it lies before `oldest_pin`, or else makes a new one if need be.
+    pub fn start_preparing(&mut self, oldest_pin: SegmentId) -> Option<Preparation> {
+        if self.is_preparing {
+            return None;
+        }
+        let recycled = self.finished.front().copied().filter(|&oldest| oldest < oldest_pin);
+        // The flush that would free a segment may itself wait for a batch, so a stuck batch lifts the limit.
+        let is_stuck = self.spares.is_empty() && !self.closed.is_empty();
+        let may_grow = self.segments() < self.segments_max() || is_stuck;
+        if recycled.is_some() {
+            self.finished.pop_front();
+        } else if self.spares.len() >= SPARES_WANTED || !may_grow {
+            return None;
+        }
+        Some(self.prepare(recycled))
+    }
+
+    /// Gives `recycled`, or else a new file, the next number.
+    pub fn prepare(&mut self, recycled: Option<SegmentId>) -> Preparation {
+        self.is_preparing = true;
+        self.newest_segment.0 += 1;
+        Preparation { segment: self.newest_segment, recycled, bytes: self.settings.segment_bytes }
+    }
+
+    pub fn finish_preparing(&mut self, preparation: &Preparation, fitted: bool) {
+        self.is_preparing = false;
+        match preparation.recycled {
+            _ if fitted => self.spares.push_back(preparation.segment),
+            Some(recycled) => self.finished.push_front(recycled),
+            None => {}
+        }
+    }
+
+    fn close_batch(&mut self) {
+        let next = Batch::new(self.open.number.next(), std::mem::take(&mut self.spare_memory));
+        self.closed.push_back(std::mem::replace(&mut self.open, next));
+    }
+
+    fn switch_segment(&mut self) -> Option<Place> {
+        let place = Place { segment: self.spares.pop_front()?, offset: 0 };
+        self.finished.extend(self.head.replace(place).map(|head| head.segment));
+        Some(place)
+    }
+
+    fn segments(&self) -> usize {
+        self.finished.len() + usize::from(self.head.is_some()) + self.spares.len()
+    }
+
+    fn segments_max(&self) -> usize {
+        (self.settings.journal_bytes / self.settings.segment_bytes) as usize
+    }
+}

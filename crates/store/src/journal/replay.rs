@@ -1,0 +1,83 @@
+//! Reading the journal back at the start.
+//!
+//! A bad batch never ends the replay: every later block is tried as well. Batches are numbered and only
+//! one is ever in flight, so a missing number with a successor is damage, and without one a torn tail.
+//! Damage to the very last batch looks like a torn tail, and a whole old disk looks like nothing at
+//! all. That is why a recovery never takes a restarted node's denial for sure.
+
+use ledger::ClusterId;
+
+use super::batch::{Found, Record};
+use super::{BatchNumber, Place, SegmentId};
+use crate::error::DiskResult;
+use crate::{Access, Disk, Fatal, Settings};
+
+/// What one failed read costs.
+const PIECE_BYTES: usize = 1 << 20;
+
+pub(crate) struct Replay {
+    cluster: ClusterId,
+    last: Option<BatchNumber>,
+    pub gaps: u64,
+}
+
+impl Replay {
+    pub fn new(cluster: ClusterId) -> Self {
+        Self { cluster, last: None, gaps: 0 }
+    }
+
+    /// Visits a segment's records, and says whether it has any. Segments must come in order.
+    pub fn segment(
+        &mut self,
+        disk: &dyn Disk,
+        segment: SegmentId,
+        length: u64,
+        mut visit: impl FnMut(Record),
+    ) -> Result<bool, Fatal> {
+        let name = segment.name();
+        // An earlier process may have died between a write and its sync, and we are about to vouch for it.
+        disk.sync(&name).or_fatal(&name)?;
+        let bytes = read_what_is_readable(disk, &name, length as usize);
+        let (mut offset, mut is_used) = (0, false);
+        while offset < bytes.len() {
+            let place = Place { segment, offset: offset as u64 };
+            let batch = Found::at(self.cluster, place, &bytes[offset..]);
+            if let Some(batch) = &batch {
+                self.check_succession(batch.number, place);
+                batch.records().for_each(&mut visit);
+                is_used = true;
+            }
+            let length = batch.map_or(1, |batch| batch.length);
+            offset += length.next_multiple_of(Settings::BLOCK_BYTES_MIN as usize);
+        }
+        Ok(is_used)
+    }
+
+    fn check_succession(&mut self, number: BatchNumber, place: Place) {
+        let follows = match self.last.replace(number) {
+            Some(last) if number == last.next() => true,
+            Some(_) => number == BatchNumber::FIRST && place.offset == 0,
+            None => place.offset == 0,
+        };
+        if !follows {
+            probe::reached("store: journal salvaged after damage");
+            tracing::warn!(
+                file = place.segment.name(),
+                before_offset = place.offset,
+                "the journal is damaged; what is missing will be fetched from other nodes"
+            );
+            self.gaps += 1;
+        }
+    }
+}
+
+fn read_what_is_readable(disk: &dyn Disk, name: &str, length: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let end = length.min(bytes.len() + PIECE_BYTES);
+        let piece = disk.read(name, bytes.len() as u64, end - bytes.len(), Access::Background);
+        bytes.extend(piece.unwrap_or_default());
+        bytes.resize(end, 0);
+    }
+    bytes
+}

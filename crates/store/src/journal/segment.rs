@@ -1,0 +1,62 @@
+//! The journal's files.
+//!
+//! A segment is written out in full before its first use, because a sync that must also record a file's
+//! growth costs twice as much. Its number is its name. Giving it a new number disowns every batch in
+//! it, so that one rename is both the checkpoint and the recycling.
+
+use crate::error::{DIRECTORY, DiskResult, WriteError};
+use crate::{Access, Disk};
+
+const DRAFT: &str = "journal.new";
+/// Small enough that a commit never queues long behind one piece.
+const PIECE_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentId(pub u64);
+
+impl SegmentId {
+    pub fn name(self) -> String {
+        format!("journal-{:012}", self.0)
+    }
+
+    pub fn parse(name: &str) -> Option<Self> {
+        name.strip_prefix("journal-")?.parse().ok().map(Self).filter(|id| id.name() == name)
+    }
+}
+
+/// The work of getting one more spare segment.
+#[derive(Debug)]
+pub(crate) struct Preparation {
+    pub segment: SegmentId,
+    /// A segment whose entries are all synced elsewhere; or else a new file is made.
+    pub recycled: Option<SegmentId>,
+    pub bytes: u64,
+}
+
+impl Preparation {
+    pub fn run(&self, disk: &dyn Disk) -> Result<(), WriteError> {
+        let name = self.segment.name();
+        match self.recycled {
+            Some(recycled) => disk.rename(&recycled.name(), &name).or_full(&name)?,
+            None => {
+                let created = self.create(disk, &name);
+                if let Err(WriteError::Full) = created {
+                    disk.remove(DRAFT).or_fatal(DRAFT)?;
+                }
+                created?;
+            }
+        }
+        Ok(disk.sync_directory().or_fatal(DIRECTORY)?)
+    }
+
+    fn create(&self, disk: &dyn Disk, name: &str) -> Result<(), WriteError> {
+        disk.remove(DRAFT).or_fatal(DRAFT)?;
+        let zeros = vec![0; PIECE_BYTES.min(self.bytes) as usize];
+        for offset in (0..self.bytes).step_by(zeros.len()) {
+            let piece = &zeros[..zeros.len().min((self.bytes - offset) as usize)];
+            disk.write(DRAFT, offset, piece, Access::Background).or_full(DRAFT)?;
+        }
+        disk.sync(DRAFT).or_fatal(DRAFT)?;
+        disk.rename(DRAFT, name).or_full(name)
+    }
+}

@@ -1,0 +1,234 @@
+//! A storage node as a state machine: requests and finished jobs in, replies and jobs out.
+//!
+//! Nothing that speaks of a generation's entries leaves the node before the journal has synced them:
+//! not the reply to an append, a copy or a fence, not a survey, and not even a flush. So whatever a
+//! generation's file holds was durable before it got there.
+
+mod open;
+mod requests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ledger::protocol::{Class, Reply, Status};
+use ledger::replica::Replica;
+use ledger::witness::Witness;
+use ledger::{ClusterId, Seat, Time};
+
+pub use self::open::Setup;
+use crate::archive::Archive;
+use crate::chore::Buffered;
+use crate::flush::Buffers;
+use crate::job::{Outcome, Work};
+use crate::journal::{BatchNumber, Journal};
+use crate::space::Space;
+use crate::{Chore, ChoreId, ChoreResult, ConnectionId, Done, Job, Key, Stats};
+
+/// Outputs that wait for the journal. Intake stops here, however few bytes they stand for.
+const HELD_MAX: usize = 1 << 16;
+
+#[derive(Debug)]
+pub enum Output {
+    /// The connection may have closed meanwhile.
+    Reply(ConnectionId, Reply),
+    Job(Job),
+    Chore(ChoreId, ChoreResult),
+}
+
+#[derive(Debug)]
+pub struct Node {
+    cluster: ClusterId,
+    seat: Seat,
+    replica: Replica,
+    witness: Witness,
+    journal: Journal,
+    buffers: Buffers,
+    archive: Arc<Archive>,
+    space: Space,
+    /// The connections that have been welcomed.
+    connections: BTreeMap<ConnectionId, Class>,
+    /// Each with the batch that it waits for, in order.
+    held: VecDeque<(BatchNumber, Output)>,
+    outputs: VecDeque<Output>,
+    announced_full: bool,
+    /// The last commit found no room.
+    journal_is_blocked: bool,
+    now: Time,
+    stats: Stats,
+}
+
+impl Node {
+    pub fn seat(&self) -> &Seat {
+        &self.seat
+    }
+
+    pub fn status(&self) -> Status {
+        self.space.status()
+    }
+
+    /// While this is false, leave the requests of [`Class::Write`] connections unread: the disk is
+    /// behind. A full node reads on, since it refuses appends and must still answer fences.
+    pub fn accepts_appends(&self) -> bool {
+        let has_room = self.journal.has_spare() && !self.buffers.is_overfull();
+        !self.journal.is_backlogged() && self.held.len() < HELD_MAX && (has_room || self.status().full)
+    }
+
+    pub fn disconnected(&mut self, now: Time, connection: ConnectionId) {
+        self.advance(now);
+        if self.connections.remove(&connection).is_some() {
+            self.witness.closed(connection);
+            self.tick(now);
+        }
+    }
+
+    pub fn chore(&mut self, id: ChoreId, chore: Chore) {
+        let mut buffered = Buffered::default();
+        match &chore {
+            Chore::List => buffered.keys = self.buffers.unsynced().collect(),
+            Chore::Survey(key) | Chore::Scrub(key) => {
+                for entry in self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.entries()) {
+                    buffered.ranges.entry(entry.ledger).or_default().insert(entry.id..entry.id + 1);
+                }
+            }
+            Chore::Store(..) if self.status().full => {
+                return self.outputs.push_back(Output::Chore(id, ChoreResult::Full));
+            }
+            Chore::Store(key, _) => self.replica.observe(key.shard, key.generation),
+            Chore::Drop(key) => self.buffers.remove(*key),
+            Chore::Reclaim(..) => {}
+        }
+        let key = chore.key();
+        let job = Output::Job(Job(Work::Chore { archive: self.archive.clone(), id, chore, buffered }));
+        match key {
+            Some(key) => self.once_generation_is_synced(key, job),
+            None => self.outputs.push_back(job),
+        }
+    }
+
+    /// When to call [`Node::tick`] next.
+    pub fn deadline(&self) -> Time {
+        self.witness.deadline().min(self.space.deadline())
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.advance(now);
+        self.witness.report(|to, suspicions| {
+            self.outputs.push_back(Output::Reply(to, Reply::Suspicions(suspicions)))
+        });
+        if self.space.start_measuring(now) {
+            self.outputs.push_back(Output::Job(Job(Work::Measure)));
+            self.buffers.retire(|key| key.generation < self.replica.newest(key.shard));
+        }
+    }
+
+    pub fn complete(&mut self, now: Time, done: Done) {
+        self.advance(now);
+        let fitted = match done.0 {
+            Outcome::Committed { commit, fitted } => {
+                self.stats.journal_syncs += 1;
+                self.stats.journal_bytes_written += commit.bytes();
+                self.buffers.journal_advanced(commit.bytes());
+                self.journal.finish_commit(commit, fitted);
+                self.journal_is_blocked = !fitted;
+                let synced = self.held.partition_point(|(batch, _)| *batch <= self.journal.synced());
+                self.outputs.extend(self.held.drain(..synced).map(|(_, output)| output));
+                fitted
+            }
+            Outcome::Prepared { preparation, fitted } => {
+                self.journal.finish_preparing(&preparation, fitted);
+                fitted
+            }
+            Outcome::Flushed { flush, fitted } => {
+                self.buffers.finish_flush(flush);
+                fitted
+            }
+            Outcome::Measured { free_bytes } => return self.measured(free_bytes),
+            Outcome::Answered(output) => return self.outputs.push_back(*output),
+        };
+        if !fitted {
+            self.space.write_failed(now);
+        }
+    }
+
+    /// Call until it returns `None`, after any other calls. All that they brought shares one commit.
+    pub fn poll(&mut self) -> Option<Output> {
+        if self.outputs.is_empty() {
+            self.announce_fullness();
+            self.start_jobs();
+        }
+        self.outputs.pop_front()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let mut stats = Stats {
+            stored_bytes: self.journal.file_bytes(),
+            buffered_bytes: self.buffers.bytes(),
+            journal_backlog_bytes: self.journal.backlog_bytes(),
+            free_bytes: self.status().free_bytes,
+            full: self.status().full,
+            ..self.stats
+        };
+        self.archive.report(&mut stats);
+        stats
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.now = now;
+        self.witness.advance(now, self.accepts_appends());
+    }
+
+    fn start_jobs(&mut self) {
+        let may_grow = self.space.may_grow(self.now);
+        if (may_grow || !self.journal_is_blocked)
+            && let Some(commit) = self.journal.start_commit()
+        {
+            self.outputs.push_back(Output::Job(Job(Work::Commit(commit))));
+        }
+        if !may_grow {
+            return;
+        }
+        if let Some(flush) = self.buffers.start_flush(self.journal.overdue(self.space.is_exhausted())) {
+            self.once_synced(Output::Job(Job(Work::Flush(self.archive.clone(), flush))));
+        }
+        if let Some(preparation) = self.journal.start_preparing(self.buffers.oldest_pin()) {
+            self.outputs.push_back(Output::Job(Job(Work::Prepare(preparation))));
+        }
+    }
+
+    /// Holds `output` until every entry taken so far is durable.
+    fn once_synced(&mut self, output: Output) {
+        if self.journal.wanted() <= self.journal.synced() {
+            self.outputs.push_back(output);
+        } else {
+            self.held.push_back((self.journal.wanted(), output));
+        }
+    }
+
+    fn once_generation_is_synced(&mut self, key: Key, output: Output) {
+        if self.buffers.get(key).is_some_and(|buffer| buffer.last_batch > self.journal.synced()) {
+            probe::reached("store: answer waits for the journal");
+            self.once_synced(output);
+        } else {
+            self.outputs.push_back(output);
+        }
+    }
+
+    fn measured(&mut self, free_bytes: u64) {
+        let buffered = self.buffers.bytes();
+        let used = self.archive.stored_bytes() + self.journal.file_bytes() + buffered;
+        self.space.measured(self.now, free_bytes.saturating_sub(buffered), used);
+    }
+
+    fn announce_fullness(&mut self) {
+        let status = self.status();
+        if std::mem::replace(&mut self.announced_full, status.full) == status.full {
+            return;
+        }
+        if status.full {
+            tracing::warn!(status.free_bytes, "the disk is full; refusing appends until there is room");
+        } else {
+            tracing::info!(status.free_bytes, "the disk has room again");
+        }
+        self.outputs.extend(self.connections.keys().map(|&to| Output::Reply(to, Reply::Status(status))));
+    }
+}

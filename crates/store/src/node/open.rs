@@ -1,0 +1,117 @@
+//! Starting from whatever the disk holds: nothing, an old state, or a damaged one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use ledger::replica::Replica;
+use ledger::witness::Witness;
+use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
+
+use super::Node;
+use crate::archive::Archive;
+use crate::error::{DIRECTORY, DiskResult, fitted};
+use crate::flush::Buffers;
+use crate::identity::Identity;
+use crate::journal::{Journal, Replay, SegmentId};
+use crate::space::Space;
+use crate::{Disk, Fatal, OpenError, Settings, Stats};
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub cluster: ClusterId,
+    pub name: NodeName,
+    /// Random.
+    pub incarnation: Incarnation,
+    /// Random. It becomes the disk's id if the disk has none.
+    pub fresh_disk: DiskId,
+    pub settings: Settings,
+}
+
+/// The journal's segments, as replay found them.
+#[derive(Default)]
+struct Segments {
+    used: Vec<SegmentId>,
+    unused: Vec<SegmentId>,
+    newest: SegmentId,
+    gaps: u64,
+}
+
+impl Node {
+    /// Replays the journal, blocking on the disk. Register [`Node::seat`] before handing over any request.
+    pub fn open(disk: &dyn Disk, setup: Setup, now: Time) -> Result<Self, OpenError> {
+        let Setup { cluster, name, incarnation, fresh_disk, settings } = setup;
+        let settings = settings.fitted();
+        let disk_id = Identity { cluster, disk: fresh_disk, node: name.clone() }.establish(disk)?;
+        let listing = disk.list().or_fatal(DIRECTORY)?;
+        let archive = Archive::open(disk, cluster, settings, &listing)?;
+        let mut buffers = Buffers::new(settings);
+        let segments = replay(disk, cluster, &listing, &archive, &mut buffers)?;
+
+        let mut replica = Replica::new(incarnation);
+        for key in archive.keys().into_iter().chain(buffers.unsynced()) {
+            replica.observe(key.shard, key.generation);
+        }
+        let mut node = Self {
+            cluster,
+            seat: Seat { node: name, disk: disk_id, incarnation },
+            replica,
+            witness: Witness::default(),
+            journal: Journal::new(cluster, settings, segments.used, segments.newest),
+            buffers,
+            archive: Arc::new(archive),
+            space: Space::new(&settings),
+            connections: BTreeMap::new(),
+            held: VecDeque::new(),
+            outputs: VecDeque::new(),
+            announced_full: false,
+            journal_is_blocked: false,
+            now,
+            stats: Stats { journal_gaps: segments.gaps, ..Stats::default() },
+        };
+        node.prepare_spares(disk, segments.unused)?;
+        node.measured(disk.free_bytes().or_fatal(DIRECTORY)?);
+        Ok(node)
+    }
+
+    /// An unused segment gets a new number all the same, since it may hold pieces of a torn batch.
+    fn prepare_spares(&mut self, disk: &dyn Disk, unused: Vec<SegmentId>) -> Result<(), Fatal> {
+        let new_files = 2usize.saturating_sub(unused.len());
+        for recycled in unused.into_iter().map(Some).chain(vec![None; new_files]) {
+            let preparation = self.journal.prepare(recycled);
+            let fitted = fitted(preparation.run(disk))?;
+            self.journal.finish_preparing(&preparation, fitted);
+            if !fitted {
+                self.space.write_failed(self.now);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Puts the journal's entries back in the buffers. Some are in their files already, and become duplicates.
+fn replay(
+    disk: &dyn Disk,
+    cluster: ClusterId,
+    listing: &[(String, u64)],
+    archive: &Archive,
+    buffers: &mut Buffers,
+) -> Result<Segments, Fatal> {
+    let lengths: BTreeMap<_, _> =
+        listing.iter().filter_map(|(name, length)| Some((SegmentId::parse(name)?, *length))).collect();
+    let mut replay = Replay::new(cluster);
+    let mut segments = Segments::default();
+    let mut has_room = true;
+    for (segment, length) in lengths {
+        let is_used = replay.segment(disk, segment, length, |(key, entries, marks)| {
+            buffers.insert(archive, key, entries, &marks, segment);
+        })?;
+        if is_used { &mut segments.used } else { &mut segments.unused }.push(segment);
+        segments.newest = segment;
+        // On a full disk the buffers keep it all, which the journal's size bounds.
+        while has_room && let Some(mut flush) = buffers.start_flush(None) {
+            has_room = fitted(flush.run(archive, disk))?;
+            buffers.finish_flush(flush);
+        }
+    }
+    Ok(Segments { gaps: replay.gaps, ..segments })
+}

@@ -1,0 +1,158 @@
+//! What the node does with each request.
+
+use ledger::protocol::{
+    self, Append, Appended, Class, Copied, Copy, Fence, Hello, Read, ReadResult, Refusal, Reply, Request,
+    Welcome,
+};
+use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
+use probe::Bug;
+
+use super::{Node, Output};
+use crate::job::Work;
+use crate::{ConnectionId, Job, Key, buffer};
+
+/// Few enough that the reads of one request spread over several threads.
+const READS_PER_JOB: usize = 4;
+
+impl Node {
+    /// A connection's requests are ignored until its hello has been welcomed.
+    pub fn handle(&mut self, now: Time, from: ConnectionId, request: Request) {
+        self.advance(now);
+        match (request, self.connections.get(&from).copied()) {
+            (Request::Hello(hello), _) => self.greet(from, &hello),
+            (_, None) => {}
+            (Request::Append { incarnation, appends }, _) => self.append(from, incarnation, appends),
+            (Request::Fence(fences), _) => fences.into_iter().for_each(|fence| self.fence(from, fence)),
+            (Request::Copy(copy), _) => self.copy(from, copy),
+            (Request::Read(reads), Some(class)) => self.read(from, class, reads),
+            (Request::Watch(shards), _) => self.witness.watch(from, shards),
+            (Request::Ping, _) => self.reply(from, Reply::Status(self.status())),
+        }
+    }
+
+    fn greet(&mut self, from: ConnectionId, hello: &Hello) {
+        let reply = if hello.version != protocol::VERSION {
+            let (ours, theirs) = (protocol::VERSION, hello.version);
+            Reply::Unwelcome(format!("this node speaks version {ours}, not {theirs}; run matching releases"))
+        } else if hello.cluster != self.cluster {
+            Reply::Unwelcome(format!("this node is in cluster {}, not {}", self.cluster, hello.cluster))
+        } else if hello.node != self.seat.node {
+            Reply::Unwelcome(format!("this address is now {}'s, not {}'s", self.seat.node, hello.node))
+        } else {
+            self.connections.insert(from, hello.class);
+            Reply::Welcome(Welcome { seat: self.seat.clone(), status: self.status() })
+        };
+        self.reply(from, reply);
+    }
+
+    fn append(&mut self, from: ConnectionId, incarnation: Incarnation, appends: Vec<Append>) {
+        let (mut at_once, mut once_synced) = (Vec::new(), Vec::with_capacity(appends.len()));
+        for Append { shard, epoch, generation, tickets, entries, marks } in appends {
+            self.witness.heard(from, shard, epoch);
+            let outcome =
+                self.replica.admit(incarnation, shard, generation).and_then(|()| self.check(&entries));
+            let must_wait = outcome.is_ok() && !entries.is_empty() && !probe::planted(Bug::AckBeforeFsync);
+            if outcome.is_ok() {
+                self.stats.entries_appended += entries.len() as u64;
+                self.stats.bytes_appended += self.take(Key { shard, generation }, entries, &marks);
+            } else {
+                self.stats.appends_refused += 1;
+            }
+            let answers = if must_wait { &mut once_synced } else { &mut at_once };
+            answers.push(Appended { shard, generation, tickets, outcome });
+        }
+        if !at_once.is_empty() {
+            self.reply(from, Reply::Appended(at_once));
+        }
+        if !once_synced.is_empty() {
+            self.once_synced(Output::Reply(from, Reply::Appended(once_synced)));
+        }
+    }
+
+    fn check(&self, entries: &[Entry]) -> Result<(), Refusal> {
+        if !entries.is_empty() && self.status().full {
+            probe::reached("store: append refused by a full node");
+            return Err(Refusal::Full);
+        }
+        entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
+    }
+
+    /// Journals and buffers. Returns the payloads' size.
+    fn take(&mut self, key: Key, entries: Vec<Entry>, marks: &[(LedgerId, Extent)]) -> u64 {
+        if entries.is_empty() && marks.is_empty() {
+            return 0;
+        }
+        let has_entries = !entries.is_empty();
+        // What room an exhausted journal has left is for copies.
+        if has_entries || !self.space.is_exhausted() {
+            self.journal.record(key, &entries, marks);
+        }
+        let bytes = entries.iter().map(|entry| entry.payload.bytes.len() as u64).sum();
+        self.space.consume(bytes);
+        let buffer = self.buffers.insert(&self.archive, key, entries, marks, self.journal.pin());
+        if has_entries {
+            buffer.last_batch = self.journal.wanted();
+        }
+        bytes
+    }
+
+    fn fence(&mut self, from: ConnectionId, fence: Fence) {
+        self.stats.fences += 1;
+        self.witness.heard(from, fence.shard, fence.epoch);
+        let newest = self.replica.fence(fence.shard, fence.generation);
+        let key = Key { shard: fence.shard, generation: fence.generation };
+        let buffer = self.buffers.get(key);
+        let tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
+        let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
+            Output::Reply(from, Reply::Fenced(tail.into_reply(fence, newest)))
+        } else {
+            probe::reached("store: fence reads the disk");
+            Output::Job(Job(Work::Fence { archive: self.archive.clone(), to: from, fence, newest, tail }))
+        };
+        self.once_generation_is_synced(key, output);
+    }
+
+    /// A copy that cannot be stored gets no reply, and the recovery turns to another node.
+    fn copy(&mut self, from: ConnectionId, Copy { fence, entries }: Copy) {
+        self.witness.heard(from, fence.shard, fence.epoch);
+        let has_room =
+            !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(buffer::cost).sum());
+        if !has_room || !entries.iter().all(is_sound) {
+            return probe::reached("store: copy dropped");
+        }
+        self.replica.observe(fence.shard, fence.generation);
+        self.stats.entries_copied += entries.len() as u64;
+        self.take(Key { shard: fence.shard, generation: fence.generation }, entries, &[]);
+        self.once_synced(Output::Reply(from, Reply::Copied(Copied { fence })));
+    }
+
+    /// A span that starts in memory is answered from memory alone, and any other from the file alone.
+    fn read(&mut self, from: ConnectionId, class: Class, reads: Vec<Read>) {
+        let (mut results, mut misses) = (Vec::new(), Vec::new());
+        for read in reads {
+            let buffer = self.buffers.get(Key { shard: read.shard, generation: read.span.generation });
+            match buffer.map(|buffer| buffer.read(&read.span)).filter(|payloads| !payloads.is_empty()) {
+                Some(payloads) => results.push(ReadResult { id: read.id, shard: read.shard, payloads }),
+                None => misses.push(read),
+            }
+        }
+        self.stats.reads_from_memory += results.len() as u64;
+        self.stats.reads_from_disk += misses.len() as u64;
+        if !results.is_empty() {
+            self.reply(from, Reply::Read(results));
+        }
+        for reads in misses.chunks(READS_PER_JOB) {
+            let work = Work::Read { archive: self.archive.clone(), to: from, class, reads: reads.to_vec() };
+            self.outputs.push_back(Output::Job(Job(work)));
+        }
+    }
+
+    fn reply(&mut self, to: ConnectionId, reply: Reply) {
+        self.outputs.push_back(Output::Reply(to, reply));
+    }
+}
+
+/// The last id is no entry's, since no range could hold it.
+fn is_sound(entry: &Entry) -> bool {
+    entry.id < EntryId::MAX && entry.payload.is_intact()
+}

@@ -1,0 +1,74 @@
+//! The sizes that bound a node's memory and its journal. All may change between starts.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The most that the node may store, journal included. Without it, the file system is the limit.
+    pub capacity_bytes: Option<u64>,
+    /// With less free space than this the node is full. The rest is for flushes and recoveries.
+    pub reserve_bytes: u64,
+    /// The journal grows to this size. A larger one means fewer syncs of generation files, and a longer start.
+    pub journal_bytes: u64,
+    pub segment_bytes: u64,
+    /// Journal writes are padded to this, so that a torn one cannot harm an earlier one.
+    pub block_bytes: u64,
+    /// Entries waiting in memory. Flushing starts at this size, and intake stops at twice as much.
+    pub buffer_bytes: u64,
+    /// A generation is flushed when it has buffered this much, whatever the others hold.
+    pub chunk_bytes: u64,
+    /// The unit of reading: a run ends once it has this size.
+    pub run_bytes: u64,
+    pub index_cache_bytes: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            capacity_bytes: None,
+            reserve_bytes: 256 << 20,
+            journal_bytes: 256 << 20,
+            segment_bytes: 8 << 20,
+            block_bytes: 4 << 10,
+            buffer_bytes: 32 << 20,
+            chunk_bytes: 2 << 20,
+            run_bytes: 64 << 10,
+            index_cache_bytes: 64 << 20,
+        }
+    }
+}
+
+impl Settings {
+    /// Blocks are a multiple of this, so replay finds batches whatever the setting was.
+    pub(crate) const BLOCK_BYTES_MIN: u64 = 64;
+    const SEGMENTS_MIN: u64 = 8;
+
+    /// So small that a few hundred entries cause flushes, evictions and the reuse of segments.
+    pub fn tiny() -> Self {
+        Self {
+            capacity_bytes: None,
+            reserve_bytes: 8 << 10,
+            journal_bytes: 32 << 10,
+            segment_bytes: 4 << 10,
+            block_bytes: 64,
+            buffer_bytes: 4 << 10,
+            chunk_bytes: 1 << 10,
+            run_bytes: 256,
+            index_cache_bytes: 1 << 10,
+        }
+    }
+
+    /// The nearest settings that fit each other, and that leave most of a small capacity to entries.
+    pub(crate) fn fitted(mut self) -> Self {
+        let capacity = self.capacity_bytes.unwrap_or(u64::MAX);
+        self.reserve_bytes = self.reserve_bytes.min(capacity / 8);
+        self.journal_bytes = self.journal_bytes.min(capacity / 4);
+        self.block_bytes = self.block_bytes.max(1).next_multiple_of(Self::BLOCK_BYTES_MIN);
+        let segment_bytes = self.segment_bytes.min(self.journal_bytes / Self::SEGMENTS_MIN);
+        self.segment_bytes = segment_bytes.max(8 * self.block_bytes).next_multiple_of(self.block_bytes);
+        self.journal_bytes = self.journal_bytes.max(Self::SEGMENTS_MIN * self.segment_bytes);
+        self.buffer_bytes = self.buffer_bytes.max(1);
+        self
+    }
+}
