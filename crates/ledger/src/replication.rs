@@ -65,6 +65,12 @@ impl Replication {
         (0..distinct).map(move |first| self.write_set_from(first))
     }
 
+    /// Whether a barrier that these seats took has passed. A recovery fences a veto quorum of every write
+    /// set, and no more, so Qa seats drawn from different write sets could all have escaped it.
+    pub fn passes_barrier(self, taken_by: SeatSet) -> bool {
+        self.write_sets().any(|set| set.and(taken_by).len() >= self.ack_quorum())
+    }
+
     pub fn all_seats(self) -> SeatSet {
         (0..self.seats()).collect()
     }

@@ -4,6 +4,7 @@
 //! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
 //! one thread share, so that their requests leave in common frames.
 
+mod copies;
 mod decision;
 mod env;
 mod nodes;
@@ -17,6 +18,7 @@ mod takeover;
 mod trim;
 mod writer;
 
+pub use copies::extra_holders;
 pub use decision::{Decision, Recovered, Testimony, decide};
 pub use env::{Env, LogTuning};
 pub use nodes::{Health, Node, Nodes, Outgoing};

@@ -1,16 +1,13 @@
 //! Recovering a claimed shard's open generation: fence its seats, decide, and copy what was found.
-//!
-//! The copy matters because an entry may have been found on one seat alone. Once the generation is
-//! closed, that entry is as good as confirmed, and must survive that seat.
 
 use std::time::Duration;
 
 use probe::Bug;
 
-use super::{Decision, Env, Recovered, Testimony, decide};
+use super::{Decision, Env, Testimony, decide, extra_holders};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copy, Fence, Fenced};
-use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, SeatSet, Time};
+use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, Time};
 
 /// Fences are repeated to seats that have answered too, so that they can vouch for the claimer.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -147,10 +144,7 @@ impl Recovery {
         if self.testimonies.iter().any(|seat| matches!(seat, Testimony::Doubtful(_))) {
             probe::reached("recovery: decided with a doubtful seat");
         }
-        decision.recovered.retain(|recovered| {
-            self.write_set(recovered).and(recovered.held_by).len() < self.replication.ack_quorum()
-                && !probe::planted(Bug::NoCopy)
-        });
+        decision.recovered.retain(|recovered| recovered.needs_copies(self.replication));
         let needs_copy = !decision.recovered.is_empty();
         let substitute_at = if needs_copy { env.now.time + SUBSTITUTE_AFTER } else { Time::NEVER };
         Copying { decision, done_by: Vec::new(), substitute_at }
@@ -189,38 +183,9 @@ impl Recovery {
 
     /// Once every recovered entry is on Qa disks: the record that closes the generation, if it has entries.
     pub fn outcome(&self, env: &Env) -> Option<Option<ClosedGeneration>> {
-        let copying = self.copying.as_ref()?;
-        let seat_of = |holder: &Holder| {
-            self.generation
-                .seats
-                .iter()
-                .position(|seat| seat.as_ref().is_some_and(|seat| seat.holder() == *holder))
-        };
-        let copied: SeatSet = copying.done_by.iter().filter_map(seat_of).collect();
-        let mut extra_holders: Vec<Holder> = Vec::new();
-        for recovered in &copying.decision.recovered {
-            let write_set = self.write_set(recovered);
-            let lacking = self
-                .replication
-                .ack_quorum()
-                .saturating_sub(write_set.and(recovered.held_by.or(copied)).len());
-            let mut outsiders = copying
-                .done_by
-                .iter()
-                .filter(|holder| !seat_of(holder).is_some_and(|seat| write_set.contains(seat)));
-            for _ in 0..lacking {
-                let substitute = outsiders.next()?;
-                if !extra_holders.contains(substitute) {
-                    probe::reached("recovery: a substitute took a copy");
-                    extra_holders.push(substitute.clone());
-                }
-            }
-        }
-        Some(self.generation.close(copying.decision.ends.clone(), extra_holders, env.now.wall))
-    }
-
-    fn write_set(&self, recovered: &Recovered) -> SeatSet {
-        self.replication.write_set(recovered.entry.ledger, recovered.entry.id)
+        let Copying { decision, done_by, .. } = self.copying.as_ref()?;
+        let extra = extra_holders(self.replication, &self.generation.seats, &decision.recovered, done_by)?;
+        Some(self.generation.close(decision.ends.clone(), extra, env.now.wall))
     }
 }
 

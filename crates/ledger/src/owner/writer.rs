@@ -261,9 +261,7 @@ impl Writer {
     fn has_quorum(&self, pending: &Pending) -> bool {
         match pending.entry {
             Some(_) => pending.taken_by.len() >= self.replication.ack_quorum(),
-            // A recovery fences a veto quorum of every write set, and no more. Qa seats drawn from
-            // different write sets could all have escaped it.
-            None => self.replication.write_sets().any(|set| self.is_quorum(set, pending.taken_by)),
+            None => self.replication.passes_barrier(pending.taken_by),
         }
     }
 

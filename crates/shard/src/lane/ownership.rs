@@ -216,6 +216,8 @@ impl Lane {
         let holding = *self.holdings[shard.0 as usize].take().expect("only a held shard is lost");
         self.unconfirmed_bytes -= holding.unconfirmed_bytes;
         self.timers.remove(&(holding.timer, shard));
+        // If the shard were claimed again and listed twice, each flush of it would ask for another.
+        self.touched.retain(|&touched| touched != shard);
         self.lookups_may_resolve = true;
         let newest_seen = holding.open().map_or(holding.claimed_from, |open| open.log.record().revision);
         match loss {

@@ -1,0 +1,51 @@
+//! When the entries that a recovery found have enough copies, as a pure function of who has taken them.
+//!
+//! An entry may have been found on one seat alone. Once its generation is closed it is as good as
+//! confirmed, so it must first be on Qa nodes that a reader of the closed record will ask.
+
+use probe::Bug;
+
+use super::Recovered;
+use crate::{Holder, Replication, Seat, SeatSet};
+
+impl Recovered {
+    /// Whether too few seats of its write set have it. `replication` is the generation's own.
+    pub fn needs_copies(&self, replication: Replication) -> bool {
+        self.write_set(replication).and(self.held_by).len() < replication.ack_quorum()
+            && !probe::planted(Bug::NoCopy)
+    }
+
+    fn write_set(&self, replication: Replication) -> SeatSet {
+        replication.write_set(self.entry.ledger, self.entry.id)
+    }
+}
+
+/// The substitutes that the closed record must name, or `None` while some entry has too few copies.
+/// Each of `done_by` has synced all of `recovered`.
+pub fn extra_holders(
+    replication: Replication,
+    seats: &[Option<Seat>],
+    recovered: &[Recovered],
+    done_by: &[Holder],
+) -> Option<Vec<Holder>> {
+    let seat_of = |holder: &Holder| {
+        seats.iter().position(|seat| seat.as_ref().is_some_and(|seat| seat.holder() == *holder))
+    };
+    let copied: SeatSet = done_by.iter().filter_map(seat_of).collect();
+    let mut extra_holders: Vec<Holder> = Vec::new();
+    for recovered in recovered {
+        let write_set = recovered.write_set(replication);
+        let lacking =
+            replication.ack_quorum().saturating_sub(write_set.and(recovered.held_by.or(copied)).len());
+        let mut outsiders =
+            done_by.iter().filter(|holder| !seat_of(holder).is_some_and(|seat| write_set.contains(seat)));
+        for _ in 0..lacking {
+            let substitute = outsiders.next()?;
+            if !extra_holders.contains(substitute) {
+                probe::reached("recovery: a substitute took a copy");
+                extra_holders.push(substitute.clone());
+            }
+        }
+    }
+    Some(extra_holders)
+}
