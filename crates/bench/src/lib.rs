@@ -1,1 +1,30 @@
-//! A load generator and checker that speaks only the Pulsar protocol.
+//! A load generator that checks every message, and two small clients for people at a terminal.
+//! All three speak only the Pulsar protocol, so they work against Pulsar too.
+//!
+//! The `plan` gives each thread whole topics, with their producers and their consumers. A thread
+//! therefore sees both ends of every message that it checks, and shares nothing on the hot path:
+//!
+//! ```text
+//! run ── one for each thread ──▶ worker ──▶ client    sockets, lookups, reconnection
+//!  │                               ├──────▶ check     loss, duplication, order, ids, durable acks
+//!  └──▶ report ◀───────────────────┴──────▶ measure   latency, stalls, CPU
+//! ```
+
+mod args;
+mod check;
+mod client;
+mod clock;
+mod manifest;
+mod measure;
+mod payload;
+mod plan;
+mod report;
+mod run;
+mod schedule;
+mod subscription;
+mod terminal;
+mod worker;
+
+pub use args::Args;
+pub use run::run;
+pub use terminal::{consume, produce};

@@ -20,6 +20,12 @@ enum Command {
     /// Lay out, start, inspect and stop a whole cluster.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Publish messages, or lines of standard input, to a topic.
+    Produce(bench::produce::Args),
+    /// Print a topic's messages.
+    Consume(bench::consume::Args),
+    /// Put a cluster under load, check every message, and report latency, stalls and CPU.
+    Bench(Box<bench::Args>),
     /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
     Broker(broker::Args),
     /// Run a member of the metadata store: etcd, let vote only when its disk can do no harm.
@@ -32,6 +38,9 @@ pub fn main() -> ExitCode {
     process::prepare();
     let outcome = match command {
         Command::Cluster(command) => cluster::run(command),
+        Command::Produce(args) => bench::produce::run(args),
+        Command::Consume(args) => bench::consume::run(args),
+        Command::Bench(args) => bench::run(*args),
         Command::Broker(args) => broker::run(&args),
         Command::Meta(args) => meta::run(&args),
     };

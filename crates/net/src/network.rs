@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token, Waker};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
 
 use crate::connection::Connection;
 use crate::dial::Resolver;
@@ -139,6 +141,24 @@ impl<T> Network<T> {
         self.events.extend(self.readable.drain(..).map(Event::Readable));
         self.accept();
         Ok(())
+    }
+
+    /// Like [`wait`](Self::wait), which rounds its timeout up to a whole millisecond. This does not,
+    /// at the price of a second system call, and may return early.
+    pub fn wait_precisely(&mut self, timeout: Duration) -> io::Result<()> {
+        let timeout = self.shorten(Some(timeout)).unwrap_or(timeout);
+        if timeout >= Duration::from_millis(1) {
+            return self.wait(Some(Duration::from_millis(timeout.as_millis() as u64)));
+        }
+        if !timeout.is_zero() {
+            let timeout = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
+            match poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) {
+                Ok(0) => return Ok(()),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.wait(Some(Duration::ZERO))
     }
 
     pub fn next_event(&mut self) -> Option<Event<T>> {

@@ -1,0 +1,62 @@
+//! A set whose size follows the number of its holes, and not of its members.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+/// Sorted ranges that neither overlap nor touch.
+#[derive(Clone, Debug, Default)]
+pub struct Ranges(SmallVec<[Range<u128>; 1]>);
+
+impl Ranges {
+    pub fn contains(&self, member: u128) -> bool {
+        let index = self.0.partition_point(|range| range.end <= member);
+        self.0.get(index).is_some_and(|range| range.start <= member)
+    }
+
+    pub fn insert(&mut self, new: Range<u128>) {
+        if let Some(last) = self.0.last_mut().filter(|last| last.end == new.start) {
+            last.end = new.end;
+            return;
+        }
+        let first = self.0.partition_point(|range| range.end < new.start);
+        let beyond = self.0.partition_point(|range| range.start <= new.end);
+        let merged = self.0.drain(first..beyond).fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        self.0.insert(first, merged);
+    }
+
+    /// One more than the highest member.
+    pub fn end(&self) -> u128 {
+        self.0.last().map_or(0, |range| range.end)
+    }
+
+    /// The lowest number that is not a member.
+    pub fn first_absent(&self) -> u128 {
+        self.0.first().filter(|range| range.start == 0).map_or(0, |range| range.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_bitmap_and_keeps_one_range_for_each_run() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let (mut ranges, mut bitmap) = (Ranges::default(), 0u128);
+            for _ in 0..60 {
+                let (start, length) = (rng.random_range(0..100), rng.random_range(1..5));
+                ranges.insert(start..start + length);
+                bitmap |= ((1 << length) - 1) << start;
+                assert!((0..128).all(|bit| ranges.contains(bit) == (bitmap >> bit & 1 == 1)));
+                assert_eq!(ranges.0.len() as u32, (bitmap & !(bitmap << 1)).count_ones());
+                assert_eq!(ranges.first_absent(), bitmap.trailing_ones().into());
+                assert_eq!(ranges.end(), (128 - bitmap.leading_zeros()).into());
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! `ledgerline produce` and `ledgerline consume`: one topic, lines of text. Messages go through the
+//! standard streams, and everything else through standard error, so both fit in a pipeline.
+
+pub mod consume;
+pub mod produce;
+
+use anyhow::{Result, bail, ensure};
+use pulsar_wire::TopicName;
+
+use crate::client::{Client, Handle, Notice, Request, Settings};
+use crate::clock::{Clock, MILLISECOND, Nanos, SECOND};
+use crate::manifest::Target;
+
+const TICK: Nanos = 5 * MILLISECOND;
+
+#[derive(clap::Args)]
+struct Connection {
+    /// The topic: NAME, TENANT/NAMESPACE/NAME or persistent://TENANT/NAMESPACE/NAME
+    topic: TopicName,
+    #[command(flatten)]
+    target: Target,
+    /// Give up after this long without a broker
+    #[arg(long, default_value_t = 30, value_name = "SECONDS", help_heading = "Connection")]
+    patience: u64,
+    #[command(flatten, next_help_heading = "Connection")]
+    settings: Settings,
+}
+
+/// A client with a single producer or consumer.
+struct Session {
+    client: Client,
+    handle: Handle,
+    clock: Clock,
+    patience: Nanos,
+    last_attached: Nanos,
+}
+
+impl Session {
+    fn open(connection: &Connection, request: Request) -> Result<Self> {
+        let clock = Clock::start();
+        let mut client = Client::new(&connection.target.resolve()?.service_url, connection.settings, clock)?;
+        let pool = client.add_pool(1);
+        let handle = client.add(pool, request);
+        Ok(Self { client, handle, clock, patience: connection.patience * SECOND, last_attached: 0 })
+    }
+
+    /// Sends what is queued, and waits briefly for news.
+    fn exchange(&mut self) -> Result<Vec<Notice>> {
+        let mut notices = Vec::new();
+        if self.client.is_attached(self.handle) {
+            self.last_attached = self.clock.now();
+        }
+        self.client.flush();
+        self.client.receive(TICK, &mut notices)?;
+        if let Some(Notice::Fatal(why)) = notices.iter().find(|notice| matches!(notice, Notice::Fatal(_))) {
+            bail!("{why}");
+        }
+        let patient =
+            self.client.is_attached(self.handle) || self.clock.now() - self.last_attached <= self.patience;
+        ensure!(patient, "cannot attach: {}", self.client.trouble());
+        Ok(notices)
+    }
+}

@@ -1,0 +1,170 @@
+//! One thread: an event loop that publishes, consumes and checks its own topics.
+
+mod consume;
+mod phases;
+mod publish;
+mod shared;
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, bail, ensure};
+use consume::{Consumer, Group};
+use publish::Producer;
+use pulsar_wire::{Command, Frame};
+pub use shared::Shared;
+
+use crate::check::{Kind, TopicCheck};
+use crate::client::{Client, Handle, Notice};
+use crate::clock::{MILLISECOND, Nanos};
+use crate::measure::Recorder;
+use crate::payload::Payloads;
+use crate::plan::Part;
+use crate::schedule::Schedule;
+
+/// The longest that a turn sleeps, and so the precision of all that is not a send.
+const TICK: Nanos = 5 * MILLISECOND;
+
+struct Topic {
+    number: u32,
+    check: TopicCheck,
+    last_receipt: Nanos,
+    /// By subscription.
+    last_delivery: Vec<Nanos>,
+}
+
+pub struct Worker<'a> {
+    shared: &'a Shared<'a>,
+    client: Client,
+    recorder: Recorder<'a>,
+    payloads: Payloads,
+    schedule: Schedule,
+    /// This thread's share of the whole workload's messages.
+    share: f64,
+    /// When the run starts. `None` while setting up.
+    start: Option<Nanos>,
+    now: Nanos,
+    /// When the cluster last did something that brought the end nearer.
+    last_progress: Nanos,
+    topics: Vec<Topic>,
+    /// Their handles come first, and the consumers' follow.
+    producers: Vec<Producer>,
+    consumers: Vec<Consumer>,
+    /// By subscription, once it has been added.
+    groups: Vec<Group>,
+    /// Messages that have been taken from the schedule and have no receipt.
+    pending: usize,
+    /// When each open batch must leave, with its producer and its first sequence number.
+    open_batches: VecDeque<(Nanos, Handle, u64)>,
+    /// When each consumer that holds acks must send them, with its place in `consumers`.
+    held_acks: VecDeque<(Nanos, usize)>,
+    /// The due times of the messages taken in this turn.
+    taken: Vec<Nanos>,
+    notices: Vec<Notice>,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(shared: &'a Shared<'a>, part: &Part) -> Result<Self> {
+        let (workload, plan) = (shared.workload, shared.plan);
+        let subscriptions = plan.subscriptions.len();
+        let topics = part.topics.iter().map(|topic| Topic {
+            number: topic.number,
+            check: TopicCheck::new(
+                topic.name.clone(),
+                topic.producers as usize,
+                subscriptions,
+                publish::key_period(workload),
+            ),
+            last_receipt: 0,
+            last_delivery: vec![0; subscriptions],
+        });
+        let shares = part.topics.iter().flat_map(|topic| {
+            std::iter::repeat_n(topic.share / f64::from(topic.producers), topic.producers as usize)
+        });
+        let seed = workload.seed << 32 | u64::from(part.topics[0].number);
+        let mut worker = Self {
+            shared,
+            client: Client::new(shared.service_url, shared.settings, shared.clock)?,
+            recorder: Recorder::new(&plan.steps, &shared.timeline),
+            payloads: Payloads::new(),
+            schedule: Schedule::new(&plan.steps, shares.collect(), seed),
+            share: part.share(),
+            start: None,
+            now: 0,
+            last_progress: 0,
+            topics: topics.collect(),
+            producers: Vec::new(),
+            consumers: Vec::new(),
+            groups: Vec::new(),
+            pending: 0,
+            open_batches: VecDeque::new(),
+            held_acks: VecDeque::new(),
+            taken: Vec::new(),
+            notices: Vec::new(),
+        };
+        worker.add_producers(part);
+        for _ in plan.subscriptions.iter().filter(|subscription| subscription.durable) {
+            worker.add_next_subscription();
+        }
+        Ok(worker)
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        ensure!(!self.shared.is_abandoned(), "another thread has failed");
+        let clock = self.shared.clock;
+        let timeout = self.next_send().map_or(TICK, |due| due.saturating_sub(clock.now()).min(TICK));
+        let mut notices = std::mem::take(&mut self.notices);
+        self.client.receive(timeout, &mut notices)?;
+        self.now = clock.now();
+        self.recorder.tick(self.now, self.pending);
+        notices.drain(..).try_for_each(|notice| self.on_notice(notice))?;
+        self.notices = notices;
+        self.publish_due();
+        self.send_due_acks();
+        self.client.flush();
+        let flushed = clock.now();
+        for due in self.taken.drain(..) {
+            self.recorder.sent(due, flushed);
+        }
+        Ok(())
+    }
+
+    fn on_notice(&mut self, notice: Notice) -> Result<()> {
+        match notice {
+            Notice::Frame(Frame { command: Command::SendReceipt(receipt), .. }) => self.on_receipt(receipt),
+            Notice::Frame(Frame { command: Command::Message(message), body: Some(body) }) => {
+                self.on_message(&message, &body)
+            }
+            Notice::Frame(Frame { command: Command::AckResponse(response), .. }) => {
+                self.on_ack_response(&response)
+            }
+            Notice::Frame(_) => {}
+            Notice::Attaching(handle) => self.on_attaching(handle),
+            Notice::Attached { handle, last_sequence_id } => {
+                if self.start.is_none() {
+                    self.shared.attached.fetch_add(1, Relaxed);
+                    self.last_progress = self.now;
+                }
+                if handle < self.producers.len() {
+                    self.on_producer_attached(handle, last_sequence_id)?;
+                } else {
+                    self.on_consumer_attached(handle);
+                }
+            }
+            Notice::Detached(handle) => {
+                if self.start.is_none() {
+                    self.shared.attached.fetch_sub(1, Relaxed);
+                }
+                self.recorder.report.counts.detachments += 1;
+                self.on_detached(handle);
+            }
+            Notice::Fatal(why) if self.start.is_none() => bail!(why),
+            Notice::Fatal(why) => self.violation(Kind::Protocol, format_args!("{why}")),
+        }
+        Ok(())
+    }
+
+    fn violation(&mut self, kind: Kind, example: std::fmt::Arguments<'_>) {
+        self.recorder.report.violations.add(kind, 1, example);
+    }
+}
