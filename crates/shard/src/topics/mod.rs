@@ -1,38 +1,237 @@
 //! One shard's topics: everything above its [`Log`].
-#![allow(dead_code)]
+//!
+//! Three rules keep the promises. Only confirmed entries are acknowledged, delivered or named. What
+//! changes durable state is answered once the state ledger has confirmed it. And no answer that a
+//! deposed owner could get wrong leaves before a barrier begun after the question (`turns.rs`).
+//!
+//! Inputs only note what has to be done. [`Topics::flush`] does it, for the topics that were touched.
 
+mod acknowledge;
+mod agenda;
+mod chain;
+mod consumers;
+mod deduplication;
+mod handover;
+mod housekeeping;
+mod producers;
+mod publish;
+mod reads;
+mod rivals;
+mod seek;
 mod shared;
+mod state;
+mod subscription;
+mod takeover;
+#[cfg(test)]
+mod tests;
+mod topic;
+mod turns;
+mod window;
 
-use ledger::log::{Log, LogEvent};
-use ledger::{Epoch, ShardId, Time};
-use pulsar_wire::Frame;
+use std::collections::BTreeMap;
 
+use ledger::log::{Log, LogEvent, Ticket};
+use ledger::protocol::ReadId;
+use ledger::{Epoch, LedgerId, Payload, Position, ShardId, Time};
+use pulsar_wire::{Command, Frame, Success};
+
+use self::agenda::Agenda;
+use self::producers::Producer;
+use self::reads::{Reader, Reads};
+use self::rivals::{Held, Request};
 pub use self::shared::{Attachment, Context, Shared, TopicStats, TopicTuning};
+use self::state::Writer;
+use self::subscription::SubscriptionId;
+use self::takeover::Phase;
+use self::topic::Table;
+use self::turns::{Step, Turns};
 use crate::port::{ClientId, Clients};
 
-pub struct Topics;
+/// While this many requests wait for the log, a connection that sends another is closed.
+const WAITING_REQUESTS_MAX: usize = 250_000;
+
+/// A producer or a consumer, as its connection knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    client: ClientId,
+    id: u64,
+}
+
+/// Tells one attachment from the next, since clients reuse their ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Serial(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct SubscriptionKey {
+    ledger: LedgerId,
+    id: SubscriptionId,
+}
+
+#[derive(Debug)]
+pub struct Topics {
+    shard: ShardId,
+    epoch: Epoch,
+    phase: Phase,
+    table: Table,
+    producers: BTreeMap<Route, Producer>,
+    consumers: BTreeMap<Route, SubscriptionKey>,
+    /// Attaches that wait for a rival to answer or to leave.
+    held: Vec<Held>,
+    writer: Writer,
+    turns: Turns,
+    reads: Reads,
+    agenda: Agenda,
+    serial: Serial,
+    load: u64,
+}
 
 impl Topics {
-    pub fn open(_: ShardId, _: Epoch, _: &mut Context<impl Log, impl Clients>) -> Self {
-        Self
+    /// Takes a command for one of this shard's topics. The shard must be ready.
+    pub fn handle(&mut self, client: ClientId, frame: Frame, cx: &mut Context<impl Log, impl Clients>) {
+        assert!(self.is_ready(), "the lane holds attaches until the shard is ready");
+        if self.turns.requests() + self.writer.waiting() > WAITING_REQUESTS_MAX {
+            tracing::warn!(shard = %self.shard, "too many requests wait for storage; closing a connection");
+            return self.hang_up(client, cx);
+        }
+        let route = |id| Route { client, id };
+        match (frame.command, frame.body) {
+            (Command::Send(send), Some(body)) => self.publish(route(send.producer_id), send, body, cx),
+            (Command::Send(send) | Command::DamagedSend(send), _) => {
+                self.refuse_damaged(route(send.producer_id), send, cx);
+            }
+            (Command::Ack(ack), _) => self.acknowledge(route(ack.consumer_id), &ack, cx),
+            (Command::Flow(flow), _) => self.flow(route(flow.consumer_id), flow.permits),
+            (Command::Redeliver(request), _) => self.ask_redelivery(route(request.consumer_id), request, cx),
+            (Command::Producer(request), _) => self.attach(client, Request::Producer(request), cx),
+            (Command::Subscribe(request), _) => self.attach(client, Request::Consumer(request), cx),
+            (Command::CloseProducer(close), _) => {
+                self.close(client, Attachment::Producer(close.producer_id), close.request_id, cx);
+            }
+            (Command::CloseConsumer(close), _) => {
+                self.close(client, Attachment::Consumer(close.consumer_id), close.request_id, cx);
+            }
+            (Command::Unsubscribe(request), _) => self.unsubscribe(route(request.consumer_id), request, cx),
+            (Command::Seek(request), _) => self.seek(route(request.consumer_id), &request, cx),
+            (Command::GetLastMessageId(request), _) => {
+                let step =
+                    Step::LastMessageId { route: route(request.consumer_id), request_id: request.request_id };
+                self.turns.after_barrier(cx.log, step);
+            }
+            (Command::ConsumerStats(request), _) => {
+                self.consumer_stats(route(request.consumer_id), request.request_id, cx);
+            }
+            (other, _) => unreachable!("the lane routes no {other:?} to a shard"),
+        }
     }
-    pub fn is_ready(&self) -> bool {
-        false
+
+    pub fn on_log(&mut self, event: LogEvent, cx: &mut Context<impl Log, impl Clients>) {
+        match event {
+            LogEvent::Confirmed { ticket, position, payload, .. } => {
+                self.pass(ticket, Some((position, payload)), cx);
+            }
+            LogEvent::Passed(ticket) => self.pass(ticket, None, cx),
+            LogEvent::Read { id, payloads } => self.on_read(id, payloads, cx),
+            LogEvent::Unreadable { id, reason } => self.on_unreadable(id, &reason),
+            LogEvent::Rolled => {}
+        }
     }
-    pub fn handle(&mut self, _: ClientId, _: Frame, _: &mut Context<impl Log, impl Clients>) {}
-    pub fn refuse_send(&mut self, _: ClientId, _: u64, _: &mut Context<impl Log, impl Clients>) {}
-    pub fn on_log(&mut self, _: LogEvent, _: &mut Context<impl Log, impl Clients>) {}
-    pub fn client_closed(&mut self, _: ClientId, _: &mut Context<impl Log, impl Clients>) {}
-    pub fn client_drained(&mut self, _: ClientId, _: &mut Context<impl Log, impl Clients>) {}
-    pub fn flush(&mut self, _: &mut Context<impl Log, impl Clients>) {}
+
+    /// Delivers, writes to the state ledger and runs timers. Call it after each batch of inputs, and
+    /// at the [deadline](Self::deadline).
+    pub fn flush(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        if self.is_ready() {
+            self.run_agenda(cx);
+            self.writer.flush(&mut self.table, &mut self.turns, cx);
+        }
+    }
+
     pub fn deadline(&self) -> Time {
-        Time::NEVER
+        if self.is_ready() { self.agenda.deadline().min(self.writer.deadline()) } else { Time::NEVER }
     }
-    pub fn abandon(self, _: Option<&str>, _: &mut impl Clients, _: &mut Shared) {}
+
+    /// Publishes and deliveries since the last call.
     pub fn take_load(&mut self) -> u64 {
-        0
+        std::mem::take(&mut self.load)
     }
+
+    /// What an operator has to look into.
     pub fn alerts(&self) -> impl Iterator<Item = &str> {
-        std::iter::empty()
+        self.phase.failure().into_iter().chain(self.reads.alerts())
+    }
+
+    /// The first of the [alerts](Self::alerts).
+    pub fn alert(&self) -> Option<String> {
+        self.alerts().next().map(String::from)
+    }
+
+    /// Runs the steps that waited for `confirmed`, which is `entry` or a barrier.
+    fn pass(
+        &mut self,
+        confirmed: Ticket,
+        mut entry: Option<(Position, Payload)>,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        while let Some((ticket, step)) = self.turns.pop(confirmed) {
+            let mut own_entry =
+                || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
+            match step {
+                Step::Publish(publish) => self.published(&publish, own_entry(), cx),
+                Step::State => {
+                    let (position, payload) = own_entry();
+                    self.writer.entry_confirmed(position, payload.bytes.len(), cx.now);
+                }
+                Step::Committed { snapshot_at } => self.writer.committed(snapshot_at, cx.log),
+                Step::Reply(client, command) => cx.clients.send(client, &command, None),
+                Step::Refuse { client, refusal } => cx.clients.send(client, &refusal.into(), None),
+                Step::Closed { client, request_id } => {
+                    cx.clients.send(client, &Success { request_id }.into(), None)
+                }
+                Step::Dismiss(client, attachment) => {
+                    handover::dismiss(client, attachment, None, cx.clients, cx.shared)
+                }
+                Step::ProducerAttached { route, serial, request_id } => {
+                    self.welcome_producer(route, serial, request_id, cx)
+                }
+                Step::ConsumerAttached { route, serial, request_id } => {
+                    self.welcome_consumer(route, serial, request_id, cx)
+                }
+                Step::LastMessageId { route, request_id } => self.last_message_id(route, request_id, cx),
+                Step::Redeliver { route, serial, request } => self.redeliver(route, serial, &request),
+                Step::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),
+                Step::Wake(ledger) => self.agenda.wake(&mut self.table[ledger]),
+            }
+        }
+    }
+
+    fn on_read(&mut self, id: ReadId, payloads: Vec<Payload>, cx: &mut Context<impl Log, impl Clients>) {
+        // The answer may have been on its way when the read was cancelled.
+        let Some(read) = self.reads.finish(id) else { return };
+        match read.reader {
+            Reader::StateLoader => self.on_state_read(&read, payloads, cx),
+            Reader::Replay(ledger) => self.on_tail_read(ledger, read.offset, payloads, cx),
+            Reader::Subscription(key) => {
+                let total = &mut cx.shared.stats.read_bytes;
+                self.table.subscription(key).0.fetcher.on_read(read.offset, payloads, total);
+                self.agenda.wake(&mut self.table[key.ledger]);
+            }
+        }
+    }
+
+    fn on_unreadable(&mut self, id: ReadId, reason: &str) {
+        let Some(read) = self.reads.get_mut(id).filter(|read| read.alert.is_none()) else { return };
+        let what = match read.reader {
+            Reader::StateLoader => format!("the state ledger of shard {}", self.shard),
+            Reader::Replay(_) | Reader::Subscription(_) => self.table[read.span.ledger].name.to_string(),
+        };
+        let (generation, entry) = (read.span.generation, read.span.entries.start);
+        let alert =
+            format!("entry {generation}:{entry} of {what} cannot be read, and will not be skipped: {reason}");
+        tracing::error!(shard = %self.shard, "{alert}");
+        read.alert = Some(alert);
+    }
+
+    fn next_serial(&mut self) -> Serial {
+        self.serial.0 += 1;
+        self.serial
     }
 }

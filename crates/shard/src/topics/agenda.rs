@@ -1,0 +1,160 @@
+//! Which topics need attention, and when. An idle topic is on none of these lists.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledger::log::Log;
+use ledger::{LedgerId, Time};
+
+use super::subscription::Round;
+use super::topic::Topic;
+use super::{Context, SubscriptionKey, Topics};
+use crate::port::Clients;
+
+/// What a slow consumer has not taken from the tail cache is dropped after one or two of these.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A subscription further behind than this will not reach the tail cache before its entries expire.
+const CACHE_REACH_ENTRIES: u64 = 100_000;
+
+#[derive(Debug)]
+pub struct Agenda {
+    /// Topics that may have something to deliver.
+    awake: Vec<LedgerId>,
+    alarms: BTreeSet<(Time, LedgerId)>,
+    /// Topics whose windows hold memory.
+    sweepable: Vec<LedgerId>,
+    sweep_at: Time,
+    retry_held_at: Time,
+    housekeeping_at: Time,
+}
+
+impl Agenda {
+    pub fn new(housekeeping_at: Time) -> Self {
+        Self {
+            awake: Vec::new(),
+            alarms: BTreeSet::new(),
+            sweepable: Vec::new(),
+            sweep_at: Time::NEVER,
+            retry_held_at: Time::NEVER,
+            housekeeping_at,
+        }
+    }
+
+    pub fn wake(&mut self, topic: &mut Topic) {
+        if !std::mem::replace(&mut topic.awake, true) {
+            self.awake.push(topic.ledger);
+        }
+    }
+
+    pub fn retry_held_by(&mut self, time: Time) {
+        self.retry_held_at = self.retry_held_at.min(time);
+    }
+
+    pub fn deadline(&self) -> Time {
+        let alarm = self.alarms.first().map_or(Time::NEVER, |&(time, _)| time);
+        alarm.min(self.sweep_at).min(self.retry_held_at).min(self.housekeeping_at)
+    }
+
+    fn set_alarm(&mut self, topic: &mut Topic, time: Time) {
+        if time < topic.alarm {
+            self.alarms.remove(&(topic.alarm, topic.ledger));
+            self.alarms.insert((time, topic.ledger));
+            topic.alarm = time;
+        }
+    }
+
+    fn watch_memory(&mut self, topic: &mut Topic, now: Time) {
+        if !topic.sweepable && holds_memory(topic) {
+            topic.sweepable = true;
+            self.sweepable.push(topic.ledger);
+            self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
+        }
+    }
+}
+
+impl Topics {
+    pub(super) fn run_agenda(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        let now = cx.now.time;
+        if now >= self.agenda.housekeeping_at {
+            self.agenda.housekeeping_at =
+                now + Duration::from_millis(cx.shared.tuning.retention_interval_millis.max(1));
+            self.keep_house(cx);
+        }
+        if now >= self.agenda.retry_held_at {
+            self.agenda.retry_held_at = Time::NEVER;
+            self.retry_held(cx);
+        }
+        while let Some(&(time, ledger)) = self.agenda.alarms.first().filter(|(time, _)| *time <= now) {
+            self.agenda.alarms.remove(&(time, ledger));
+            self.table[ledger].alarm = Time::NEVER;
+            self.agenda.wake(&mut self.table[ledger]);
+        }
+        // By index, since a finished search wakes its topic again.
+        let mut index = 0;
+        while let Some(&ledger) = self.agenda.awake.get(index) {
+            self.dispatch(ledger, cx);
+            index += 1;
+        }
+        self.agenda.awake.clear();
+        if now >= self.agenda.sweep_at {
+            self.sweep(cx);
+        }
+    }
+
+    fn dispatch(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let topic = &mut self.table[ledger];
+        topic.awake = false;
+        let (chain, tail, turns, reads) = (&topic.chain, &topic.tail, &mut self.turns, &mut self.reads);
+        let mut round = Round { ledger, chain, tail, turns, reads, cx, alarm: Time::NEVER, deliveries: 0 };
+        let mut found = Vec::new();
+        let mut wanted = chain.end();
+        for subscription in &mut topic.subscriptions {
+            if subscription.search.is_some() {
+                found.extend(subscription.search_on(&mut round).map(|offset| (subscription.id, offset)));
+            } else if !subscription.consumers.is_empty() {
+                subscription.dispatch(&mut round);
+                let unsent = subscription.oldest_unsent();
+                if unsent + CACHE_REACH_ENTRIES > chain.end() {
+                    wanted = wanted.min(unsent);
+                }
+            }
+        }
+        let Round { alarm, deliveries, .. } = round;
+        self.load += deliveries;
+        self.agenda.set_alarm(topic, alarm);
+
+        // Every entry has had this round to reach the consumers that keep up, however full the cache.
+        let cached = &mut cx.shared.stats.tail_cache_bytes;
+        topic.tail.drop_before(wanted, cached);
+        while let Some(first) = topic.tail.first().filter(|_| *cached > cx.shared.tuning.tail_cache_bytes) {
+            topic.tail.drop_before(first + 1, cached);
+        }
+        self.agenda.watch_memory(topic, cx.now.time);
+
+        for (id, offset) in found {
+            self.finish_search(SubscriptionKey { ledger, id }, offset, cx);
+        }
+    }
+
+    /// Takes memory back from consumers that have stalled, so that they cannot starve the others.
+    fn sweep(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        let stats = &mut cx.shared.stats;
+        let budget_is_tight = stats.read_bytes > cx.shared.tuning.read_budget_bytes / 4;
+        self.agenda.sweepable.retain(|&ledger| {
+            let topic = &mut self.table[ledger];
+            topic.tail.sweep(true, &mut stats.tail_cache_bytes);
+            for subscription in &mut topic.subscriptions {
+                subscription.fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
+            }
+            topic.sweepable = holds_memory(topic);
+            topic.sweepable
+        });
+        self.agenda.sweep_at =
+            if self.agenda.sweepable.is_empty() { Time::NEVER } else { cx.now.time + SWEEP_INTERVAL };
+    }
+}
+
+fn holds_memory(topic: &Topic) -> bool {
+    topic.tail.holds_memory()
+        || topic.subscriptions.iter().any(|subscription| subscription.fetcher.window.holds_memory())
+}

@@ -1,0 +1,153 @@
+//! A chain of ledgers, numbered as one.
+//!
+//! Every confirmed entry has an *offset*: dense, and the same under every owner. Cursors and
+//! checkpoints use offsets, so only this file knows that generations interrupt the numbering.
+
+use std::ops::Range;
+
+use ledger::protocol::Span;
+use ledger::{Extent, GenerationId, LedgerId, Position, WallTime};
+use pulsar_wire::MessageId;
+use serde::{Deserialize, Serialize};
+
+pub type Offset = u64;
+
+/// Where a chain begins. Deleting its older ledgers takes a while, so this has the last word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    pub generation: GenerationId,
+    pub offset: Offset,
+}
+
+/// One ledger of the chain. It is never empty.
+#[derive(Clone, Copy, Debug)]
+pub struct Link {
+    pub generation: GenerationId,
+    pub end: Offset,
+    pub bytes: u64,
+    /// No entry in it is younger.
+    pub newest: WallTime,
+}
+
+#[derive(Debug, Default)]
+pub struct Chain {
+    start: Start,
+    links: Vec<Link>,
+}
+
+impl Chain {
+    pub fn start(&self) -> Start {
+        self.start
+    }
+
+    pub fn end(&self) -> Offset {
+        self.links.last().map_or(self.start.offset, |link| link.end)
+    }
+
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
+    /// Adds a whole ledger, unless it has been trimmed.
+    pub fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
+        if generation >= self.start.generation && extent.entries > 0 {
+            let end = self.end().saturating_add(extent.entries);
+            self.links.push(Link { generation, end, bytes: extent.bytes, newest });
+        }
+    }
+
+    /// Adds an entry that has just been confirmed.
+    pub fn push(&mut self, position: Position, bytes: usize, now: WallTime) -> Offset {
+        let offset = self.end();
+        match self.links.last_mut() {
+            Some(link) if link.generation == position.generation => {
+                *link = Link { end: offset + 1, bytes: link.bytes + bytes as u64, newest: now, ..*link };
+            }
+            _ => self.extend(position.generation, Extent { entries: 1, bytes: bytes as u64 }, now),
+        }
+        assert_eq!(self.position(offset), position, "entries are confirmed in order and without gaps");
+        offset
+    }
+
+    pub fn trim(&mut self, start: Start) {
+        self.links.retain(|link| link.generation >= start.generation);
+        self.start = start;
+    }
+
+    pub fn link_of(&self, offset: Offset) -> &Link {
+        &self.links[self.index_of(offset)]
+    }
+
+    pub fn position(&self, offset: Offset) -> Position {
+        let index = self.index_of(offset);
+        Position { generation: self.links[index].generation, entry: offset - self.first_of(index) }
+    }
+
+    pub fn id(&self, offset: Offset) -> MessageId {
+        message_id(self.position(offset))
+    }
+
+    /// The id of the entry before `offset`; with entry -1 if the chain holds none.
+    pub fn id_before(&self, offset: Offset) -> MessageId {
+        match self.links.first() {
+            Some(_) if offset > self.start.offset => self.id(offset - 1),
+            Some(first) => MessageId::new(first.generation.0 as i64, -1),
+            None => MessageId::NONE,
+        }
+    }
+
+    /// The offset of the entry with this id or else, as the error, that of the first one after it.
+    pub fn find(&self, ledger: i64, entry: i64) -> Result<Offset, Offset> {
+        let Ok(generation) = u64::try_from(ledger).map(GenerationId) else { return Err(self.start.offset) };
+        let index = self.links.partition_point(|link| link.generation < generation);
+        let first = self.first_of(index);
+        match (self.links.get(index), u64::try_from(entry)) {
+            (Some(link), Ok(entry)) if link.generation == generation => {
+                if entry < link.end - first {
+                    Ok(first + entry)
+                } else {
+                    Err(link.end)
+                }
+            }
+            _ => Err(first),
+        }
+    }
+
+    /// Like [`Self::find`], for a client that names a place rather than an entry.
+    pub fn offset_from(&self, ledger: i64, entry: i64) -> Offset {
+        self.find(ledger, entry).unwrap_or_else(|next| next)
+    }
+
+    /// As much of the start of `offsets` as lies in one ledger, and likely fits in `bytes_max`.
+    pub fn span(&self, ledger: LedgerId, offsets: Range<Offset>, bytes_max: u32) -> Span {
+        let index = self.index_of(offsets.start);
+        let (link, first) = (self.links[index], self.first_of(index));
+        let entries = offsets.start - first..offsets.end.min(link.end) - first;
+        let mean = link.bytes / (link.end - first) + 1;
+        let expected = mean.saturating_mul(entries.end - entries.start).saturating_mul(2);
+        Span {
+            generation: link.generation,
+            ledger,
+            entries,
+            bytes_max: expected.min(bytes_max.into()) as u32,
+        }
+    }
+
+    fn index_of(&self, offset: Offset) -> usize {
+        assert!((self.start.offset..self.end()).contains(&offset), "offset {offset} is outside {self:?}");
+        let last = self.links.len() - 1;
+        if offset >= self.first_of(last) {
+            last
+        } else {
+            self.links.partition_point(|link| link.end <= offset)
+        }
+    }
+
+    fn first_of(&self, index: usize) -> Offset {
+        index.checked_sub(1).map_or(self.start.offset, |before| self.links[before].end)
+    }
+}
+
+pub fn message_id(position: Position) -> MessageId {
+    MessageId::new(position.generation.0 as i64, position.entry as i64)
+}

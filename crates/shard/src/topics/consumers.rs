@@ -1,0 +1,240 @@
+//! Attaching consumers, and creating and removing their subscriptions.
+
+use ledger::log::Log;
+use ledger::{LedgerId, WallTime};
+use pulsar_wire::{
+    ActiveConsumerChange, Command, InitialPosition, ServerError, SubType, Subscribe, Success, Unsubscribe,
+};
+
+use super::chain::{Chain, Offset};
+use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
+use super::seek::Search;
+use super::state::Record;
+use super::subscription::{Consumer, Subscription, are_valid, sticky_ranges};
+use super::turns::Step;
+use super::{Attachment, Context, Route, Serial, SubscriptionKey, Topics};
+use crate::port::{ClientId, Clients};
+
+impl Topics {
+    pub(super) fn attach_consumer(
+        &mut self,
+        client: ClientId,
+        request: &Subscribe,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Result<(), Obstacle> {
+        let route = Route { client, id: request.consumer_id };
+        // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
+        self.remove_consumer(route, cx);
+        validate(request)?;
+        let ledger = self.topic_named(&request.topic, request.force_topic_creation(), cx)?;
+        let topic = &self.table[ledger];
+        let partition = topic.name.partition_index();
+        let key = match topic.subscription_named(&request.subscription) {
+            Some(subscription) => {
+                admit(subscription, request)?;
+                SubscriptionKey { ledger, id: subscription.id }
+            }
+            None => {
+                let start = start_of(request, &topic.chain);
+                let key =
+                    self.create_subscription(ledger, &request.subscription, request.durable(), start, cx);
+                if request.start_rollback_seconds > 0 && !request.durable() {
+                    let time =
+                        cx.now.wall.0.saturating_sub(request.start_rollback_seconds.saturating_mul(1000));
+                    let (subscription, chain) = self.table.subscription(key);
+                    subscription.search = Some(Search::new(WallTime(time), chain, None));
+                }
+                key
+            }
+        };
+
+        let serial = self.next_serial();
+        let subscription = self.table.subscription(key).0;
+        let was_active = subscription.active();
+        subscription.kept_until = Default::default();
+        subscription.attach(Consumer::new(route, serial, request), request.sub_type(), partition);
+        announce_change(subscription, was_active, cx.clients);
+        self.consumers.insert(route, key);
+        cx.shared.stats.consumers += 1;
+        self.agenda.wake(&mut self.table[ledger]);
+        self.writer.when_durable(Step::ConsumerAttached { route, serial, request_id: request.request_id });
+        Ok(())
+    }
+
+    pub(super) fn create_subscription(
+        &mut self,
+        ledger: LedgerId,
+        name: &str,
+        durable: bool,
+        start: Offset,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> SubscriptionKey {
+        let topic = &mut self.table[ledger];
+        let id = topic.next_subscription;
+        let mut subscription = Subscription::new(id, name.into(), durable);
+        subscription.reset(start);
+        topic.add_subscription(subscription);
+        if durable {
+            self.writer.record(ledger, &Record::Subscribed(id, name.into()), cx.now);
+            self.writer.touch(topic, cx.now);
+        }
+        SubscriptionKey { ledger, id }
+    }
+
+    pub(super) fn welcome_consumer(
+        &mut self,
+        route: Route,
+        serial: Serial,
+        request_id: u64,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Some(key) = self.subscription_of(route, serial) else {
+            return cx.clients.send(route.client, &overtaken(request_id), None);
+        };
+        let subscription = self.table.subscription(key).0;
+        subscription.welcome(route);
+        cx.clients.send(route.client, &Success { request_id }.into(), None);
+        if subscription.kind == SubType::Failover {
+            announce(route, subscription.active() == Some(serial), cx.clients);
+        }
+        self.agenda.wake(&mut self.table[key.ledger]);
+    }
+
+    /// The subscription of this very attachment, if it has not ended.
+    pub(super) fn subscription_of(&mut self, route: Route, serial: Serial) -> Option<SubscriptionKey> {
+        let key = *self.consumers.get(&route)?;
+        (self.table.subscription(key).0.consumer(route).serial == serial).then_some(key)
+    }
+
+    /// Returns whether it had been welcomed.
+    pub(super) fn remove_consumer(&mut self, route: Route, cx: &mut Context<impl Log, impl Clients>) -> bool {
+        let Some(key) = self.consumers.remove(&route) else { return false };
+        cx.shared.stats.consumers -= 1;
+        let partition = self.table[key.ledger].name.partition_index();
+        let subscription = self.table.subscription(key).0;
+        let (was_active, welcomed) = (subscription.active(), subscription.consumer(route).welcomed);
+        subscription.detach(route, partition);
+        announce_change(subscription, was_active, cx.clients);
+        if subscription.consumers.is_empty() {
+            subscription.fetcher.cancel(&mut self.reads, cx);
+            if !subscription.durable && subscription.kept_until <= cx.now.time {
+                self.remove_subscription(key, cx);
+            }
+        }
+        self.agenda.wake(&mut self.table[key.ledger]);
+        welcomed
+    }
+
+    pub(super) fn unsubscribe(
+        &mut self,
+        route: Route,
+        request: Unsubscribe,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Unsubscribe { request_id, force, .. } = request;
+        let Some(&key) = self.consumers.get(&route) else {
+            return cx.clients.send(route.client, &not_attached(request_id), None);
+        };
+        let subscription = self.table.subscription(key).0;
+        let others: Vec<Route> = subscription.routes().filter(|&other| other != route).collect();
+        if !others.is_empty() && !force {
+            let message = "other consumers are attached to this subscription; close them first, or force it";
+            return cx.clients.send(
+                route.client,
+                &Command::error(request_id, ServerError::ConsumerBusy, message),
+                None,
+            );
+        }
+        others.iter().for_each(|other| self.evict(other.client, Attachment::Consumer(other.id), cx));
+        self.detach(route.client, Attachment::Consumer(route.id), cx);
+        self.remove_subscription(key, cx);
+        self.writer.when_durable(Step::Reply(route.client, Success { request_id }.into()));
+    }
+
+    /// Removes a subscription that has no consumers, if it is still there.
+    pub(super) fn remove_subscription(
+        &mut self,
+        key: SubscriptionKey,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Some(mut subscription) = self.table[key.ledger].remove_subscription(key.id) else { return };
+        subscription.fetcher.cancel(&mut self.reads, cx);
+        if let Some((client, request_id)) = subscription.search.and_then(|search| search.asker) {
+            cx.clients.send(client, &not_attached(request_id), None);
+        }
+        if subscription.durable {
+            self.writer.record(key.ledger, &Record::Unsubscribed(key.id), cx.now);
+        }
+    }
+}
+
+fn validate(request: &Subscribe) -> Result<(), Obstacle> {
+    if request.subscription.is_empty()
+        || request.subscription.len().max(request.consumer_name.len()) > NAME_BYTES_MAX
+    {
+        let message =
+            format!("a subscription needs a name, and names may have {NAME_BYTES_MAX} bytes at most");
+        return Err(Obstacle::refused(ServerError::NotAllowed, message));
+    }
+    if sticky_ranges(request).is_some_and(|ranges| !are_valid(ranges)) {
+        return Err(Obstacle::refused(
+            ServerError::ConsumerAssign,
+            "sticky hash ranges must lie between 0 and 65535",
+        ));
+    }
+    Ok(())
+}
+
+/// Checks that a consumer can join those that a subscription has.
+fn admit(subscription: &Subscription, request: &Subscribe) -> Result<(), Obstacle> {
+    let Subscription { name, kind, consumers, .. } = subscription;
+    if subscription.durable != request.durable() {
+        let message =
+            format!("{name} cannot be both a durable subscription and a reader; choose another name");
+        return Err(Obstacle::refused(ServerError::NotAllowed, message));
+    }
+    let clashes = *kind == SubType::Exclusive || *kind != request.sub_type();
+    let ranges = sticky_ranges(request).unwrap_or_default();
+    let rivals = consumers.iter().filter(|consumer| clashes || !consumer.tolerates(ranges));
+    let rivals: Vec<ClientId> = rivals.map(|consumer| consumer.route.client).collect();
+    let (error, message) = match (rivals.is_empty(), clashes) {
+        (true, _) => return Ok(()),
+        (false, true) => {
+            (ServerError::ConsumerBusy, format!("{name} already has a consumer of type {kind:?}"))
+        }
+        (false, false) => {
+            (ServerError::ConsumerAssign, format!("another consumer of {name} has some of these keys"))
+        }
+    };
+    Err(Obstacle::Rivals(rivals, error, message))
+}
+
+/// Where a new subscription starts. A reader starts *at* its id: clients discard what they do not want.
+fn start_of(request: &Subscribe, chain: &Chain) -> Offset {
+    match (request.start_message_id.filter(|_| !request.durable()), request.initial_position()) {
+        (Some(id), _) => chain.offset_from(id.ledger, id.entry),
+        (None, InitialPosition::Earliest) => chain.start().offset,
+        (None, InitialPosition::Latest) => chain.end(),
+    }
+}
+
+fn announce_change(subscription: &Subscription, was_active: Option<Serial>, clients: &mut impl Clients) {
+    let active = subscription.active();
+    if subscription.kind == SubType::Failover && active != was_active {
+        let affected =
+            |consumer: &&Consumer| consumer.welcomed && [active, was_active].contains(&Some(consumer.serial));
+        for consumer in subscription.consumers.iter().filter(affected) {
+            announce(consumer.route, active == Some(consumer.serial), clients);
+        }
+    }
+}
+
+fn announce(route: Route, is_active: bool, clients: &mut impl Clients) {
+    clients.send(route.client, &ActiveConsumerChange { consumer_id: route.id, is_active }.into(), None);
+}
+
+pub const NOT_ATTACHED: &str = "this consumer is not attached; subscribe again";
+
+pub fn not_attached(request_id: u64) -> Command {
+    Command::error(request_id, ServerError::ConsumerNotFound, NOT_ATTACHED)
+}

@@ -1,0 +1,176 @@
+//! Which of a producer's messages a topic already holds.
+//!
+//! One number for each producer is enough only because what is stored is a gap-free prefix of what
+//! it sent; `publish.rs` sees to that. Each producer has two marks. Sends are judged by the
+//! *accepted* one, which includes appends in flight. Only the *stored* one, of confirmed entries, is
+//! ever written down or reported, since a takeover may drop what was merely accepted.
+
+use std::collections::BTreeMap;
+
+use ledger::Time;
+use pulsar_wire::{Body, Metadata};
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::Route;
+
+/// An entry's place among its producer's messages. It is taken from the stored metadata rather than
+/// from the command, so that a replay comes to the same marks.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    sequence: u64,
+    highest: u64,
+    /// Chunks share one sequence number: only the first opens their message and only the last closes it.
+    opens: bool,
+    closes: bool,
+}
+
+impl Stamp {
+    pub fn of(metadata: &Metadata) -> Self {
+        let declared = metadata.highest_sequence_id.cast_signed().max(0).cast_unsigned();
+        Self {
+            sequence: metadata.sequence_id,
+            highest: declared.max(metadata.sequence_id),
+            opens: metadata.chunk.is_none_or(|chunk| chunk.index == 0),
+            closes: metadata.chunk.is_none_or(|chunk| chunk.is_last()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// The lowest sequence number that is new.
+    next: u64,
+    /// The sequence number that the producer began with, and the checksum of that payload.
+    origin: Option<(u64, u32)>,
+}
+
+impl Mark {
+    /// As clients count: -1 for none.
+    pub fn last_sequence(&self) -> i64 {
+        self.next.cast_signed().wrapping_sub(1)
+    }
+
+    /// Whether all of the entry is old. A batch with anything new in it is stored whole.
+    pub fn covers(&self, stamp: Stamp) -> bool {
+        stamp.highest < self.next
+    }
+
+    /// Whether the producer has begun counting again with new messages. A resend of its first
+    /// message has that message's payload, and no resend can come before it.
+    pub fn is_restart(&self, stamp: Stamp, body: &Body) -> bool {
+        stamp.opens
+            && self.origin.is_some_and(|(sequence, checksum)| {
+                stamp.sequence < sequence || stamp.sequence == sequence && payload_checksum(body) != checksum
+            })
+    }
+
+    /// Moves the mark over an entry that is stored.
+    pub fn advance(&mut self, stamp: Stamp, body: &Body) {
+        if stamp.opens && self.origin.is_none_or(|(sequence, _)| stamp.sequence <= sequence) {
+            *self = Self { next: stamp.sequence, origin: Some((stamp.sequence, payload_checksum(body))) };
+        }
+        if stamp.closes {
+            self.next = stamp.highest.saturating_add(1);
+        }
+    }
+}
+
+fn payload_checksum(body: &Body) -> u32 {
+    crc32c::crc32c(body.payload().unwrap_or_default())
+}
+
+/// Stands for a producer's name within its topic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NameId(u64);
+
+/// A producer name that has attached to the topic at some time.
+#[derive(Debug)]
+pub struct Name {
+    pub id: NameId,
+    pub text: SmolStr,
+    pub accepted: Mark,
+    pub stored: Mark,
+    pub holder: Option<Route>,
+    /// When it last had a holder, or when this broker first heard of it.
+    pub seen: Time,
+    changed: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Names {
+    /// Ordered by id.
+    all: Vec<Name>,
+    by_text: BTreeMap<SmolStr, NameId>,
+    /// Those whose stored mark is ahead of the state ledger.
+    changed: Vec<NameId>,
+    next: NameId,
+}
+
+impl Names {
+    pub fn all(&self) -> &[Name] {
+        &self.all
+    }
+
+    pub fn next_id(&self) -> NameId {
+        self.next
+    }
+
+    pub fn find(&self, text: &str) -> Option<&Name> {
+        Some(&self.all[self.index_of(*self.by_text.get(text)?)?])
+    }
+
+    pub fn get_mut(&mut self, id: NameId) -> Option<&mut Name> {
+        self.index_of(id).map(|index| &mut self.all[index])
+    }
+
+    /// Adds a name. Its id must be at least [`Self::next_id`].
+    pub fn add(&mut self, id: NameId, text: SmolStr, seen: Time) {
+        let (accepted, stored) = Default::default();
+        self.next = NameId(id.0.saturating_add(1));
+        self.by_text.insert(text.clone(), id);
+        self.all.push(Name { id, text, accepted, stored, holder: None, seen, changed: false });
+    }
+
+    pub fn remove(&mut self, id: NameId) -> Option<Name> {
+        let name = self.all.remove(self.index_of(id)?);
+        self.by_text.remove(&name.text);
+        Some(name)
+    }
+
+    /// Counts a confirmed entry.
+    pub fn store(&mut self, id: NameId, stamp: Stamp, body: &Body) {
+        let Some(index) = self.index_of(id) else { return };
+        let name = &mut self.all[index];
+        name.stored.advance(stamp, body);
+        if !std::mem::replace(&mut name.changed, true) {
+            self.changed.push(id);
+        }
+    }
+
+    /// Begins to accept sends from where the stored marks are.
+    pub fn resume(&mut self) {
+        for name in &mut self.all {
+            if probe::planted(probe::Bug::ForgetDeduplication) {
+                name.stored = Mark::default();
+            }
+            name.accepted = name.stored;
+        }
+    }
+
+    /// The stored marks that have changed since the last call.
+    pub fn take_changes<M: Default + Extend<(NameId, Mark)>>(&mut self) -> M {
+        let mut marks = M::default();
+        while let Some(id) = self.changed.pop() {
+            marks.extend(self.get_mut(id).map(|name| {
+                name.changed = false;
+                (id, name.stored)
+            }));
+        }
+        marks
+    }
+
+    fn index_of(&self, id: NameId) -> Option<usize> {
+        self.all.binary_search_by_key(&id, |name| name.id).ok()
+    }
+}

@@ -1,0 +1,134 @@
+//! Letting go, every few seconds: of old ledgers, of readers that never came back, of producer names.
+//!
+//! A trim is recorded in the same commit as the cursors and the checkpoint that allow it, and the
+//! ledgers are deleted only once that is confirmed. So no successor can need what is gone.
+
+use std::time::Duration;
+
+use ledger::log::Log;
+use ledger::meta::Retention;
+use ledger::{GenerationId, LedgerId, WallTime};
+
+use super::chain::{Link, Offset, Start};
+use super::producers::GENERATED;
+use super::state::Record;
+use super::topic::Topic;
+use super::turns::Step;
+use super::{Context, SubscriptionKey, Topics};
+use crate::port::Clients;
+
+/// A topic with more producer names than this forgets generated ones sooner.
+const CROWDED_NAMES: usize = 10_000;
+const CROWDED_MEMORY: Duration = Duration::from_secs(300);
+
+impl Topics {
+    pub(super) fn keep_house(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        self.turns.shrink();
+        let mut wants_roll = false;
+        for ledger in self.table.ledgers() {
+            self.drop_lost_readers(ledger, cx);
+            self.forget_producers(ledger, cx);
+            if let Some(&retention) = cx.shared.retention.get(self.table[ledger].name.namespace()) {
+                wants_roll |= self.apply_retention(ledger, retention, cx);
+            }
+        }
+        if wants_roll {
+            probe::reached("retention: asks for a roll");
+            cx.log.request_roll();
+        }
+    }
+
+    fn drop_lost_readers(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let subscriptions = self.table[ledger].subscriptions.iter();
+        let lost = subscriptions
+            .filter(|each| !each.durable && each.consumers.is_empty() && each.kept_until <= cx.now.time);
+        for id in lost.map(|subscription| subscription.id).collect::<Vec<_>>() {
+            self.remove_subscription(SubscriptionKey { ledger, id }, cx);
+        }
+    }
+
+    /// A name that an application chose is kept for ever. A generated one is refused if it returns.
+    fn forget_producers(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let names = &mut self.table[ledger].names;
+        let mut memory = Duration::from_secs(cx.shared.tuning.producer_memory_seconds);
+        if names.all().len() > CROWDED_NAMES {
+            memory = memory.min(CROWDED_MEMORY);
+        }
+        let absent =
+            names.all().iter().filter(|name| name.holder.is_none() && cx.now.time > name.seen + memory);
+        let stale: Vec<_> =
+            absent.filter(|name| name.text.starts_with(GENERATED)).map(|name| name.id).collect();
+        for id in stale.into_iter().rev() {
+            names.remove(id);
+            self.writer.record(ledger, &Record::Forgotten(id), cx.now);
+        }
+    }
+
+    /// Trims the closed ledgers that may go. Returns whether the open one would go too, once closed.
+    fn apply_retention(
+        &mut self,
+        ledger: LedgerId,
+        retention: Retention,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> bool {
+        let topic = &self.table[ledger];
+        let last_closed = cx.log.closed().last().map_or(GenerationId(0), |generation| generation.id);
+        let links = topic.chain.links();
+        let expired = expired_links(topic, retention, cx.now.wall);
+        let closed = links[..expired].partition_point(|link| link.generation <= last_closed);
+        let open = links.last().filter(|link| link.generation > last_closed);
+        let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(open, retention));
+        if let Some(last) = links[..closed].last() {
+            self.trim(ledger, Start { generation: last.generation.next(), offset: last.end }, cx);
+        }
+        wants_roll
+    }
+
+    fn trim(&mut self, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Clients>) {
+        probe::reached("retention: a chain is trimmed");
+        let topic = &mut self.table[ledger];
+        for subscription in &mut topic.subscriptions {
+            if subscription.cursor.floor() < start.offset {
+                probe::reached("retention: the backlog limit drops unacked entries");
+                tracing::warn!(topic = %topic.name, subscription = %subscription.name, "dropping unacked messages beyond the backlog limit");
+                subscription.ack_before(start.offset, cx.shared.tuning.unacked_entries_max);
+            }
+            subscription.fetcher.cancel_before(start.offset, &mut self.reads, cx);
+        }
+        topic.chain.trim(start);
+        self.agenda.wake(topic);
+        self.writer.touch(topic, cx.now);
+        self.writer.record(ledger, &Record::Trimmed(start), cx.now);
+        self.writer.release_closed(cx.log);
+        self.writer.when_durable(Step::Trim { ledger, keep_from: start.generation });
+    }
+}
+
+/// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
+fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
+    let acked = topic
+        .subscriptions
+        .iter()
+        .map(|subscription| subscription.cursor.floor())
+        .min()
+        .unwrap_or(Offset::MAX);
+    let mut left: u64 = topic.chain.links().iter().map(|link| link.bytes).sum();
+    let may_go = |link: &&Link| {
+        left -= link.bytes;
+        let age = now.0.saturating_sub(link.newest.0) / 1000;
+        let unwanted = retention.age_seconds.is_some_and(|limit| age >= limit)
+            || retention.bytes.is_some_and(|limit| left >= limit);
+        unwanted && link.end <= acked || retention.backlog_bytes.is_some_and(|limit| left >= limit)
+    };
+    topic.chain.links().iter().take_while(may_go).count()
+}
+
+/// Whether one ledger alone is over a size limit, so that only a roll lets any of it go. Small
+/// ledgers wait for the usual roll: a tiny limit must not buy a metadata write every few seconds.
+fn is_outgrown(open: &Link, retention: Retention) -> bool {
+    const BYTES_MIN: u64 = 1 << 20;
+    [retention.bytes, retention.backlog_bytes]
+        .into_iter()
+        .flatten()
+        .any(|limit| open.bytes > limit.max(BYTES_MIN))
+}

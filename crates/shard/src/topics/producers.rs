@@ -1,0 +1,214 @@
+//! Attaching producers: their names, and exclusive access.
+
+use bytes::Bytes;
+use ledger::LedgerId;
+use ledger::log::Log;
+use pulsar_wire::{AccessMode, Command, ProducerSuccess, ServerError};
+use smol_str::{SmolStr, format_smolstr};
+
+use super::deduplication::NameId;
+use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
+use super::state::Record;
+use super::turns::Step;
+use super::{Attachment, Context, Route, Serial, Topics};
+use crate::port::{ClientId, Clients};
+
+/// Begins every name that a broker makes up. Only such names are ever forgotten.
+pub const GENERATED: &str = "ledgerline-generated-";
+const NAMES_MAX: usize = 1 << 20;
+
+#[derive(Debug)]
+pub struct Producer {
+    pub ledger: LedgerId,
+    pub name: NameId,
+    /// Whether its request has been answered. Only then are its topic and name durable.
+    pub welcomed: bool,
+    /// Whether it has sent anything on this attachment.
+    pub has_sent: bool,
+    /// False for a client that never resends, and counts from zero whenever it starts.
+    pub deduplicated: bool,
+    serial: Serial,
+    reconnections: u64,
+}
+
+impl Topics {
+    pub(super) fn attach_producer(
+        &mut self,
+        client: ClientId,
+        request: &pulsar_wire::Producer,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Result<(), Obstacle> {
+        let route = Route { client, id: request.producer_id };
+        // A repeated request replaces the attachment, behind the receipts that are still to come.
+        let previous = self.producers.get(&route).and_then(|producer| {
+            Some((producer.ledger, self.table[producer.ledger].names.get_mut(producer.name)?.text.clone()))
+        });
+        self.remove_producer(route, cx);
+        let names = [&request.producer_name, &request.initial_subscription];
+        if names.into_iter().flatten().any(|name| name.len() > NAME_BYTES_MAX) {
+            return Err(Obstacle::refused(
+                ServerError::NotAllowed,
+                format!("names may have {NAME_BYTES_MAX} bytes at most"),
+            ));
+        }
+        let ledger = self.topic_named(&request.topic, true, cx)?;
+        let serial = self.next_serial();
+        let text = match request.producer_name.as_deref() {
+            None | Some("") => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
+            Some(text) => Some(self.check_name(ledger, text, request.epoch, cx)?),
+        };
+        // A shard has one owner in each epoch, so no name is ever made twice.
+        let text = text.unwrap_or_else(|| {
+            format_smolstr!("{}{}-{}", self.generated_prefix(ledger), self.epoch, serial.0)
+        });
+        self.claim_access(ledger, route, request, cx)?;
+
+        let names = &mut self.table[ledger].names;
+        let name = names.find(&text).map(|name| name.id).unwrap_or_else(|| {
+            let id = names.next_id();
+            names.add(id, text.clone(), cx.now.time);
+            self.writer.record(ledger, &Record::Named(id, text), cx.now);
+            id
+        });
+        names.get_mut(name).expect("just found or added").holder = Some(route);
+        let (deduplicated, reconnections) = (!cx.shared.is_plain(client), request.epoch);
+        let producer =
+            Producer { ledger, name, welcomed: false, has_sent: false, deduplicated, serial, reconnections };
+        self.producers.insert(route, producer);
+        cx.shared.stats.producers += 1;
+
+        if let Some(name) = request.initial_subscription.as_deref().filter(|name| !name.is_empty())
+            && self.table[ledger].subscription_named(name).is_none()
+        {
+            self.create_subscription(ledger, name, true, self.table[ledger].chain.start().offset, cx);
+        }
+        self.writer.when_durable(Step::ProducerAttached { route, serial, request_id: request.request_id });
+        Ok(())
+    }
+
+    fn generated_prefix(&self, ledger: LedgerId) -> String {
+        format!("{GENERATED}{}-{ledger}-", self.shard)
+    }
+
+    /// Checks that a name which the client brings is free, and that its mark has not been forgotten.
+    fn check_name(
+        &mut self,
+        ledger: LedgerId,
+        text: &str,
+        reconnections: u64,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Result<SmolStr, Obstacle> {
+        let names = &self.table[ledger].names;
+        match names.find(text).map(|name| name.holder) {
+            Some(None) => {}
+            // Nobody else has a generated name, so this is the same producer after a reconnection.
+            Some(Some(holder))
+                if text.starts_with(GENERATED) && reconnections > self.producers[&holder].reconnections =>
+            {
+                self.evict(holder.client, Attachment::Producer(holder.id), cx);
+            }
+            Some(Some(holder)) => {
+                let message = format!("a producer named {text} is already attached to this topic");
+                return Err(Obstacle::Rivals(vec![holder.client], ServerError::ProducerBusy, message));
+            }
+            None if text.starts_with(&self.generated_prefix(ledger)) => {
+                probe::reached("attach: a forgotten producer is refused");
+                let message = "this producer was away so long that its resends could no longer be recognised; create a new one";
+                return Err(Obstacle::refused(ServerError::ProducerFenced, message));
+            }
+            None if names.all().len() >= NAMES_MAX => {
+                let message =
+                    "this topic remembers too many producer names; reuse a name, or let the broker choose";
+                return Err(Obstacle::refused(ServerError::NotAllowed, message));
+            }
+            None => {}
+        }
+        Ok(text.into())
+    }
+
+    fn claim_access(
+        &mut self,
+        ledger: LedgerId,
+        route: Route,
+        request: &pulsar_wire::Producer,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Result<(), Obstacle> {
+        let topic = &self.table[ledger];
+        let mode = request.access_mode();
+        if mode == AccessMode::Shared {
+            let Some(holder) = topic.exclusive_holder else { return Ok(()) };
+            let message = "another producer has exclusive access to this topic".into();
+            return Err(Obstacle::Rivals(vec![holder.client], ServerError::ProducerBusy, message));
+        }
+        if request.topic_epoch.is_some() && request.topic_epoch < topic.exclusive_epoch {
+            return Err(Obstacle::refused(
+                ServerError::ProducerFenced,
+                "another producer has had exclusive access since",
+            ));
+        }
+        let others: Vec<Route> = topic.names.all().iter().filter_map(|name| name.holder).collect();
+        match mode {
+            _ if others.is_empty() => {}
+            AccessMode::ExclusiveWithFencing => {
+                others.iter().for_each(|other| self.evict(other.client, Attachment::Producer(other.id), cx));
+            }
+            AccessMode::WaitForExclusive => return Err(Obstacle::Queued),
+            _ => {
+                let clients = others.iter().map(|other| other.client).collect();
+                return Err(Obstacle::Rivals(
+                    clients,
+                    ServerError::ProducerFenced,
+                    "this topic has other producers".into(),
+                ));
+            }
+        }
+        let topic = &mut self.table[ledger];
+        let epoch =
+            request.topic_epoch.unwrap_or(topic.exclusive_epoch.map_or(0, |epoch| epoch.saturating_add(1)));
+        (topic.exclusive_epoch, topic.exclusive_holder) = (Some(epoch), Some(route));
+        self.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
+        Ok(())
+    }
+
+    /// Every send that the name's earlier holders had accepted is confirmed by now.
+    pub(super) fn welcome_producer(
+        &mut self,
+        route: Route,
+        serial: Serial,
+        request_id: u64,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Some(producer) = self.producers.get_mut(&route).filter(|producer| producer.serial == serial)
+        else {
+            return cx.clients.send(route.client, &overtaken(request_id), None);
+        };
+        producer.welcomed = true;
+        let topic = &mut self.table[producer.ledger];
+        let name = topic.names.get_mut(producer.name).expect("a held name is not forgotten");
+        let success = ProducerSuccess {
+            request_id,
+            producer_name: name.text.to_string(),
+            last_sequence_id: name.stored.last_sequence(),
+            schema_version: Bytes::new(),
+            topic_epoch: topic.exclusive_epoch.filter(|_| topic.exclusive_holder == Some(route)),
+            ready: true,
+        };
+        cx.clients.send(route.client, &success.into(), None);
+    }
+
+    /// Returns whether it had been welcomed.
+    pub(super) fn remove_producer(&mut self, route: Route, cx: &mut Context<impl Log, impl Clients>) -> bool {
+        let Some(producer) = self.producers.remove(&route) else { return false };
+        let topic = &mut self.table[producer.ledger];
+        let name = topic.names.get_mut(producer.name).expect("a held name is not forgotten");
+        (name.holder, name.seen) = (None, cx.now.time);
+        topic.exclusive_holder.take_if(|holder| *holder == route);
+        cx.shared.stats.producers -= 1;
+        producer.welcomed
+    }
+}
+
+/// Tells a producer that it is waiting for exclusive access.
+pub fn queued(request_id: u64) -> Command {
+    ProducerSuccess { request_id, last_sequence_id: -1, ready: false, ..ProducerSuccess::default() }.into()
+}

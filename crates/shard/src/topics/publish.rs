@@ -1,0 +1,166 @@
+//! A send, from its arrival to its receipt.
+//!
+//! What a topic stores of a producer is a gap-free prefix of what it sent: a send that is not stored
+//! detaches its producer, whose client then attaches again and resends from the gap. Were a later
+//! send stored first, it would lift the mark, and the resend would pass for a duplicate and be lost.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Payload, Position};
+use probe::Bug;
+use pulsar_wire::{Body, Message, MessageId, SendError, SendMessage, SendReceipt, ServerError};
+
+use super::chain::message_id;
+use super::deduplication::{NameId, Stamp};
+use super::turns::Step;
+use super::window::{Stored, Summary, body_of};
+use super::{Attachment, Context, Route, Topics};
+use crate::port::{ClientId, Clients};
+
+/// A send whose entry is not confirmed yet.
+#[derive(Debug)]
+pub struct Publish {
+    client: ClientId,
+    receipt: SendReceipt,
+    ledger: LedgerId,
+    name: NameId,
+    stamp: Stamp,
+    summary: Summary,
+}
+
+impl Topics {
+    pub(super) fn publish(
+        &mut self,
+        route: Route,
+        send: SendMessage,
+        body: Body,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Some(producer) = self.producers.get_mut(&route) else { return };
+        if !producer.welcomed {
+            return self.evict(route.client, Attachment::Producer(route.id), cx);
+        }
+        let (stamp, summary) = match inspect(&send, &body) {
+            Ok(inspected) => inspected,
+            Err(message) => return self.fail_send(route, send, ServerError::NotAllowed, message, cx),
+        };
+        let (client, ledger, name) = (route.client, producer.ledger, producer.name);
+        let receipt = SendReceipt {
+            producer_id: route.id,
+            sequence_id: send.sequence_id,
+            message_id: MessageId::NONE,
+            highest_sequence_id: send.highest_sequence_id,
+        };
+        let mark =
+            &mut self.table[ledger].names.get_mut(name).expect("a held name is not forgotten").accepted;
+        let is_first = !std::mem::replace(&mut producer.has_sent, true);
+        if producer.deduplicated && mark.covers(stamp) && !(is_first && mark.is_restart(stamp, &body)) {
+            probe::reached("publish: a duplicate");
+            cx.shared.stats.duplicates += 1;
+            // The original may not be confirmed yet, but it is ahead of this barrier.
+            return self.turns.after_barrier(cx.log, Step::Reply(client, receipt.into()));
+        }
+        mark.advance(stamp, &body);
+        if probe::planted(Bug::DeliverBeforeConfirmed) {
+            self.deliver_early(ledger, &body, cx);
+        }
+        let ticket = cx.log.append(ledger, Payload { crc: body.crc, bytes: body.bytes });
+        self.turns.take(ticket, Step::Publish(Publish { client, receipt, ledger, name, stamp, summary }));
+    }
+
+    pub(super) fn published(
+        &mut self,
+        publish: &Publish,
+        (position, payload): (Position, Payload),
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let receipt = SendReceipt { message_id: message_id(position), ..publish.receipt };
+        cx.clients.send(publish.client, &receipt.into(), None);
+
+        let (body, summary) = (body_of(payload), publish.summary);
+        let stats = &mut cx.shared.stats;
+        stats.published_messages += u64::from(summary.messages());
+        stats.published_bytes += body.bytes.len() as u64;
+        self.load += 1;
+
+        let topic = &mut self.table[publish.ledger];
+        let offset = topic.chain.push(position, body.bytes.len(), cx.now.wall);
+        topic.last_batch_size = summary.batch_size;
+        topic.names.store(publish.name, publish.stamp, &body);
+        topic.tail.push(offset, Stored { body, summary }, &mut stats.tail_cache_bytes);
+        self.writer.touch(topic, cx.now);
+        self.agenda.wake(topic);
+    }
+
+    /// Drops a send for which there is no room, and makes its producer attach again and resend.
+    pub fn refuse_send(
+        &mut self,
+        client: ClientId,
+        producer_id: u64,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        probe::reached("publish: a send is refused for want of room");
+        if !probe::planted(Bug::StoreAfterFailedSend) {
+            self.evict(client, Attachment::Producer(producer_id), cx);
+        }
+    }
+
+    pub(super) fn refuse_damaged(
+        &mut self,
+        route: Route,
+        send: SendMessage,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        probe::reached("publish: a damaged send");
+        self.fail_send(
+            route,
+            send,
+            ServerError::Checksum,
+            "the message does not match its checksum".into(),
+            cx,
+        );
+    }
+
+    /// Clients match an error with their oldest send, so it waits behind the earlier receipts.
+    fn fail_send(
+        &mut self,
+        route: Route,
+        send: SendMessage,
+        error: ServerError,
+        message: String,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let attachment = Attachment::Producer(route.id);
+        if !self.producers.contains_key(&route) {
+            return;
+        }
+        let failure =
+            SendError { producer_id: route.id, sequence_id: send.sequence_id, error: error.into(), message };
+        self.turns.after_barrier(cx.log, Step::Reply(route.client, failure.into()));
+        if !probe::planted(Bug::StoreAfterFailedSend) && self.detach(route.client, attachment, cx) {
+            self.turns.after_barrier(cx.log, Step::Dismiss(route.client, attachment));
+        }
+    }
+
+    /// The planted bug: shows an entry under the id that it will probably get.
+    fn deliver_early(&self, ledger: LedgerId, body: &Body, cx: &mut Context<impl Log, impl Clients>) {
+        let topic = &self.table[ledger];
+        let last = topic.chain.id_before(topic.chain.end());
+        let message_id = MessageId::new(last.ledger, last.entry + 1);
+        let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
+        for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::NONE) {
+            let message = Message { consumer_id: consumer.route.id, message_id, ..Message::default() };
+            cx.clients.send(consumer.route.client, &message.into(), Some(body));
+        }
+    }
+}
+
+fn inspect(send: &SendMessage, body: &Body) -> Result<(Stamp, Summary), String> {
+    let metadata = body.metadata().map_err(|error| error.to_string())?;
+    if send.txn_id_low.is_some() || send.txn_id_high.is_some() || metadata.in_transaction {
+        return Err("transactions are not supported; publish without one".into());
+    }
+    if send.is_marker || metadata.marker_type.is_some() {
+        return Err("markers are not supported, since geo-replication is not".into());
+    }
+    Ok((Stamp::of(&metadata), Summary::of(&metadata)))
+}

@@ -1,0 +1,234 @@
+//! Attaching and detaching, and what to do when someone else is in the way.
+//!
+//! The rival is often the newcomer's own ghost: a connection that died without this broker noticing.
+//! Some clients give up for good on "busy", so the rival's connection is pinged first. If it answers,
+//! the newcomer is refused; if it closes or stays silent, the newcomer takes its place.
+
+use std::time::Duration;
+
+use ledger::log::Log;
+use ledger::{LedgerId, Time};
+use pulsar_wire::{Command, ErrorResponse, ServerError, Subscribe, TopicName};
+
+use super::state::Record;
+use super::turns::Step;
+use super::{Attachment, Context, Route, Topics, handover};
+use crate::port::{ClientId, Clients};
+
+const POLL: Duration = Duration::from_millis(20);
+/// More attaches than this are refused instead of held.
+const HELD_MAX: usize = 65_536;
+pub const NAME_BYTES_MAX: usize = 1024;
+
+#[derive(Debug)]
+pub enum Request {
+    Producer(Box<pulsar_wire::Producer>),
+    Consumer(Box<Subscribe>),
+}
+
+impl Request {
+    pub fn request_id(&self) -> u64 {
+        match self {
+            Self::Producer(request) => request.request_id,
+            Self::Consumer(request) => request.request_id,
+        }
+    }
+
+    pub fn attachment(&self) -> Attachment {
+        match self {
+            Self::Producer(request) => Attachment::Producer(request.producer_id),
+            Self::Consumer(request) => Attachment::Consumer(request.consumer_id),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Held {
+    pub client: ClientId,
+    pub request: Request,
+    /// Whether it has been held before.
+    again: bool,
+}
+
+/// Why an attach did not succeed.
+#[derive(Debug)]
+pub enum Obstacle {
+    Refused(ServerError, String),
+    /// Refused if any of these connections is alive.
+    Rivals(Vec<ClientId>, ServerError, String),
+    /// The producer has asked to wait until the topic has no other.
+    Queued,
+}
+
+impl Obstacle {
+    pub fn refused(error: ServerError, message: impl Into<String>) -> Self {
+        Self::Refused(error, message.into())
+    }
+}
+
+impl Topics {
+    pub(super) fn attach(
+        &mut self,
+        client: ClientId,
+        request: Request,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        // A client repeats a request only after it has given up on the earlier one.
+        self.held.retain(|held| (held.client, held.request.attachment()) != (client, request.attachment()));
+        self.try_attach(Held { client, request, again: false }, cx);
+    }
+
+    pub(super) fn retry_held(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        for held in std::mem::take(&mut self.held) {
+            if !cx.shared.hang_up.contains(&held.client) {
+                self.try_attach(held, cx);
+            }
+        }
+    }
+
+    fn try_attach(&mut self, held: Held, cx: &mut Context<impl Log, impl Clients>) {
+        let outcome = match &held.request {
+            Request::Producer(request) => self.attach_producer(held.client, request, cx),
+            Request::Consumer(request) => self.attach_consumer(held.client, request, cx),
+        };
+        let (error, message) = match outcome {
+            Ok(()) => return,
+            Err(Obstacle::Refused(error, message)) => (error, message),
+            Err(_) if self.held.len() >= HELD_MAX => {
+                (ServerError::ServiceNotReady, "too many clients are waiting to attach; try again".into())
+            }
+            Err(Obstacle::Queued) => {
+                if !held.again {
+                    cx.clients.send(held.client, &super::producers::queued(held.request.request_id()), None);
+                }
+                return self.held.push(Held { again: true, ..held });
+            }
+            Err(Obstacle::Rivals(rivals, error, message)) => {
+                if !self.is_any_alive(&rivals, &held, cx) {
+                    self.agenda.retry_held_by(cx.now.time + POLL);
+                    return self.held.push(Held { again: true, ..held });
+                }
+                (error, message)
+            }
+        };
+        // A deposed owner's refusal could be as wrong as its consent, and some refusals are final.
+        let refusal = ErrorResponse { request_id: held.request.request_id(), error: error.into(), message };
+        self.turns.after_barrier(cx.log, Step::Refuse { client: held.client, refusal });
+        cx.shared.detached.push((held.client, held.request.attachment()));
+    }
+
+    /// Whether a rival has shown that it is alive. Pings them the first time, and drops the silent.
+    fn is_any_alive(
+        &mut self,
+        rivals: &[ClientId],
+        held: &Held,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> bool {
+        let patience = Duration::from_millis(cx.shared.tuning.probe_millis);
+        for &rival in rivals {
+            match cx.shared.unanswered_pings.get(&rival) {
+                _ if rival == held.client => return true,
+                None if held.again => return true,
+                None => {
+                    cx.shared.unanswered_pings.insert(rival, cx.now.time);
+                    cx.clients.send(rival, &Command::Ping, None);
+                }
+                Some(&sent) if cx.now.time >= sent + patience => {
+                    probe::reached("attach: a silent rival is dropped");
+                    self.hang_up(rival, cx);
+                }
+                Some(_) => {}
+            }
+        }
+        false
+    }
+
+    pub(super) fn hang_up(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Clients>) {
+        cx.shared.hang_up.push(client);
+        self.client_closed(client, cx);
+    }
+
+    pub fn client_closed(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Clients>) {
+        let gone = self.held.extract_if(.., |held| held.client == client);
+        cx.shared.detached.extend(gone.map(|held| (client, held.request.attachment())));
+        let routes = Route { client, id: 0 }..=Route { client, id: u64::MAX };
+        let producers = self.producers.range(routes.clone()).map(|(route, _)| Attachment::Producer(route.id));
+        let consumers = self.consumers.range(routes).map(|(route, _)| Attachment::Consumer(route.id));
+        for attachment in producers.chain(consumers).collect::<Vec<_>>() {
+            self.detach(client, attachment, cx);
+        }
+    }
+
+    /// A client's own close. It is answered after the receipts of its sends and acks.
+    pub(super) fn close(
+        &mut self,
+        client: ClientId,
+        attachment: Attachment,
+        request_id: u64,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        for held in
+            self.held.extract_if(.., |held| (held.client, held.request.attachment()) == (client, attachment))
+        {
+            cx.clients.send(client, &overtaken(held.request.request_id()), None);
+        }
+        self.detach(client, attachment, cx);
+        self.writer.when_durable(Step::Closed { client, request_id });
+    }
+
+    /// Ends an attachment against its client's will.
+    pub(super) fn evict(
+        &mut self,
+        client: ClientId,
+        attachment: Attachment,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        if self.detach(client, attachment, cx) {
+            handover::dismiss(client, attachment, None, cx.clients, cx.shared);
+        }
+    }
+
+    /// Returns whether the client had been told that it is attached.
+    pub(super) fn detach(
+        &mut self,
+        client: ClientId,
+        attachment: Attachment,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> bool {
+        cx.shared.detached.push((client, attachment));
+        if !self.held.is_empty() {
+            self.agenda.retry_held_by(Time::default());
+        }
+        match attachment {
+            Attachment::Producer(id) => self.remove_producer(Route { client, id }, cx),
+            Attachment::Consumer(id) => self.remove_consumer(Route { client, id }, cx),
+        }
+    }
+
+    /// The ledger of a topic, which is created if `create` allows. Nothing is appended to it before
+    /// that is confirmed, since no attach is answered before.
+    pub(super) fn topic_named(
+        &mut self,
+        name: &str,
+        create: bool,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Result<LedgerId, Obstacle> {
+        let name = TopicName::parse(name)
+            .map_err(|error| Obstacle::refused(ServerError::InvalidTopicName, error.to_string()))?;
+        match self.table.find(&name) {
+            Some(ledger) => Ok(ledger),
+            None if create => {
+                let ledger = self.table.add(name.clone());
+                self.writer.record(ledger, &Record::Created(name), cx.now);
+                cx.shared.stats.topics += 1;
+                Ok(ledger)
+            }
+            None => Err(Obstacle::refused(ServerError::TopicNotFound, format!("{name} does not exist"))),
+        }
+    }
+}
+
+/// The answer to an attach that ended before it was complete.
+pub fn overtaken(request_id: u64) -> Command {
+    Command::error(request_id, ServerError::ServiceNotReady, "closed while it was being attached; try again")
+}

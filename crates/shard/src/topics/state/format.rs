@@ -1,0 +1,46 @@
+//! How commits are laid out in entries: a version byte, a [`Header`], and some of the records' bytes.
+
+use ledger::{LedgerId, Payload};
+use serde::{Deserialize, Serialize};
+
+const VERSION: u8 = 1;
+
+/// Why a shard's state cannot be loaded. Starting from less would redeliver acked messages, store
+/// duplicates or give a ledger to a second topic, so the shard stays closed instead.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StateError {
+    #[error("it has format version {0}; run a version of Ledgerline that knows it")]
+    Version(u8),
+    #[error("an entry is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("its last snapshot is missing or incomplete")]
+    NoSnapshot,
+    #[error("it does not account for what ledger {0} holds")]
+    Mismatch(LedgerId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Header {
+    /// How many entries back the last whole snapshot begins, if there is one yet. A recovered ledger
+    /// is a prefix, so whoever finds this entry finds those too.
+    pub snapshot_distance: Option<u64>,
+    pub first: bool,
+    pub last: bool,
+}
+
+impl Header {
+    pub fn wrap(self, part: &[u8]) -> Payload {
+        let mut bytes = Vec::with_capacity(part.len() + 16);
+        bytes.push(VERSION);
+        postcard::to_io(&self, &mut bytes).expect("writing to memory cannot fail");
+        bytes.extend_from_slice(part);
+        Payload::new(bytes)
+    }
+
+    pub fn unwrap(payload: &Payload) -> Result<(Self, &[u8]), StateError> {
+        match postcard::take_from_bytes(&payload.bytes)? {
+            (VERSION, rest) => Ok(postcard::take_from_bytes(rest)?),
+            (version, _) => Err(StateError::Version(version)),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What the state ledger says. New kinds of record go at the end: their order is their number on disk.
+
+use ledger::{LedgerId, Time};
+use pulsar_wire::TopicName;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+
+use super::StateError;
+use crate::topics::chain::{Offset, Start};
+use crate::topics::deduplication::{Mark, NameId};
+use crate::topics::subscription::{Acks, Cursor, Subscription, SubscriptionId};
+use crate::topics::topic::{Table, Topic};
+
+/// Each record is about one topic, whose ledger id precedes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    Created(TopicName),
+    Trimmed(Start),
+    ExclusiveEpoch(u64),
+    Named(NameId, SmolStr),
+    Forgotten(NameId),
+    /// With these, the marks account for exactly the entries before `end`.
+    Checkpoint {
+        end: Offset,
+        last_batch_size: Option<u32>,
+        marks: SmallVec<[(NameId, Mark); 2]>,
+    },
+    /// A new subscription, at the start of its topic until acks say otherwise.
+    Subscribed(SubscriptionId, SmolStr),
+    Acked(SubscriptionId, Acks),
+    /// A seek: every earlier ack is void.
+    Rewound(SubscriptionId),
+    Unsubscribed(SubscriptionId),
+}
+
+impl Record {
+    pub fn write(&self, ledger: LedgerId, out: &mut Vec<u8>) {
+        postcard::to_io(&(ledger, self), out).expect("writing to memory cannot fail");
+    }
+
+    /// Writes what has changed in a topic's marks and cursors since the last call.
+    pub fn write_progress(topic: &mut Topic, out: &mut Vec<u8>) {
+        let end = topic.chain.end();
+        if std::mem::replace(&mut topic.checkpoint, end) != end {
+            let marks = topic.names.take_changes();
+            Self::Checkpoint { end, last_batch_size: topic.last_batch_size, marks }.write(topic.ledger, out);
+        }
+        for subscription in topic.subscriptions.iter_mut().filter(|subscription| subscription.durable) {
+            if let Some(acks) = subscription.cursor.take_changes() {
+                Self::Acked(subscription.id, acks).write(topic.ledger, out);
+            }
+        }
+    }
+
+    /// Writes all that is durable of a topic.
+    pub fn write_all(topic: &Topic, out: &mut Vec<u8>) {
+        let mut write = |record: Self| record.write(topic.ledger, out);
+        write(Self::Created(topic.name.clone()));
+        write(Self::Trimmed(topic.chain.start()));
+        if let Some(epoch) = topic.exclusive_epoch {
+            write(Self::ExclusiveEpoch(epoch));
+        }
+        for name in topic.names.all() {
+            write(Self::Named(name.id, name.text.clone()));
+        }
+        let marks = topic.names.all().iter().map(|name| (name.id, name.stored)).collect();
+        write(Self::Checkpoint { end: topic.chain.end(), last_batch_size: topic.last_batch_size, marks });
+        for subscription in topic.subscriptions.iter().filter(|subscription| subscription.durable) {
+            write(Self::Subscribed(subscription.id, subscription.name.clone()));
+            write(Self::Acked(subscription.id, subscription.cursor.acks()));
+        }
+    }
+
+    /// Applies a whole commit.
+    pub fn apply_all(mut commit: &[u8], table: &mut Table, now: Time) -> Result<(), StateError> {
+        while !commit.is_empty() {
+            let ((ledger, record), rest) = postcard::take_from_bytes::<(LedgerId, Self)>(commit)?;
+            record.apply(ledger, table, now).ok_or(StateError::Mismatch(ledger))?;
+            commit = rest;
+        }
+        Ok(())
+    }
+
+    /// `None` if the record contradicts those before it.
+    fn apply(self, ledger: LedgerId, table: &mut Table, now: Time) -> Option<()> {
+        let Some(topic) = table.get_mut(ledger) else {
+            let Self::Created(name) = self else { return None };
+            return (table.find(&name).is_none() && table.add(name) == ledger).then_some(());
+        };
+        match self {
+            Self::Trimmed(start) => topic.chain.trim(start),
+            Self::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
+            Self::Named(id, text) if id >= topic.names.next_id() => topic.names.add(id, text, now),
+            Self::Forgotten(id) => drop(topic.names.remove(id)?),
+            Self::Checkpoint { end, last_batch_size, marks } => {
+                (topic.checkpoint, topic.last_batch_size) = (end, last_batch_size);
+                for (id, mark) in marks {
+                    topic.names.get_mut(id)?.stored = mark;
+                }
+            }
+            Self::Subscribed(id, name) if id >= topic.next_subscription => {
+                topic.add_subscription(Subscription::new(id, name, true));
+            }
+            Self::Acked(id, acks) => topic.subscription(id)?.cursor.apply(acks),
+            Self::Rewound(id) => topic.subscription(id)?.cursor = Cursor::default(),
+            Self::Unsubscribed(id) => drop(topic.remove_subscription(id)?),
+            Self::Created(_) | Self::Named(..) | Self::Subscribed(..) => return None,
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,82 @@
+//! A consumer that is attached to a subscription.
+
+use std::hash::{BuildHasher, Hash};
+
+use pulsar_wire::{HashRange, KEY_SLOTS, KeySharedMode, SubType, Subscribe};
+use rustc_hash::FxBuildHasher;
+use smol_str::SmolStr;
+
+use super::permits::Permits;
+use crate::topics::{Route, Serial};
+
+#[derive(Debug)]
+pub struct Consumer {
+    pub route: Route,
+    pub serial: Serial,
+    pub name: SmolStr,
+    /// Lower is served first.
+    pub priority: i32,
+    /// The client discards messages that are stamped with an older one.
+    pub epoch: Option<u64>,
+    pub permits: Permits,
+    /// Entries that it holds, in a Shared or Key_Shared subscription.
+    pub unacked: u32,
+    /// Whether its request has been answered. Nothing may reach it before.
+    pub welcomed: bool,
+    /// Set until its connection has drained.
+    pub congested: bool,
+    /// The key slots that it has asked for. Empty leaves the choice to the broker.
+    pub ranges: Box<[HashRange]>,
+    seed: u64,
+}
+
+impl Consumer {
+    pub fn new(route: Route, serial: Serial, request: &Subscribe) -> Self {
+        Self {
+            route,
+            serial,
+            name: request.consumer_name.as_str().into(),
+            priority: request.priority_level,
+            epoch: request.consumer_epoch,
+            permits: Permits::default(),
+            unacked: 0,
+            welcomed: false,
+            congested: false,
+            ranges: sticky_ranges(request).unwrap_or_default().into(),
+            seed: hash((&request.consumer_name, request.consumer_id)),
+        }
+    }
+
+    /// The consumer with the highest claim gets a slot. A claim depends on nobody else, so only a
+    /// newcomer's or a leaver's slots ever move, and none does when the shard changes owner.
+    pub fn claim_on(&self, slot: u16) -> Option<u64> {
+        if self.ranges.is_empty() {
+            let mixed = (self.seed ^ u64::from(slot)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            return Some((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));
+        }
+        self.ranges.iter().any(|range| (range.start..=range.end).contains(&slot.into())).then_some(0)
+    }
+
+    /// Whether it can share a Key_Shared subscription with a consumer that asks for these ranges.
+    pub fn tolerates(&self, ranges: &[HashRange]) -> bool {
+        let overlap = |a: &HashRange| ranges.iter().any(|b| a.start <= b.end && b.start <= a.end);
+        self.ranges.is_empty() == ranges.is_empty() && !self.ranges.iter().any(overlap)
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(value)
+}
+
+/// The key slots that a request asks for, if it chooses its own.
+pub fn sticky_ranges(request: &Subscribe) -> Option<&[HashRange]> {
+    let meta = request.key_shared.as_ref().filter(|_| request.sub_type() == SubType::KeyShared)?;
+    (meta.mode() == KeySharedMode::Sticky).then_some(&meta.hash_ranges)
+}
+
+pub fn are_valid(ranges: &[HashRange]) -> bool {
+    const RANGES_MAX: usize = 4096;
+    let valid =
+        |range: &HashRange| 0 <= range.start && range.start <= range.end && range.end < KEY_SLOTS as i32;
+    (1..=RANGES_MAX).contains(&ranges.len()) && ranges.iter().all(valid)
+}

@@ -1,0 +1,169 @@
+//! What a subscription has acked. Every hole is kept, however many there are.
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use crate::topics::chain::Offset;
+
+/// The messages of a batch that are still unacked, one bit each, as clients send it.
+pub type AckSet = Vec<i64>;
+
+/// Acks as the state ledger has them. Applying them twice, or with others, loses nothing.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Acks {
+    floor: Offset,
+    ranges: Vec<Range<Offset>>,
+    partial: Vec<(Offset, AckSet)>,
+}
+
+#[derive(Debug, Default)]
+pub struct Cursor {
+    /// The first entry that is not wholly acked.
+    floor: Offset,
+    /// Acked ranges above the floor, from start to end. No two touch.
+    ranges: BTreeMap<Offset, Offset>,
+    /// Batches that are acked in part.
+    partial: BTreeMap<Offset, AckSet>,
+    /// Entries above the floor whose acks the state ledger lacks.
+    unsaved: Vec<Offset>,
+    saved_floor: Offset,
+}
+
+impl Cursor {
+    pub fn floor(&self) -> Offset {
+        self.floor
+    }
+
+    /// The first entry from `offset` on that is not wholly acked.
+    pub fn next_unacked(&self, offset: Offset) -> Offset {
+        let offset = offset.max(self.floor);
+        self.ranges.range(..=offset).next_back().map_or(offset, |(_, &end)| end.max(offset))
+    }
+
+    pub fn is_acked(&self, offset: Offset) -> bool {
+        self.next_unacked(offset) != offset
+    }
+
+    pub fn ack_set(&self, offset: Offset) -> Option<&AckSet> {
+        self.partial.get(&offset)
+    }
+
+    /// How many entries before `end` are not wholly acked.
+    pub fn unacked_before(&self, end: Offset) -> u64 {
+        let acked: u64 = self.ranges.range(..end).map(|(start, &stop)| stop.min(end) - start).sum();
+        end.saturating_sub(self.floor) - acked
+    }
+
+    /// Whether it speaks only of what a chain with this start and end holds.
+    pub fn lies_in(&self, held: &RangeInclusive<Offset>) -> bool {
+        held.contains(&self.floor)
+            && self.ranges.last_key_value().is_none_or(|(_, end)| end <= held.end())
+            && self.partial.last_key_value().is_none_or(|(offset, _)| offset < held.end())
+    }
+
+    /// Acks all of an entry but the messages in `unacked`. Returns whether that completes it.
+    pub fn ack(&mut self, offset: Offset, unacked: &[i64]) -> bool {
+        if self.is_acked(offset) {
+            return false;
+        }
+        let complete = self.ack_part(offset, unacked);
+        if offset >= self.floor && self.unsaved.last() != Some(&offset) {
+            self.unsaved.push(offset);
+            if self.unsaved.len() == self.unsaved.capacity() {
+                self.tidy_unsaved();
+                self.unsaved.reserve(self.unsaved.len());
+            }
+        }
+        complete
+    }
+
+    pub fn ack_before(&mut self, end: Offset) {
+        self.floor = self.floor.max(end);
+        while let Some(range) = self.ranges.first_entry().filter(|range| *range.key() <= self.floor) {
+            self.floor = self.floor.max(range.remove());
+        }
+        while let Some(batch) = self.partial.first_entry().filter(|batch| *batch.key() < self.floor) {
+            batch.remove();
+        }
+    }
+
+    fn ack_part(&mut self, offset: Offset, unacked: &[i64]) -> bool {
+        let mut left = unacked.to_vec();
+        if let Some(before) = self.partial.remove(&offset) {
+            left.truncate(before.len());
+            left.iter_mut().zip(before).for_each(|(word, before)| *word &= before);
+        }
+        let Some(last) = left.iter().rposition(|&word| word != 0) else {
+            self.ack_range(offset..offset.saturating_add(1));
+            return true;
+        };
+        left.truncate(last + 1);
+        self.partial.insert(offset, left);
+        false
+    }
+
+    fn ack_range(&mut self, Range { mut start, mut end }: Range<Offset>) {
+        if start <= self.floor {
+            return self.ack_before(end);
+        }
+        while let Some((&offset, _)) = self.partial.range(start..end).next() {
+            self.partial.remove(&offset);
+        }
+        while let Some((&first, &stop)) =
+            self.ranges.range(..=end).next_back().filter(|(_, stop)| **stop >= start)
+        {
+            self.ranges.remove(&first);
+            (start, end) = (start.min(first), end.max(stop));
+        }
+        self.ranges.insert(start, end);
+    }
+
+    pub fn apply(&mut self, acks: Acks) {
+        self.ack_before(acks.floor);
+        for range in acks.ranges.into_iter().filter(|range| !range.is_empty()) {
+            self.ack_range(range);
+        }
+        for (offset, unacked) in acks.partial {
+            if !self.is_acked(offset) {
+                self.ack_part(offset, &unacked);
+            }
+        }
+        self.saved_floor = self.floor;
+    }
+
+    /// Everything.
+    pub fn acks(&self) -> Acks {
+        Acks {
+            floor: self.floor,
+            ranges: self.ranges.iter().map(|(&start, &end)| start..end).collect(),
+            partial: self.partial.iter().map(|(&offset, unacked)| (offset, unacked.clone())).collect(),
+        }
+    }
+
+    /// What is new since the last call, if anything is.
+    pub fn take_changes(&mut self) -> Option<Acks> {
+        if self.unsaved.is_empty() && self.saved_floor == self.floor {
+            return None;
+        }
+        self.saved_floor = self.floor;
+        self.tidy_unsaved();
+        let mut acks = Acks { floor: self.floor, ..Acks::default() };
+        for offset in std::mem::take(&mut self.unsaved) {
+            match (self.partial.get(&offset), acks.ranges.last_mut()) {
+                (Some(unacked), _) => acks.partial.push((offset, unacked.clone())),
+                (None, Some(range)) if range.end == offset => range.end += 1,
+                (None, _) => acks.ranges.push(offset..offset + 1),
+            }
+        }
+        Some(acks)
+    }
+
+    /// Keeps the list no longer than what is acked above the floor, even if nobody ever takes it.
+    fn tidy_unsaved(&mut self) {
+        self.unsaved.retain(|&offset| offset >= self.floor);
+        self.unsaved.sort_unstable();
+        self.unsaved.dedup();
+    }
+}

@@ -1,0 +1,215 @@
+//! Sending a subscription's entries to its consumers.
+//!
+//! Parked entries go before new ones, and an entry never overtakes a parked one of its key. Only
+//! offsets are parked, and only so many: beyond that a slow consumer holds up its subscription.
+
+use std::time::Duration;
+
+use ledger::log::Log;
+use ledger::{LedgerId, Time, WallTime};
+use pulsar_wire::{Command, Message, SubType, key_slot};
+
+use super::sharing::Slot;
+use super::{Consumer, Subscription};
+use crate::port::Clients;
+use crate::topics::Context;
+use crate::topics::chain::{Chain, Offset};
+use crate::topics::reads::Reads;
+use crate::topics::turns::{Step, Turns};
+use crate::topics::window::{Stored, Window, metadata_of};
+
+/// One read for parked entries reaches this far for more of them.
+const PARKED_READ_ENTRIES: u64 = 1024;
+/// Reading ahead follows the consumers' appetite, within these bounds.
+const READ_AHEAD_ENTRIES: (u64, u64) = (64, 16_384);
+/// The wall clock may jump, so a long delay is looked at again this often.
+const DELAY_CHECK: Duration = Duration::from_secs(10);
+
+/// One round of dispatch over a topic's subscriptions.
+pub struct Round<'a, 'b, L: Log, C: Clients> {
+    pub ledger: LedgerId,
+    pub chain: &'a Chain,
+    pub tail: &'a Window,
+    pub turns: &'a mut Turns,
+    pub reads: &'a mut Reads,
+    pub cx: &'a mut Context<'b, L, C>,
+    /// When the topic needs another round even if nothing happens.
+    pub alarm: Time,
+    pub deliveries: u64,
+}
+
+impl Subscription {
+    pub fn dispatch(&mut self, round: &mut Round<impl Log, impl Clients>) {
+        for consumer in &mut self.consumers {
+            self.sharing.stirred |= consumer.permits.ripen(round.turns);
+        }
+        let now = round.cx.now;
+        self.sharing.release_due(now.wall, |offset| self.cursor.is_acked(offset));
+        if self.send_parked(round) {
+            self.send_new(round);
+        }
+        if let Some(WallTime(due)) = self.sharing.next_due() {
+            let delay = Duration::from_millis(due.saturating_sub(now.wall.0));
+            round.alarm = round.alarm.min(now.time + delay.min(DELAY_CHECK));
+        }
+        if self.oldest_unsent() < round.chain.end() {
+            self.await_permits(round);
+        }
+    }
+
+    /// Returns false while it waits for a read.
+    fn send_parked(&mut self, round: &mut Round<impl Log, impl Clients>) -> bool {
+        let mut from = 0;
+        while self.sharing.stirred
+            && let Some((offset, slot)) = self.sharing.next_parked(from)
+        {
+            from = offset + 1;
+            let Some(taker) = self.taker(slot, round) else { if slot.is_some() { continue } else { break } };
+            let Some(entry) = self.fetcher.get(offset, round.tail) else {
+                let last = self.sharing.last_parked_before(offset + PARKED_READ_ENTRIES).unwrap_or(offset);
+                self.fetcher.request(self.id, offset..last + 1, round);
+                return false;
+            };
+            self.sharing.unpark(offset);
+            self.send(taker, offset, slot, &entry, round);
+        }
+        self.sharing.stirred = false;
+        true
+    }
+
+    fn send_new(&mut self, round: &mut Round<impl Log, impl Clients>) {
+        loop {
+            let offset = self.cursor.next_unacked(self.next);
+            self.fetcher.window.drop_before(offset, &mut round.cx.shared.stats.read_bytes);
+            if offset >= round.chain.end() || self.is_clogged(round) {
+                return;
+            }
+            let Some(anyone) = self.taker(None, round) else { return };
+            let Some(entry) = self.fetcher.get(offset, round.tail) else {
+                return self.fetcher.request(self.id, offset..offset + self.appetite(), round);
+            };
+            self.next = offset + 1;
+            let slot = self.slot_of(&entry);
+            if self.is_shared() && entry.summary.deliver_at > round.cx.now.wall {
+                self.sharing.delay(offset, slot, entry.summary.deliver_at);
+                continue;
+            }
+            let taker = match slot {
+                None => Some(anyone),
+                Some(_) if self.sharing.has_parked(slot) => None,
+                Some(_) => self.taker(slot, round),
+            };
+            match taker {
+                Some(taker) => self.send(taker, offset, slot, &entry, round),
+                None => self.sharing.park(offset, slot),
+            }
+        }
+    }
+
+    fn is_clogged(&self, round: &Round<impl Log, impl Clients>) -> bool {
+        let tuning = &round.cx.shared.tuning;
+        self.sharing.parked() >= tuning.parked_entries_max.max(1)
+            || self.sharing.delayed() >= tuning.delayed_entries_max.max(1)
+    }
+
+    fn slot_of(&self, entry: &Stored) -> Slot {
+        // Clients that declare ranges expect messages without a key in the slot of this one.
+        const NO_KEY: &[u8] = b"NONE_KEY";
+        (self.kind == SubType::KeyShared)
+            .then(|| key_slot(metadata_of(&entry.body).routing_key().unwrap_or(NO_KEY)))
+    }
+
+    fn appetite(&self) -> u64 {
+        let permits = self.consumers.iter().map(|consumer| consumer.permits.total().max(0).cast_unsigned());
+        permits
+            .fold(0, u64::saturating_add)
+            .saturating_mul(4)
+            .clamp(READ_AHEAD_ENTRIES.0, READ_AHEAD_ENTRIES.1)
+    }
+
+    /// The consumer that should get an entry of this slot, if it can take one now.
+    fn taker(&mut self, slot: Slot, round: &mut Round<impl Log, impl Clients>) -> Option<usize> {
+        let count = self.consumers.len();
+        if !self.is_shared() {
+            return can_take(self.consumers.get_mut(self.current)?, round).then_some(self.current);
+        }
+        if let Some(key) = slot {
+            let claims = self.consumers.iter().enumerate();
+            let (_, owner) =
+                claims.filter_map(|(index, consumer)| Some((consumer.claim_on(key)?, index))).max()?;
+            let consumer = &mut self.consumers[owner];
+            return (self.sharing.is_open_to(slot, consumer.serial) && can_take(consumer, round))
+                .then_some(owner);
+        }
+        // In turn among the best consumers that are ready.
+        let mut best: Option<usize> = None;
+        for index in (0..count).map(|step| (self.current + step) % count) {
+            let priority = self.consumers[index].priority;
+            if best.is_none_or(|best| priority < self.consumers[best].priority)
+                && can_take(&mut self.consumers[index], round)
+            {
+                best = Some(index);
+                if priority == self.consumers[0].priority {
+                    break;
+                }
+            }
+        }
+        best
+    }
+
+    fn send(
+        &mut self,
+        taker: usize,
+        offset: Offset,
+        slot: Slot,
+        entry: &Stored,
+        round: &mut Round<impl Log, impl Clients>,
+    ) {
+        let shared = self.is_shared();
+        let consumer = &mut self.consumers[taker];
+        let ack_set = self.cursor.ack_set(offset).cloned().unwrap_or_default();
+        let messages = match ack_set.iter().map(|word| word.count_ones()).sum() {
+            0 => entry.summary.messages(),
+            unacked => entry.summary.messages().min(unacked),
+        };
+        consumer.permits.spend(messages);
+        let message = Message {
+            consumer_id: consumer.route.id,
+            message_id: round.chain.id(offset),
+            redelivery_count: if shared { self.sharing.redeliveries(offset) } else { 0 },
+            ack_set,
+            consumer_epoch: consumer.epoch.filter(|_| !shared),
+        };
+        round.cx.clients.send(consumer.route.client, &Command::Message(message), Some(&entry.body));
+        if shared {
+            consumer.unacked += 1;
+            self.sharing.lend(offset, slot, consumer.serial);
+            self.current = taker + 1;
+        }
+
+        round.deliveries += 1;
+        let stats = &mut round.cx.shared.stats;
+        stats.delivered_messages += u64::from(messages);
+        stats.delivered_bytes += entry.body.bytes.len() as u64;
+        *if round.tail.get(offset).is_some() { &mut stats.cache_hits } else { &mut stats.cache_misses } += 1;
+    }
+
+    /// Asks to be woken when permits that are needed become usable.
+    fn await_permits(&mut self, round: &mut Round<impl Log, impl Clients>) {
+        let awaited = self.consumers.iter().filter_map(|consumer| consumer.permits.awaited()).min();
+        if let Some(turn) = awaited.filter(|&turn| turn > self.awaited) {
+            self.awaited = turn;
+            round.turns.after(turn, round.cx.log, Step::Wake(round.ledger));
+        }
+    }
+}
+
+fn can_take(consumer: &mut Consumer, round: &mut Round<impl Log, impl Clients>) -> bool {
+    let has_room =
+        consumer.permits.usable() > 0 && consumer.unacked < round.cx.shared.tuning.unacked_entries_max;
+    if !consumer.welcomed || !has_room {
+        return false;
+    }
+    consumer.congested = consumer.congested || round.cx.clients.is_congested(consumer.route.client);
+    !consumer.congested
+}

@@ -1,0 +1,104 @@
+//! Getting an entry for a subscription: from the topic's tail cache, or by a read of its own.
+//!
+//! What is read goes to the subscription's own window, never to the tail cache, and is paid for from
+//! the lane's read budget from the moment it is asked for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use ledger::Payload;
+use ledger::log::Log;
+use ledger::protocol::{Class, ReadId};
+
+use super::{Round, SubscriptionId};
+use crate::port::Clients;
+use crate::topics::chain::Offset;
+use crate::topics::reads::{Reader, Reads};
+use crate::topics::window::{Stored, Window};
+use crate::topics::{Context, SubscriptionKey};
+
+/// A reader that is further behind than either of these is catching up.
+const TAIL_ENTRIES: u64 = 4096;
+const TAIL_MILLIS: u64 = 60_000;
+
+/// Any shard of the lane may give budget back, so a subscription that found none just looks again.
+const BUDGET_RETRY: Duration = Duration::from_millis(10);
+
+#[derive(Debug, Default)]
+pub struct Fetcher {
+    pub window: Window,
+    /// The read in flight, and the bytes that are reserved for it.
+    read: Option<(ReadId, u32)>,
+}
+
+impl Fetcher {
+    pub fn get(&self, offset: Offset, tail: &Window) -> Option<Stored> {
+        tail.get(offset).or_else(|| self.window.get(offset)).cloned()
+    }
+
+    /// Sees to it that the topic is woken when `offsets.start` may be at hand.
+    pub fn request(
+        &mut self,
+        id: SubscriptionId,
+        offsets: Range<Offset>,
+        round: &mut Round<impl Log, impl Clients>,
+    ) {
+        if self.read.is_some() {
+            return;
+        }
+        let Round { chain, cx, .. } = round;
+        self.window.clear(&mut cx.shared.stats.read_bytes);
+        let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.end());
+        let span =
+            chain.span(round.ledger, offsets.start..offsets.end.min(cached), cx.shared.tuning.read_bytes);
+        let age = cx.now.wall.0.saturating_sub(chain.link_of(offsets.start).newest.0);
+        let (class, budget) = if chain.end() - offsets.start > TAIL_ENTRIES || age > TAIL_MILLIS {
+            (Class::Backlog, cx.shared.tuning.read_budget_bytes / 2)
+        } else {
+            (Class::Tail, cx.shared.tuning.read_budget_bytes)
+        };
+        if cx.shared.stats.read_bytes > budget {
+            probe::reached("dispatch: a read waits for the budget");
+            round.alarm = round.alarm.min(cx.now.time + BUDGET_RETRY);
+            return;
+        }
+        let reserved = span.bytes_max;
+        cx.shared.stats.read_bytes += reserved as usize;
+        let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
+        self.read = Some((round.reads.start(reader, offsets.start, span, class, cx.log), reserved));
+    }
+
+    pub fn on_read(&mut self, first: Offset, payloads: Vec<Payload>, total: &mut usize) {
+        self.release(total);
+        for (offset, payload) in (first..).zip(payloads) {
+            self.window.push(offset, Stored::parse(payload), total);
+        }
+    }
+
+    /// Gives up the read in flight and the window.
+    pub fn cancel(&mut self, reads: &mut Reads, cx: &mut Context<impl Log, impl Clients>) {
+        if let Some(id) = self.release(&mut cx.shared.stats.read_bytes) {
+            reads.cancel(id, cx.log);
+        }
+    }
+
+    /// Gives up a read that may never be answered, because its entries are being deleted.
+    pub fn cancel_before(
+        &mut self,
+        start: Offset,
+        reads: &mut Reads,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        if self.read.and_then(|(id, _)| reads.get_mut(id)).is_some_and(|read| read.offset < start) {
+            self.cancel(reads, cx);
+        }
+    }
+
+    /// Gives back all of the budget that it holds. Returns the read that was in flight.
+    pub fn release(&mut self, total: &mut usize) -> Option<ReadId> {
+        self.window.clear(total);
+        let (id, reserved) = self.read.take()?;
+        *total -= reserved as usize;
+        Some(id)
+    }
+}

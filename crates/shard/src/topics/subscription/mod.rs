@@ -1,0 +1,204 @@
+//! A subscription: a durable cursor, and the consumers among which its entries are shared.
+
+mod consumer;
+mod cursor;
+mod dispatch;
+mod fetch;
+mod permits;
+mod sharing;
+
+use ledger::Time;
+use pulsar_wire::SubType;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+pub use self::consumer::{Consumer, are_valid, sticky_ranges};
+pub use self::cursor::{Acks, Cursor};
+pub use self::dispatch::Round;
+use self::fetch::Fetcher;
+use self::sharing::Sharing;
+use super::chain::Offset;
+use super::seek::Search;
+use super::turns::Turn;
+use super::{Route, Serial};
+
+/// Stands for a subscription within its topic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SubscriptionId(u64);
+
+impl SubscriptionId {
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+#[derive(Debug)]
+pub struct Subscription {
+    pub id: SubscriptionId,
+    pub name: SmolStr,
+    /// A reader's is not: it lives only in this broker's memory.
+    pub durable: bool,
+    pub cursor: Cursor,
+    /// Set by the first consumer, for as long as there is any.
+    pub kind: SubType,
+    /// Ordered by priority, then by arrival.
+    pub consumers: Vec<Consumer>,
+    pub fetcher: Fetcher,
+    /// A seek by time that is still looking for its entry. Nothing is delivered meanwhile.
+    pub search: Option<Box<Search>>,
+    /// A reader that was sent away by its seek must find its cursor when it comes back.
+    pub kept_until: Time,
+    /// The first entry that has not been offered to the consumers.
+    next: Offset,
+    /// Which consumer is served; in a Shared subscription, which is tried first.
+    current: usize,
+    sharing: Sharing,
+    /// The turn for which a wake-up is queued.
+    awaited: Turn,
+}
+
+impl Subscription {
+    pub fn new(id: SubscriptionId, name: SmolStr, durable: bool) -> Self {
+        Self {
+            id,
+            name,
+            durable,
+            cursor: Cursor::default(),
+            kind: SubType::Exclusive,
+            consumers: Vec::new(),
+            fetcher: Fetcher::default(),
+            search: None,
+            kept_until: Time::default(),
+            next: 0,
+            current: 0,
+            sharing: Sharing::default(),
+            awaited: Turn::default(),
+        }
+    }
+
+    /// Whether entries are lent one by one. Otherwise one consumer gets them all, in order.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.kind, SubType::Shared | SubType::KeyShared)
+    }
+
+    pub fn consumer(&mut self, route: Route) -> &mut Consumer {
+        let consumer = self.consumers.iter_mut().find(|consumer| consumer.route == route);
+        consumer.expect("a routed consumer is attached")
+    }
+
+    /// The one consumer that an Exclusive or Failover subscription serves.
+    pub fn active(&self) -> Option<Serial> {
+        self.consumers.get(self.current).filter(|_| !self.is_shared()).map(|consumer| consumer.serial)
+    }
+
+    pub fn attach(&mut self, consumer: Consumer, kind: SubType, partition: Option<u32>) {
+        let active = self.active();
+        self.kind = kind;
+        let index = self.consumers.partition_point(|other| other.priority <= consumer.priority);
+        if self.consumers.is_empty() {
+            self.consumers.reserve_exact(1);
+        }
+        self.consumers.insert(index, consumer);
+        self.regroup(active, partition);
+    }
+
+    pub fn detach(&mut self, route: Route, partition: Option<u32>) {
+        let active = self.active();
+        let serial = self.consumer(route).serial;
+        self.consumers.retain(|consumer| consumer.serial != serial);
+        if self.consumers.is_empty() {
+            self.sharing.restart();
+            self.next = 0;
+        }
+        for offset in self.sharing.lent_to(serial) {
+            self.sharing.take_back(offset, serial, false);
+        }
+        self.regroup(active, partition);
+    }
+
+    fn regroup(&mut self, was_active: Option<Serial>, partition: Option<u32>) {
+        self.sharing.stirred = true;
+        self.current = 0;
+        // By name, so that the same consumers on every partition get a share each.
+        if let (SubType::Failover, Some(partition), Some(first)) =
+            (self.kind, partition, self.consumers.first())
+        {
+            let peers = self.consumers.partition_point(|consumer| consumer.priority == first.priority);
+            self.consumers[..peers].sort_by(|a, b| a.name.cmp(&b.name));
+            self.current = partition as usize % peers;
+        }
+        if self.active() != was_active {
+            self.next = 0;
+        }
+    }
+
+    /// Acks all of an entry but the messages in `unacked`.
+    pub fn ack(&mut self, offset: Offset, unacked: &[i64], unacked_max: u32) {
+        if self.cursor.ack(offset, unacked) {
+            self.settle(offset, unacked_max);
+        }
+    }
+
+    pub fn ack_before(&mut self, end: Offset, unacked_max: u32) {
+        self.cursor.ack_before(end);
+        while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
+            self.settle(offset, unacked_max);
+        }
+    }
+
+    fn settle(&mut self, offset: Offset, unacked_max: u32) {
+        let Some(holder) = self.sharing.settle(offset) else { return };
+        if let Some(consumer) = self.consumers.iter_mut().find(|consumer| consumer.serial == holder) {
+            self.sharing.stirred |= consumer.unacked >= unacked_max;
+            consumer.unacked -= 1;
+        }
+    }
+
+    /// Takes back the entries at `offsets`, or all that the consumer has.
+    pub fn redeliver(&mut self, route: Route, offsets: Option<Vec<Offset>>, epoch: Option<u64>) {
+        let consumer = self.consumer(route);
+        consumer.epoch = consumer.epoch.max(epoch);
+        let serial = consumer.serial;
+        if self.active() == Some(serial) {
+            self.next = 0;
+        }
+        let offsets = offsets.unwrap_or_else(|| self.sharing.lent_to(serial));
+        let taken =
+            offsets.into_iter().filter(|&offset| self.sharing.take_back(offset, serial, true)).count();
+        self.consumer(route).unacked -= taken as u32;
+    }
+
+    /// Forgets every ack, and has everything before `offset` acked instead. No attached consumer may
+    /// have been sent anything.
+    pub fn reset(&mut self, offset: Offset) {
+        (self.cursor, self.sharing, self.next) = Default::default();
+        self.cursor.ack_before(offset);
+    }
+
+    pub fn routes(&self) -> impl Iterator<Item = Route> {
+        self.consumers.iter().map(|consumer| consumer.route)
+    }
+
+    pub fn welcome(&mut self, route: Route) {
+        self.consumer(route).welcomed = true;
+        self.sharing.stirred = true;
+    }
+
+    /// Notes that a consumer's connection has room again. Returns whether it was waiting for that.
+    pub fn drained(&mut self, route: Route) -> bool {
+        let was_congested = std::mem::take(&mut self.consumer(route).congested);
+        self.sharing.stirred |= was_congested;
+        was_congested
+    }
+
+    /// The oldest entry that may still have to be sent.
+    pub fn oldest_unsent(&self) -> Offset {
+        self.sharing.next_parked(0).map_or_else(|| self.cursor.next_unacked(self.next), |(offset, _)| offset)
+    }
+
+    /// How many entries this consumer has been sent and has not acked.
+    pub fn unacked_by(&mut self, route: Route) -> u64 {
+        let Consumer { serial, unacked, .. } = *self.consumer(route);
+        if self.active() == Some(serial) { self.cursor.unacked_before(self.next) } else { unacked.into() }
+    }
+}

@@ -1,0 +1,57 @@
+//! A consumer's permits.
+//!
+//! A permit may be used only once a turn taken after it arrived has passed. Otherwise a deposed
+//! owner could answer it with a message that has been acked at its successor. Clients top up long
+//! before they run out, so on a live topic an entry's own append is that turn, at no cost.
+
+use crate::topics::turns::{Turn, Turns};
+
+#[derive(Clone, Copy, Debug)]
+struct Grant {
+    permits: i64,
+    turn: Turn,
+}
+
+#[derive(Debug, Default)]
+pub struct Permits {
+    /// Batches travel whole, so this may be negative.
+    usable: i64,
+    /// New permits join the second grant, so that a stream of them cannot hold back the first.
+    waiting: [Option<Grant>; 2],
+}
+
+impl Permits {
+    pub fn grant(&mut self, permits: u32, turns: &Turns) {
+        let slot = &mut self.waiting[usize::from(self.waiting[0].is_some())];
+        let permits = slot.map_or(0, |grant| grant.permits).saturating_add(permits.into());
+        *slot = Some(Grant { permits, turn: turns.next() });
+    }
+
+    /// Makes the grants whose turn has passed usable. Returns whether there were any.
+    pub fn ripen(&mut self, turns: &Turns) -> bool {
+        let mut ripened = false;
+        while let Some(grant) = self.waiting[0].filter(|grant| turns.has_passed(grant.turn)) {
+            self.usable = self.usable.saturating_add(grant.permits);
+            self.waiting = [self.waiting[1], None];
+            ripened = true;
+        }
+        ripened
+    }
+
+    pub fn usable(&self) -> i64 {
+        self.usable
+    }
+
+    pub fn total(&self) -> i64 {
+        self.waiting.iter().flatten().fold(self.usable, |sum, grant| sum.saturating_add(grant.permits))
+    }
+
+    pub fn spend(&mut self, messages: u32) {
+        self.usable -= i64::from(messages);
+    }
+
+    /// The turn that would bring more, if none is usable now.
+    pub fn awaited(&self) -> Option<Turn> {
+        self.waiting[0].filter(|_| self.usable <= 0).map(|grant| grant.turn)
+    }
+}

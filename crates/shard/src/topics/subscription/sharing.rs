@@ -1,0 +1,162 @@
+//! Where each unacked entry of a Shared or Key_Shared subscription is.
+//!
+//! Every unacked entry behind the read position is in exactly one place: *lent* to a consumer,
+//! *parked* until one can take it, or *delayed* until its time. None of this is durable: a new owner
+//! reads everything unacked again, which also brings back the delays.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::WallTime;
+use rustc_hash::FxHashMap;
+
+use crate::topics::Serial;
+use crate::topics::chain::Offset;
+
+/// An entry's key slot, in a Key_Shared subscription.
+pub type Slot = Option<u16>;
+
+/// A key slot with entries in play.
+#[derive(Clone, Copy, Debug, Default)]
+struct Key {
+    /// Who has the lent ones. Nobody else gets the slot until they are acked or given back.
+    holder: Serial,
+    lent: u32,
+    parked: u32,
+}
+
+#[derive(Debug, Default)]
+pub struct Sharing {
+    lent: BTreeMap<Offset, (Serial, Slot)>,
+    parked: BTreeMap<Offset, Slot>,
+    delayed: BTreeSet<(WallTime, Offset, Slot)>,
+    keys: FxHashMap<u16, Key>,
+    redeliveries: BTreeMap<Offset, u32>,
+    /// Something has happened that may let a parked entry go.
+    pub stirred: bool,
+}
+
+impl Sharing {
+    /// Forgets where everything is, when no consumer is left.
+    pub fn restart(&mut self) {
+        *self = Self { redeliveries: std::mem::take(&mut self.redeliveries), ..Self::default() };
+    }
+
+    pub fn parked(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub fn delayed(&self) -> usize {
+        self.delayed.len()
+    }
+
+    pub fn next_parked(&self, from: Offset) -> Option<(Offset, Slot)> {
+        self.parked.range(from..).next().map(|(&offset, &slot)| (offset, slot))
+    }
+
+    pub fn last_parked_before(&self, end: Offset) -> Option<Offset> {
+        self.parked.range(..end).next_back().map(|(&offset, _)| offset)
+    }
+
+    pub fn redeliveries(&self, offset: Offset) -> u32 {
+        self.redeliveries.get(&offset).copied().unwrap_or(0)
+    }
+
+    /// Whether earlier entries of the slot wait, so that a new one must queue behind them.
+    pub fn has_parked(&self, slot: Slot) -> bool {
+        self.key(slot).is_some_and(|key| key.parked > 0)
+    }
+
+    pub fn is_open_to(&self, slot: Slot, consumer: Serial) -> bool {
+        self.key(slot).is_none_or(|key| key.lent == 0 || key.holder == consumer)
+    }
+
+    pub fn lend(&mut self, offset: Offset, slot: Slot, holder: Serial) {
+        self.lent.insert(offset, (holder, slot));
+        self.update_key(slot, |key| (key.holder, key.lent) = (holder, key.lent + 1));
+    }
+
+    pub fn park(&mut self, offset: Offset, slot: Slot) {
+        self.parked.insert(offset, slot);
+        self.update_key(slot, |key| key.parked += 1);
+    }
+
+    pub fn unpark(&mut self, offset: Offset) {
+        if let Some(slot) = self.parked.remove(&offset) {
+            self.update_key(slot, |key| key.parked -= 1);
+        }
+    }
+
+    pub fn delay(&mut self, offset: Offset, slot: Slot, until: WallTime) {
+        self.delayed.insert((until, offset, slot));
+    }
+
+    pub fn next_due(&self) -> Option<WallTime> {
+        self.delayed.first().map(|&(due, ..)| due)
+    }
+
+    /// Parks the delayed entries whose time has come, unless they have been acked meanwhile.
+    pub fn release_due(&mut self, now: WallTime, is_acked: impl Fn(Offset) -> bool) {
+        while self.next_due().is_some_and(|due| due <= now)
+            && let Some((_, offset, slot)) = self.delayed.pop_first()
+        {
+            if !is_acked(offset) {
+                self.park(offset, slot);
+                self.stirred = true;
+            }
+        }
+    }
+
+    pub fn lent_to(&self, consumer: Serial) -> Vec<Offset> {
+        self.lent.iter().filter(|(_, (holder, _))| *holder == consumer).map(|(&offset, _)| offset).collect()
+    }
+
+    /// Parks an entry if this consumer has it. `counted` is for one that the consumer has refused.
+    pub fn take_back(&mut self, offset: Offset, consumer: Serial, counted: bool) -> bool {
+        let Some(&(_, slot)) = self.lent.get(&offset).filter(|(holder, _)| *holder == consumer) else {
+            return false;
+        };
+        self.unlend(offset);
+        self.park(offset, slot);
+        self.stirred = true;
+        if counted {
+            self.redeliveries.insert(offset, self.redeliveries(offset).saturating_add(1));
+        }
+        true
+    }
+
+    /// Forgets an entry that is acked. Returns who had it.
+    pub fn settle(&mut self, offset: Offset) -> Option<Serial> {
+        self.redeliveries.remove(&offset);
+        self.unpark(offset);
+        self.unlend(offset)
+    }
+
+    /// The oldest entry of which anything but a delay is remembered.
+    pub fn oldest(&self) -> Option<Offset> {
+        [self.lent.keys().next(), self.parked.keys().next(), self.redeliveries.keys().next()]
+            .into_iter()
+            .flatten()
+            .min()
+            .copied()
+    }
+
+    fn unlend(&mut self, offset: Offset) -> Option<Serial> {
+        let (holder, slot) = self.lent.remove(&offset)?;
+        self.update_key(slot, |key| key.lent -= 1);
+        self.stirred |= self.key(slot).is_some_and(|key| key.lent == 0);
+        Some(holder)
+    }
+
+    fn key(&self, slot: Slot) -> Option<&Key> {
+        self.keys.get(&slot?)
+    }
+
+    fn update_key(&mut self, slot: Slot, update: impl FnOnce(&mut Key)) {
+        let Some(slot) = slot else { return };
+        let key = self.keys.entry(slot).or_default();
+        update(key);
+        if key.lent == 0 && key.parked == 0 {
+            self.keys.remove(&slot);
+        }
+    }
+}

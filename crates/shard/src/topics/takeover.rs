@@ -1,0 +1,133 @@
+//! Getting ready after a takeover: load the state ledger, then replay each topic's entries beyond its
+//! checkpoint, for their producers' sequence numbers. Nothing is accepted before both are done.
+
+use std::collections::BTreeMap;
+
+use ledger::log::Log;
+use ledger::protocol::Class;
+use ledger::{Epoch, LedgerId, Payload, ShardId};
+
+use super::agenda::Agenda;
+use super::chain::Offset;
+use super::deduplication::Stamp;
+use super::reads::{Read, Reader, Reads};
+use super::state::{Loader, StateError, Writer};
+use super::topic::Table;
+use super::turns::Turns;
+use super::window::{body_of, metadata_of};
+use super::{Context, Serial, Topics};
+use crate::port::Clients;
+
+#[derive(Debug)]
+pub enum Phase {
+    Loading(Loader),
+    Replaying,
+    Ready,
+    Failed(String),
+}
+
+impl Phase {
+    pub fn failure(&self) -> Option<&str> {
+        if let Self::Failed(alert) = self { Some(alert) } else { None }
+    }
+}
+
+impl Topics {
+    /// Starts on a shard whose whole past is in [`Log::closed`].
+    pub fn open(shard: ShardId, epoch: Epoch, cx: &mut Context<impl Log, impl Clients>) -> Self {
+        let mut reads = Reads::default();
+        let mut topics = Self {
+            shard,
+            epoch,
+            phase: Phase::Loading(Loader::start(&mut reads, cx)),
+            table: Table::default(),
+            producers: BTreeMap::new(),
+            consumers: BTreeMap::new(),
+            held: Vec::new(),
+            writer: Writer::default(),
+            turns: Turns::default(),
+            reads,
+            agenda: Agenda::new(cx.now.time),
+            serial: Serial::default(),
+            load: 0,
+        };
+        topics.advance(cx);
+        topics
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.phase, Phase::Ready)
+    }
+
+    pub(super) fn on_state_read(
+        &mut self,
+        read: &Read,
+        payloads: Vec<Payload>,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        let Phase::Loading(loader) = &mut self.phase else { return };
+        match loader.on_read(read, payloads, &mut self.reads, cx) {
+            Ok(()) => self.advance(cx),
+            Err(error) => self.fail(&error),
+        }
+    }
+
+    pub(super) fn on_tail_read(
+        &mut self,
+        ledger: LedgerId,
+        first: Offset,
+        payloads: Vec<Payload>,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        probe::reached("takeover: a tail is replayed");
+        let topic = &mut self.table[ledger];
+        let next = first + payloads.len() as u64;
+        for body in payloads.into_iter().map(body_of) {
+            let metadata = metadata_of(&body);
+            topic.last_batch_size = metadata.batch_size;
+            // A name is in the state ledger before its first entry is appended.
+            if let Some(id) = topic.names.find(metadata.producer_name).map(|name| name.id) {
+                topic.names.store(id, Stamp::of(&metadata), &body);
+            }
+        }
+        self.writer.touch(topic, cx.now);
+        self.replay_from(ledger, next, cx);
+        self.advance(cx);
+    }
+
+    /// Moves to the next phase, if no read is left of this one.
+    fn advance(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        while self.reads.is_empty() && matches!(self.phase, Phase::Loading(_) | Phase::Replaying) {
+            match std::mem::replace(&mut self.phase, Phase::Ready) {
+                Phase::Loading(loader) => match loader.finish(cx) {
+                    Ok((table, writer)) => self.start_replay(table, writer, cx),
+                    Err(error) => self.fail(&error),
+                },
+                _ => self.table.iter_mut().for_each(|topic| topic.names.resume()),
+            }
+        }
+    }
+
+    fn start_replay(&mut self, table: Table, writer: Writer, cx: &mut Context<impl Log, impl Clients>) {
+        cx.shared.stats.topics += table.len();
+        (self.table, self.writer, self.phase) = (table, writer, Phase::Replaying);
+        for ledger in self.table.ledgers() {
+            self.replay_from(ledger, self.table[ledger].checkpoint, cx);
+        }
+    }
+
+    fn replay_from(&mut self, ledger: LedgerId, offset: Offset, cx: &mut Context<impl Log, impl Clients>) {
+        let chain = &self.table[ledger].chain;
+        if offset < chain.end() {
+            let span = chain.span(ledger, offset..chain.end(), cx.shared.tuning.read_bytes);
+            self.reads.start(Reader::Replay(ledger), offset, span, Class::Tail, cx.log);
+        }
+    }
+
+    fn fail(&mut self, error: &StateError) {
+        let alert =
+            format!("shard {} stays closed, because its state ledger cannot be loaded: {error}", self.shard);
+        tracing::error!("{alert}");
+        self.phase = Phase::Failed(alert);
+    }
+}

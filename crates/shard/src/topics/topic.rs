@@ -1,0 +1,138 @@
+//! One topic's state, and the table of a shard's topics.
+
+use std::ops::{Index, IndexMut};
+
+use ledger::{LedgerId, Time};
+use pulsar_wire::TopicName;
+use rustc_hash::FxHashMap;
+
+use super::chain::{Chain, Offset};
+use super::deduplication::Names;
+use super::subscription::{Subscription, SubscriptionId};
+use super::window::Window;
+use super::{Route, SubscriptionKey};
+
+#[derive(Debug)]
+pub struct Topic {
+    pub ledger: LedgerId,
+    pub name: TopicName,
+    /// Confirmed entries only.
+    pub chain: Chain,
+    /// The batch size of the last entry, which the last message id needs.
+    pub last_batch_size: Option<u32>,
+    pub tail: Window,
+
+    pub names: Names,
+    /// The state ledger's marks account for every entry before this.
+    pub checkpoint: Offset,
+    /// Rises whenever a new producer gets exclusive access.
+    pub exclusive_epoch: Option<u64>,
+    pub exclusive_holder: Option<Route>,
+
+    /// Ordered by id.
+    pub subscriptions: Vec<Subscription>,
+    pub next_subscription: SubscriptionId,
+
+    /// When the topic will be woken without an input.
+    pub alarm: Time,
+    /// Whether it is on the list of topics to dispatch, to write to the state ledger, to sweep.
+    pub awake: bool,
+    pub unsaved: bool,
+    pub sweepable: bool,
+}
+
+impl Topic {
+    pub fn subscription(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
+        let index = self.subscriptions.binary_search_by_key(&id, |subscription| subscription.id).ok()?;
+        Some(&mut self.subscriptions[index])
+    }
+
+    pub fn subscription_named(&self, name: &str) -> Option<&Subscription> {
+        self.subscriptions.iter().find(|subscription| subscription.name == name)
+    }
+
+    /// Adds a subscription. Its id must be at least `next_subscription`.
+    pub fn add_subscription(&mut self, subscription: Subscription) {
+        self.next_subscription = subscription.id.next();
+        self.subscriptions.reserve_exact(self.subscriptions.len().div_ceil(8).max(1));
+        self.subscriptions.push(subscription);
+    }
+
+    pub fn remove_subscription(&mut self, id: SubscriptionId) -> Option<Subscription> {
+        let index = self.subscriptions.binary_search_by_key(&id, |subscription| subscription.id).ok()?;
+        Some(self.subscriptions.remove(index))
+    }
+}
+
+/// Ledger ids count from 1 in the order in which the topics were created.
+#[derive(Debug, Default)]
+pub struct Table {
+    topics: Vec<Topic>,
+    by_name: FxHashMap<TopicName, LedgerId>,
+}
+
+impl Table {
+    pub fn find(&self, name: &TopicName) -> Option<LedgerId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn get_mut(&mut self, ledger: LedgerId) -> Option<&mut Topic> {
+        self.topics.get_mut((ledger.0 as usize).checked_sub(1)?)
+    }
+
+    pub fn len(&self) -> usize {
+        self.topics.len()
+    }
+
+    pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
+        (1..=self.topics.len() as u32).map(LedgerId)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Topic> {
+        self.topics.iter_mut()
+    }
+
+    /// A subscription that is known to exist, with its topic's chain.
+    pub fn subscription(&mut self, key: SubscriptionKey) -> (&mut Subscription, &Chain) {
+        let Topic { subscriptions, chain, .. } = &mut self[key.ledger];
+        let index = subscriptions.binary_search_by_key(&key.id, |subscription| subscription.id);
+        (&mut subscriptions[index.expect("nothing refers to a removed subscription")], chain)
+    }
+
+    pub fn add(&mut self, name: TopicName) -> LedgerId {
+        let ledger = LedgerId(self.topics.len() as u32 + 1);
+        self.by_name.insert(name.clone(), ledger);
+        self.topics.push(Topic {
+            ledger,
+            name,
+            chain: Chain::default(),
+            last_batch_size: None,
+            tail: Window::default(),
+            names: Names::default(),
+            checkpoint: 0,
+            exclusive_epoch: None,
+            exclusive_holder: None,
+            subscriptions: Vec::new(),
+            next_subscription: SubscriptionId::default(),
+            alarm: Time::NEVER,
+            awake: false,
+            unsaved: false,
+            sweepable: false,
+        });
+        ledger
+    }
+}
+
+impl Index<LedgerId> for Table {
+    type Output = Topic;
+
+    fn index(&self, ledger: LedgerId) -> &Topic {
+        &self.topics[ledger.0 as usize - 1]
+    }
+}
+
+impl IndexMut<LedgerId> for Table {
+    fn index_mut(&mut self, ledger: LedgerId) -> &mut Topic {
+        &mut self.topics[ledger.0 as usize - 1]
+    }
+}

@@ -1,0 +1,133 @@
+//! What waits for the log, in the order in which the log confirms.
+//!
+//! One queue holds a shard's receipts, replies and deferred work, so none can overtake an append
+//! that it depends on, and a producer's receipts leave in the order of its sends.
+
+use std::collections::VecDeque;
+
+use ledger::log::{Log, Ticket};
+use ledger::{GenerationId, LedgerId};
+use pulsar_wire::{Command, ErrorResponse, Redeliver};
+
+use super::chain::Offset;
+use super::publish::Publish;
+use super::{Attachment, Route, Serial};
+use crate::port::ClientId;
+
+/// Counts the appends and barriers that the topics have asked for. Once a turn has passed, this
+/// broker is known to have owned the shard at some time after the turn was taken. Tickets would not
+/// do: the log also hands them to its own heartbeats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn(u64);
+
+/// What to do when a turn passes.
+#[derive(Debug)]
+pub enum Step {
+    Publish(Publish),
+    /// An entry of the state ledger.
+    State,
+    /// The last entry of a write to the state ledger is confirmed.
+    Committed {
+        snapshot_at: Option<Offset>,
+    },
+    Reply(ClientId, Command),
+    /// Refuses an attach.
+    Refuse {
+        client: ClientId,
+        refusal: ErrorResponse,
+    },
+    /// Answers a client's close, which has taken effect even if the shard is lost.
+    Closed {
+        client: ClientId,
+        request_id: u64,
+    },
+    /// Tells a client to attach again.
+    Dismiss(ClientId, Attachment),
+    ProducerAttached {
+        route: Route,
+        serial: Serial,
+        request_id: u64,
+    },
+    ConsumerAttached {
+        route: Route,
+        serial: Serial,
+        request_id: u64,
+    },
+    LastMessageId {
+        route: Route,
+        request_id: u64,
+    },
+    Redeliver {
+        route: Route,
+        serial: Serial,
+        request: Redeliver,
+    },
+    Trim {
+        ledger: LedgerId,
+        keep_from: GenerationId,
+    },
+    Wake(LedgerId),
+}
+
+#[derive(Debug, Default)]
+pub struct Turns {
+    queue: VecDeque<(Ticket, Turn, Step)>,
+    taken: Turn,
+    passed: Turn,
+    publishes: usize,
+}
+
+impl Turns {
+    /// The first turn that can vouch for what arrives now.
+    pub fn next(&self) -> Turn {
+        Turn(self.taken.0 + 1)
+    }
+
+    pub fn has_passed(&self, turn: Turn) -> bool {
+        turn <= self.passed
+    }
+
+    /// How many steps wait, other than publishes, which the lane bounds by their bytes.
+    pub fn requests(&self) -> usize {
+        self.queue.len() - self.publishes
+    }
+
+    /// Takes a turn with a ticket that the log has just issued.
+    pub fn take(&mut self, ticket: Ticket, step: Step) {
+        self.taken = self.next();
+        self.publishes += usize::from(matches!(step, Step::Publish(_)));
+        self.queue.push_back((ticket, self.taken, step));
+    }
+
+    pub fn after_barrier(&mut self, log: &mut impl Log, step: Step) {
+        self.take(log.barrier(), step);
+    }
+
+    /// Runs `step` when `turn` has passed, at the cost of a barrier only if nothing has taken it yet.
+    pub fn after(&mut self, turn: Turn, log: &mut impl Log, step: Step) {
+        match self.queue.back() {
+            Some(&(ticket, last, _)) if turn <= last => self.queue.push_back((ticket, last, step)),
+            _ => self.after_barrier(log, step),
+        }
+    }
+
+    /// The next step that `confirmed` releases, and its own ticket.
+    pub fn pop(&mut self, confirmed: Ticket) -> Option<(Ticket, Step)> {
+        if self.queue.front()?.0 > confirmed {
+            return None;
+        }
+        let (ticket, turn, step) = self.queue.pop_front()?;
+        self.passed = turn;
+        self.publishes -= usize::from(matches!(step, Step::Publish(_)));
+        Some((ticket, step))
+    }
+
+    /// Gives back the memory of a burst.
+    pub fn shrink(&mut self) {
+        self.queue.shrink_to(self.queue.len() * 2);
+    }
+
+    pub fn into_steps(self) -> impl Iterator<Item = Step> {
+        self.queue.into_iter().map(|(_, _, step)| step)
+    }
+}

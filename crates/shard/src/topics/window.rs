@@ -1,0 +1,124 @@
+//! Consecutive confirmed entries in memory: a topic's tail cache, or what a subscription has read.
+//!
+//! A window only ever saves a read. Nothing depends on what it holds, so it can be dropped at any
+//! time, and a read that returns after a rewind or a seek can move no cursor.
+
+use std::collections::VecDeque;
+
+use ledger::{Payload, WallTime};
+use pulsar_wire::{Body, Metadata};
+
+use super::chain::Offset;
+
+/// What dispatch needs of an entry's metadata, so that it is parsed once.
+#[derive(Clone, Copy, Debug)]
+pub struct Summary {
+    pub batch_size: Option<u32>,
+    pub published: WallTime,
+    pub deliver_at: WallTime,
+}
+
+impl Summary {
+    pub fn of(metadata: &Metadata) -> Self {
+        Self {
+            batch_size: metadata.batch_size,
+            published: WallTime(metadata.publish_time),
+            deliver_at: WallTime(metadata.deliver_at.map_or(0, |time| time.max(0) as u64)),
+        }
+    }
+
+    pub fn messages(&self) -> u32 {
+        self.batch_size.unwrap_or(1)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Stored {
+    pub body: Body,
+    pub summary: Summary,
+}
+
+impl Stored {
+    pub fn parse(payload: Payload) -> Self {
+        let body = body_of(payload);
+        let summary = Summary::of(&metadata_of(&body));
+        Self { body, summary }
+    }
+
+    fn size(&self) -> usize {
+        self.body.bytes.len() + size_of::<Self>()
+    }
+}
+
+pub fn body_of(payload: Payload) -> Body {
+    Body { crc: payload.crc, bytes: payload.bytes }
+}
+
+/// The metadata of a stored entry. It parsed when it was published; should a stricter version
+/// disagree, the entry is still delivered.
+pub fn metadata_of(body: &Body) -> Metadata<'_> {
+    body.metadata().unwrap_or_default()
+}
+
+/// Each change is also applied to a `total`: the lane's bytes in windows of this kind.
+#[derive(Debug, Default)]
+pub struct Window {
+    start: Offset,
+    entries: VecDeque<Stored>,
+    /// Where the window ended at the last sweep.
+    swept: Offset,
+}
+
+impl Window {
+    /// Few enough slots that an idle topic may keep them.
+    const IDLE_SLOTS: usize = 4;
+
+    pub fn first(&self) -> Option<Offset> {
+        (!self.entries.is_empty()).then_some(self.start)
+    }
+
+    pub fn get(&self, offset: Offset) -> Option<&Stored> {
+        self.entries.get(usize::try_from(offset.checked_sub(self.start)?).ok()?)
+    }
+
+    /// Whether a sweep would have anything to give back.
+    pub fn holds_memory(&self) -> bool {
+        !self.entries.is_empty() || self.entries.capacity() > Self::IDLE_SLOTS
+    }
+
+    /// Adds an entry. If it does not follow the last one, the window starts afresh.
+    pub fn push(&mut self, offset: Offset, entry: Stored, total: &mut usize) {
+        if offset != self.end() {
+            self.clear(total);
+            (self.start, self.swept) = (offset, offset);
+        }
+        *total += entry.size();
+        self.entries.push_back(entry);
+    }
+
+    pub fn drop_before(&mut self, offset: Offset, total: &mut usize) {
+        while self.start < offset
+            && let Some(entry) = self.entries.pop_front()
+        {
+            *total -= entry.size();
+            self.start += 1;
+        }
+    }
+
+    pub fn clear(&mut self, total: &mut usize) {
+        self.drop_before(Offset::MAX, total);
+    }
+
+    /// Gives back spare slots and, if `expire`, the entries that were already here at the last sweep.
+    pub fn sweep(&mut self, expire: bool, total: &mut usize) {
+        if expire {
+            self.drop_before(self.swept, total);
+        }
+        self.swept = self.end();
+        self.entries.shrink_to(self.entries.len() * 2);
+    }
+
+    fn end(&self) -> Offset {
+        self.start + self.entries.len() as u64
+    }
+}
