@@ -5,6 +5,7 @@ pub mod cluster;
 mod meta;
 mod process;
 pub mod settings;
+mod storage;
 
 use std::process::ExitCode;
 
@@ -28,6 +29,8 @@ enum Command {
     Bench(Box<bench::Args>),
     /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
     Broker(broker::Args),
+    /// Run a storage node: it keeps ledgers' entries on one disk.
+    Storage(storage::Args),
     /// Run a member of the metadata store: etcd, let vote only when its disk can do no harm.
     Meta(meta::Args),
 }
@@ -42,6 +45,7 @@ pub fn main() -> ExitCode {
         Command::Consume(args) => bench::consume::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Broker(args) => broker::run(&args),
+        Command::Storage(args) => storage::run(&args),
         Command::Meta(args) => meta::run(&args),
     };
     match outcome {

@@ -26,6 +26,10 @@ impl Socket {
         registry.register(&mut self.stream, Token(id.0 as usize), Interest::READABLE | Interest::WRITABLE)
     }
 
+    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.stream)
+    }
+
     pub(crate) fn peer(&self) -> io::Result<SocketAddr> {
         self.stream.peer_addr()
     }

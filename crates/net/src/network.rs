@@ -95,6 +95,23 @@ impl<T> Network<T> {
         id
     }
 
+    /// Adopts a socket that another thread has [released](Self::release) with `unread` already received.
+    pub fn adopt_with(&mut self, socket: Socket, state: T, unread: Vec<u8>) -> ConnectionId {
+        let id = self.adopt(socket, state);
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.unread = unread;
+            connection.reading.interrupted = true;
+            self.queue_read(id);
+        }
+        id
+    }
+
+    /// Gives up a connection that has nothing queued, without closing it.
+    pub fn release(&mut self, id: ConnectionId) -> Option<Socket> {
+        let mut socket = self.connections.remove(id)?.socket?;
+        socket.deregister(self.poll.registry()).ok().map(|()| socket)
+    }
+
     /// Offers the kernel what is queued, once, and closes.
     pub fn close(&mut self, id: ConnectionId) -> Option<T> {
         let Some(mut connection) = self.connections.remove(id) else {

@@ -1,0 +1,205 @@
+//! A real directory as a [`Disk`].
+//!
+//! Only the journal's current segment stays open. Every other transfer opens its file, which costs a
+//! few microseconds and bounds the open files by the number of threads.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Instant;
+
+use rustix::fs::{Advice, FlockOperation, OFlags};
+use rustix::io::{Errno, ReadWriteFlags};
+use store::{Access, Disk};
+
+use crate::Error;
+use crate::latency::JournalLatency;
+
+/// Direct writes need their memory, offset and length aligned; this suits every device.
+const ALIGNMENT: usize = 4096;
+
+/// `RWF_DONTCACHE`, since Linux 6.14: use pages that are cached already, but leave no new ones behind.
+const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
+
+#[derive(Debug)]
+pub struct Directory {
+    path: PathBuf,
+    /// Holds the lock.
+    handle: File,
+    journal: Mutex<JournalFile>,
+    pub(crate) latency: JournalLatency,
+    /// The planted bug that a test with real power cuts must catch.
+    skips_syncs: bool,
+}
+
+#[derive(Debug, Default)]
+struct JournalFile {
+    open: Option<(String, File)>,
+    /// The file system has refused direct writes.
+    is_buffered: bool,
+    memory: Vec<u8>,
+}
+
+impl Directory {
+    /// Creates the directory if need be, and keeps other processes out of it.
+    pub fn lock(path: &Path) -> Result<Self, Error> {
+        let unusable = |source| Error::Directory { path: path.into(), source };
+        let handle = create(path).map_err(unusable)?;
+        match rustix::fs::flock(&handle, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) => return Err(Error::InUse { path: path.into() }),
+            outcome => outcome.map_err(|errno| unusable(errno.into()))?,
+        }
+        let is_planted = || std::env::var_os("LEDGERLINE_PLANT").is_some_and(|bug| bug == "ack-before-fsync");
+        Ok(Self {
+            path: path.into(),
+            handle,
+            journal: Mutex::default(),
+            latency: JournalLatency::new(),
+            skips_syncs: cfg!(debug_assertions) && is_planted(),
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
+/// The names of new directories are synced too, or a power cut could take the whole of one away.
+fn create(path: &Path) -> io::Result<File> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    for parent in path.ancestors().skip(1).take(missing) {
+        File::open(parent)?.sync_all()?;
+    }
+    File::open(path)
+}
+
+impl JournalFile {
+    /// One system call writes and syncs, past the page cache where the file system allows it.
+    fn commit(&mut self, directory: &Path, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.open.as_ref().is_none_or(|(open, _)| open != name) {
+            let flags = if self.is_buffered { OFlags::DSYNC } else { OFlags::DSYNC | OFlags::DIRECT };
+            let file = OpenOptions::new()
+                .write(true)
+                .custom_flags(flags.bits() as i32)
+                .open(directory.join(name))?;
+            self.open = Some((name.to_owned(), file));
+        }
+        if self.memory.len() < bytes.len() + ALIGNMENT {
+            self.memory = vec![0; (bytes.len() + ALIGNMENT).next_power_of_two()];
+        }
+        let start = self.memory.as_ptr().align_offset(ALIGNMENT);
+        let aligned = &mut self.memory[start..start + bytes.len()];
+        aligned.copy_from_slice(bytes);
+        self.open.as_ref().expect("opened above").1.write_all_at(aligned, offset)
+    }
+}
+
+impl Disk for Directory {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let metadata = entry.metadata()?;
+            if let (true, Ok(name)) = (metadata.is_file(), entry.file_name().into_string()) {
+                files.push((name, metadata.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize, access: Access) -> io::Result<Vec<u8>> {
+        if access == Access::Background {
+            self.latency.give_way();
+        }
+        let file = File::open(self.path.join(name))?;
+        // Reading ahead would fetch other topics' entries.
+        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        let mut bytes = vec![0; length];
+        let mut done = 0;
+        while done < length {
+            let (rest, at) = (&mut bytes[done..], offset + done as u64);
+            match transfer(access, |flags| {
+                rustix::io::preadv2(&file, &mut [IoSliceMut::new(rest)], at, flags)
+            })? {
+                0 => break,
+                count => done += count,
+            }
+        }
+        bytes.truncate(done);
+        Ok(bytes)
+    }
+
+    fn write(&self, name: &str, offset: u64, bytes: &[u8], access: Access) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(name))?;
+        let mut done = 0;
+        while done < bytes.len() {
+            let (rest, at) = (&bytes[done..], offset + done as u64);
+            match transfer(access, |flags| rustix::io::pwritev2(&file, &[IoSlice::new(rest)], at, flags))? {
+                0 => return Err(ErrorKind::WriteZero.into()),
+                count => done += count,
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        if self.skips_syncs { Ok(()) } else { File::open(self.path.join(name))?.sync_data() }
+    }
+
+    fn commit(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.skips_syncs {
+            return self.write(name, offset, bytes, Access::Prompt);
+        }
+        let started = Instant::now();
+        let mut journal = self.journal.lock().expect("a panic ends the process");
+        let mut outcome = journal.commit(&self.path, name, offset, bytes);
+        if !journal.is_buffered
+            && outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidInput)
+        {
+            tracing::info!("the file system takes no direct writes; the journal goes through the page cache");
+            (journal.is_buffered, journal.open) = (true, None);
+            outcome = journal.commit(&self.path, name, offset, bytes);
+        }
+        self.latency.record(started);
+        outcome
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let usage = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(usage.f_bavail * usage.f_frsize)
+    }
+}
+
+/// Keeps a background transfer out of the page cache, on kernels that can.
+fn transfer(
+    access: Access,
+    mut call: impl FnMut(ReadWriteFlags) -> Result<usize, Errno>,
+) -> io::Result<usize> {
+    let mut flags = if access == Access::Background { DONT_CACHE } else { ReadWriteFlags::empty() };
+    loop {
+        match call(flags) {
+            Err(Errno::INTR) => {}
+            Err(Errno::OPNOTSUPP | Errno::INVAL) if !flags.is_empty() => flags = ReadWriteFlags::empty(),
+            outcome => return Ok(outcome?),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! One class's connections. A turn reads every socket that has something, calls the node once with all
+//! of it, and writes each socket once.
+//!
+//! Memory is bounded by not reading: a connection is paused while the node is behind with appends, while
+//! it has many reads waiting, or while it leaves its replies unread.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledger::Time;
+use ledger::protocol::{self, Class, Read, Reply, Request};
+use net::{ConnectionId, Event, Network};
+use store::{Done, Job};
+
+use crate::hub::{Hub, Mail, node_id};
+
+/// For each connection. Each read may bring a few megabytes.
+const READS_RUNNING_MAX: usize = 32;
+const READS_WAITING_MAX: usize = 4096;
+const CONGESTED_BYTES: usize = 8 << 20;
+/// Reports and status come unasked, so a peer that never reads is hung up on in the end.
+const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
+/// A stranger may not make the node buffer a whole frame.
+const HELLO_BYTES_MAX: usize = 4 << 10;
+/// Another thread may bring the node's deadline forward without telling the port.
+const SLEEP_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Peer {
+    has_greeted: bool,
+    reads_waiting: VecDeque<Read>,
+    reads_running: usize,
+}
+
+enum Input {
+    Request(ConnectionId, Request),
+    Closed(ConnectionId),
+    /// A connection of another class.
+    Pass(Class, Mail),
+    Done(Done),
+}
+
+pub struct Port {
+    class: Class,
+    hub: Arc<Hub>,
+    network: Network<Peer>,
+    inputs: Vec<Input>,
+    mail: Vec<Mail>,
+    paused: BTreeSet<ConnectionId>,
+    accepts_appends: bool,
+    deadline: Time,
+    commit: Option<Job>,
+}
+
+impl Port {
+    pub fn new(class: Class, hub: Arc<Hub>, network: Network<Peer>) -> Self {
+        let (inputs, mail, paused) = Default::default();
+        Self {
+            class,
+            hub,
+            network,
+            inputs,
+            mail,
+            paused,
+            accepts_appends: true,
+            deadline: Time(0),
+            commit: None,
+        }
+    }
+
+    /// Returns the journal's next commit, if one is due; the caller must run it.
+    pub fn turn(&mut self) -> io::Result<Option<Job>> {
+        let sleep =
+            if self.inputs.is_empty() { self.deadline - self.hub.clock().time() } else { Duration::ZERO };
+        self.network.wait(Some(sleep.min(SLEEP_MAX)))?;
+        while let Some(event) = self.network.next_event() {
+            match event {
+                Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),
+                Event::Readable(id) => self.read(id),
+                Event::Drained(id) => self.start_reads(id),
+                Event::Closed { id, .. } => self.inputs.push(Input::Closed(id)),
+            }
+        }
+        self.call_node();
+        Ok(self.commit.take())
+    }
+
+    /// Sends the replies that a commit has released before anything more is read.
+    pub fn committed(&mut self, done: Done) -> Option<Job> {
+        self.inputs.push(Input::Done(done));
+        self.call_node();
+        self.commit.take()
+    }
+
+    fn call_node(&mut self) {
+        let class = self.class;
+        let act = |core: &mut crate::hub::Core, now| {
+            for input in self.inputs.drain(..) {
+                match input {
+                    Input::Request(id, request) => core.node.handle(now, node_id(class, id), request),
+                    Input::Closed(id) => core.node.disconnected(now, node_id(class, id)),
+                    Input::Pass(class, mail) => core.mailboxes[class as usize].push(mail),
+                    Input::Done(done) => core.node.complete(now, done),
+                }
+            }
+            if class == Class::Write && core.node.deadline() <= now {
+                core.node.tick(now);
+            }
+        };
+        (self.accepts_appends, self.deadline) = self.hub.visit(class, act, |core| {
+            std::mem::swap(&mut self.mail, &mut core.mailboxes[class as usize]);
+            if class == Class::Write {
+                (core.node.accepts_appends(), core.node.deadline())
+            } else {
+                (true, Time::NEVER)
+            }
+        });
+        let mut mail = std::mem::take(&mut self.mail);
+        for item in mail.drain(..) {
+            match item {
+                Mail::Reply(id, reply) => self.reply(id, &reply),
+                Mail::Connection(socket, unread) => {
+                    _ = self.network.adopt_with(socket, Peer::default(), unread)
+                }
+                Mail::Commit(job) => self.commit = Some(job),
+            }
+        }
+        self.mail = mail;
+        self.network.flush();
+        self.resume();
+    }
+
+    fn read(&mut self, id: ConnectionId) {
+        if self.must_pause(id) {
+            self.paused.insert(id);
+            self.network.pause(id);
+        }
+        let (class, inputs) = (self.class, &mut self.inputs);
+        self.network.read(id, |network, bytes| {
+            decode(class, network, id, bytes, inputs).unwrap_or_else(|reason| {
+                tracing::warn!(peer = ?network.peer(id), reason, "closing a connection");
+                network.write(id, |output| protocol::encode(&Reply::Unwelcome(reason), output));
+                network.close(id);
+                inputs.push(Input::Closed(id));
+                0
+            })
+        });
+        self.start_reads(id);
+    }
+
+    fn must_pause(&mut self, id: ConnectionId) -> bool {
+        let Some(peer) = self.network.state(id) else { return false };
+        let is_behind = peer.has_greeted && !self.accepts_appends;
+        is_behind
+            || peer.reads_waiting.len() >= READS_WAITING_MAX
+            || self.network.is_congested(id, CONGESTED_BYTES)
+    }
+
+    fn resume(&mut self) {
+        for id in std::mem::take(&mut self.paused) {
+            if self.must_pause(id) {
+                self.paused.insert(id);
+            } else {
+                self.network.resume(id);
+            }
+        }
+    }
+
+    fn start_reads(&mut self, id: ConnectionId) {
+        if self.network.is_congested(id, CONGESTED_BYTES) {
+            return;
+        }
+        let Some(peer) = self.network.state(id) else { return };
+        let count = peer.reads_waiting.len().min(READS_RUNNING_MAX - peer.reads_running);
+        if count > 0 {
+            peer.reads_running += count;
+            self.inputs.push(Input::Request(id, Request::Read(peer.reads_waiting.drain(..count).collect())));
+        }
+    }
+
+    fn reply(&mut self, id: ConnectionId, reply: &Reply) {
+        self.network.write(id, |output| protocol::encode(reply, output));
+        if matches!(reply, Reply::Unwelcome(_)) || self.network.queued_bytes(id) > ABANDONED_BYTES {
+            self.network.close(id);
+            self.inputs.push(Input::Closed(id));
+        } else if let (Reply::Read(results), Some(peer)) = (reply, self.network.state(id)) {
+            peer.reads_running -= results.len();
+            self.start_reads(id);
+        }
+    }
+}
+
+/// Turns every whole frame into an input, and returns their length; or else says what is wrong.
+fn decode(
+    class: Class,
+    network: &mut Network<Peer>,
+    id: ConnectionId,
+    bytes: &[u8],
+    inputs: &mut Vec<Input>,
+) -> Result<usize, String> {
+    let mut consumed = 0;
+    while let Some(peer) = network.state(id) {
+        let Some((request, length)) =
+            protocol::decode(&bytes[consumed..]).map_err(|error| error.to_string())?
+        else {
+            if !peer.has_greeted && bytes.len() > HELLO_BYTES_MAX {
+                return Err(
+                    "the first frame is too long for a hello; this is a Ledgerline storage port".into()
+                );
+            }
+            break;
+        };
+        match (request, std::mem::replace(&mut peer.has_greeted, true)) {
+            (Request::Hello(hello), false) if hello.class != class => {
+                let mail = network.release(id).map(|socket| Mail::Connection(socket, bytes.to_vec()));
+                inputs.extend(mail.map(|mail| Input::Pass(hello.class, mail)));
+            }
+            (hello @ Request::Hello(_), false) => inputs.push(Input::Request(id, hello)),
+            (Request::Hello(_), true) | (_, false) => return Err("a connection opens with one hello".into()),
+            (Request::Read(reads), true) => peer.reads_waiting.extend(reads),
+            (request, true) => inputs.push(Input::Request(id, request)),
+        }
+        consumed += length;
+    }
+    Ok(consumed)
+}

@@ -1,0 +1,97 @@
+//! The write class's two threads.
+//!
+//! One thread reads the sockets, syncs the journal and sends the replies, so a batch costs no hand-over,
+//! and frames that arrive during a sync wake nobody: they could not be synced any sooner. But barriers,
+//! fences and the witness must not hang with a slow disk. So the port is put down for each sync, and if
+//! that lasts, the other thread picks it up and the two change roles.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use store::Job;
+
+use crate::hub::Hub;
+use crate::port::Port;
+use crate::{Directory, Error};
+
+/// A sync is taken for slow when the standby sees it twice, this far apart.
+const PATIENCE: Duration = Duration::from_millis(5);
+
+pub fn hands_off() -> bool {
+    static HANDS_OFF: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("LEDGERLINE_HAND_OFF").is_some());
+    *HANDS_OFF
+}
+
+pub struct Relay {
+    port: Mutex<Port>,
+    hub: Arc<Hub>,
+    directory: Arc<Directory>,
+    commits: AtomicU64,
+    /// An idle node's standby sleeps until the next commit.
+    is_dozing: Mutex<bool>,
+    alarm: Condvar,
+}
+
+impl Relay {
+    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>) -> Self {
+        let (commits, is_dozing, alarm) = Default::default();
+        Self { port: Mutex::new(port), hub, directory, commits, is_dozing, alarm }
+    }
+
+    /// Each of the two threads runs this.
+    pub fn run(&self) -> Result<(), Error> {
+        loop {
+            self.lead(self.stand_by())?;
+        }
+    }
+
+    /// Serves until the other thread has taken the port.
+    fn lead<'a>(&'a self, mut port: MutexGuard<'a, Port>) -> Result<(), Error> {
+        let mut next: Option<Job> = None;
+        loop {
+            let commit = match next.take() {
+                Some(commit) => commit,
+                None => {
+                    next = port.turn()?;
+                    continue;
+                }
+            };
+            self.announce_commit();
+            drop(port);
+            let done = commit.run(&*self.directory)?;
+            let Ok(regained) = self.port.try_lock() else {
+                self.hub.call(|core, now| core.node.complete(now, done));
+                return Ok(());
+            };
+            port = regained;
+            next = port.committed(done);
+        }
+    }
+
+    fn announce_commit(&self) {
+        self.commits.fetch_add(1, Relaxed);
+        if std::mem::take(&mut *self.is_dozing.lock().expect("a panic ends the process")) {
+            self.alarm.notify_one();
+        }
+    }
+
+    /// Returns once the port has lain unattended for a while.
+    fn stand_by(&self) -> MutexGuard<'_, Port> {
+        loop {
+            let commits = self.commits.load(Relaxed);
+            std::thread::sleep(PATIENCE);
+            let mut is_dozing = self.is_dozing.lock().expect("a panic ends the process");
+            if self.commits.load(Relaxed) != commits {
+                continue;
+            }
+            if let Ok(port) = self.port.try_lock() {
+                return port;
+            }
+            *is_dozing = true;
+            // The wait is bounded in case the leader announced its commit and has yet to put the port down.
+            let _ = self.alarm.wait_timeout(is_dozing, 20 * PATIENCE);
+        }
+    }
+}
