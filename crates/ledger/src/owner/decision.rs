@@ -49,10 +49,10 @@ impl Testimony {
         }
         let claimed = reply.entries.len();
         reply.entries.retain(|entry| entry.payload.is_intact());
-        let damaged =
+        reply.damaged =
             (reply.damaged || reply.entries.len() < claimed) && !probe::planted(Bug::DamageIsAbsence);
         let restarted = witness.incarnation != seat.incarnation && !probe::planted(Bug::DoubtfulIsSure);
-        if damaged || restarted { Self::Doubtful(reply) } else { Self::Sure(reply) }
+        if reply.damaged || restarted { Self::Doubtful(reply) } else { Self::Sure(reply) }
     }
 
     /// Whether this says more than `earlier`, from the same seat.
@@ -60,10 +60,16 @@ impl Testimony {
         let weight = |testimony: &Self| match testimony {
             Self::Silent => 0,
             Self::Gone => 1,
-            Self::Doubtful(_) => 2,
-            Self::Sure(_) | Self::Empty => 3,
+            Self::Doubtful(reply) if reply.damaged => 2,
+            Self::Doubtful(_) => 3,
+            Self::Sure(_) | Self::Empty => 4,
         };
         weight(self) > weight(earlier)
+    }
+
+    /// Whether the seat is known to have lost something. Qa such seats could hide a confirmed entry.
+    pub fn admits_loss(&self) -> bool {
+        *self == Self::Gone || self.reply().is_some_and(|reply| reply.damaged)
     }
 
     fn reply(&self) -> Option<&Fenced> {
@@ -90,10 +96,10 @@ fn unnamed_is_absent(replication: Replication, write_set: SeatSet, testimonies: 
     let count = |is: fn(&Testimony) -> bool| write_set.iter().filter(|&seat| is(&testimonies[seat])).count();
     let sure = count(|seat| matches!(seat, Testimony::Sure(_) | Testimony::Empty));
     let silent = count(|seat| matches!(seat, Testimony::Silent));
-    let gone = count(|seat| matches!(seat, Testimony::Gone));
+    let lossy = count(Testimony::admits_loss);
     // Either too few seats are left to have confirmed it, or all have been asked and one of the Qa
     // copies of a confirmed entry would have turned up.
-    sure >= replication.veto_quorum() || (silent == 0 && gone < replication.ack_quorum())
+    sure >= replication.veto_quorum() || (silent == 0 && lossy < replication.ack_quorum())
 }
 
 /// Walks each ledger up from its highest mark, to its first entry that no seat has.

@@ -87,9 +87,11 @@ impl Reader {
         if !payloads.is_empty() {
             self.cancel(id);
             events.push(LogEvent::Read { id, payloads });
-        } else if read.asked.contains(node) && !read.denied.contains(node) {
+        } else if !read.denied.contains(node) {
             probe::reached("reader: a holder lacked the entry");
             read.denied.push(node.clone());
+        }
+        if self.reads.get(&id).is_some_and(|read| read.asked.last() == Some(node)) {
             self.reschedule(id, Time::default());
         }
     }
@@ -149,9 +151,9 @@ impl Reader {
                 names.join(", ")
             );
             events.push(LogEvent::Unreadable { id, reason });
+            read.denied.clear();
         }
         read.asked.clear();
-        read.denied.clear();
         RETRY_AFTER
     }
 

@@ -100,10 +100,10 @@ impl Recovery {
         seats.filter_map(|(index, seat)| Some((index, seat.clone()?))).collect()
     }
 
-    pub fn gone_seats(&self) -> impl Iterator<Item = &Seat> {
-        let gone =
-            self.generation.seats.iter().zip(&self.testimonies).filter(|(_, said)| **said == Testimony::Gone);
-        gone.filter_map(|(seat, _)| seat.as_ref())
+    pub fn lossy_seats(&self) -> impl Iterator<Item = &Seat> {
+        let lossy =
+            self.generation.seats.iter().zip(&self.testimonies).filter(|(_, said)| said.admits_loss());
+        lossy.filter_map(|(seat, _)| seat.as_ref())
     }
 
     pub fn is_decided(&self) -> bool {

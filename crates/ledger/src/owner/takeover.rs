@@ -41,6 +41,7 @@ struct Recovering {
     later: Option<GenerationId>,
     /// The read of the record that will tell which.
     recheck: Option<MetaId>,
+    recheck_at: Time,
 }
 
 /// The closed generations, which are read while the seats are fenced.
@@ -85,7 +86,8 @@ impl Takeover {
             recovery.flush(env);
         }
         if recovering.later.is_some() {
-            if recovering.recheck.is_none() {
+            if recovering.recheck.is_none() && recovering.recheck_at <= env.now.time {
+                recovering.recheck_at = env.now.time + RETRY_AFTER;
                 recovering.recheck = Some(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
             }
         } else if let Earlier::Read(earlier) = &mut recovering.earlier
@@ -166,7 +168,7 @@ impl Takeover {
         let generation = recovery.fence().generation;
         let silent: Vec<_> = recovery.silent_seats().into_iter().map(|(_, seat)| seat.node).collect();
         if silent.is_empty() {
-            let gone: Vec<_> = recovery.gone_seats().map(|seat| seat.node.as_str()).collect();
+            let gone: Vec<_> = recovery.lossy_seats().map(|seat| seat.node.as_str()).collect();
             let gone = gone.join(" and ");
             format!(
                 "confirmed messages of generation {generation} may have been lost with the disks of {gone}"
@@ -187,7 +189,7 @@ impl Recovering {
             Box::new(Recovery::new(Fence { shard, epoch: claim.value.epoch, generation: open.id }, open, env))
         });
         let earlier = if recovery.is_some() { Earlier::Due(env.now.time) } else { Earlier::Read(Vec::new()) };
-        Self { claim, recovery, earlier, later: None, recheck: None }
+        Self { claim, recovery, earlier, later: None, recheck: None, recheck_at: env.now.time }
     }
 
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, env: &Env) -> Result<(), Loss> {

@@ -47,8 +47,8 @@ struct SeatProgress {
     /// The node's connection on which everything before `unsent` went out.
     connection: u64,
     unsent: Ticket,
-    /// The end of each append that awaits its reply, and when it left.
-    unanswered: VecDeque<(Ticket, Time)>,
+    /// Each append that awaits its reply, and when it left.
+    unanswered: VecDeque<(Range<Ticket>, Time)>,
     /// It may lack confirmed entries. Only closing the generation lets it fetch them.
     has_holes: bool,
     /// It refused entries, and gets no more before the next heartbeat.
@@ -181,7 +181,7 @@ impl Writer {
             }
             self.progress[seat].unsent = append.tickets.end;
             if wanted {
-                self.progress[seat].unanswered.push_back((append.tickets.end, now));
+                self.progress[seat].unanswered.push_back((append.tickets.clone(), now));
                 node.outgoing.appends.push(append);
             }
         }
@@ -190,8 +190,8 @@ impl Writer {
     /// Forgets what is on its way to the seat.
     fn send_again(&mut self, seat: usize) {
         let progress = &mut self.progress[seat];
-        progress.has_holes |= !progress.unanswered.is_empty();
-        progress.unanswered.clear();
+        progress.has_holes |=
+            progress.unanswered.drain(..).any(|(tickets, _)| tickets.start < self.first_pending);
         progress.unsent = progress.unsent.min(self.first_pending);
     }
 
@@ -218,7 +218,7 @@ impl Writer {
     /// The seat has synced its share of these tickets.
     pub fn on_taken(&mut self, seat: usize, tickets: Range<Ticket>) {
         let unanswered = &mut self.progress[seat].unanswered;
-        if let Some(index) = unanswered.iter().position(|&(end, _)| end == tickets.end) {
+        if let Some(index) = unanswered.iter().position(|(sent, _)| *sent == tickets) {
             unanswered.remove(index);
         }
         let (start, end) = (self.index_of(tickets.start), self.index_of(tickets.end));

@@ -186,7 +186,13 @@ impl Lane {
         };
         match takeover.on_meta(id, reply, &mut self.env) {
             Ok(Progress::Pending) => {}
-            Ok(Progress::Claimed(record)) => self.directory.set_shard(shard, record, self.env.now.time),
+            Ok(Progress::Claimed(record)) => {
+                // The watch may have shown a rival's claim while the reply to this one was on its way.
+                let known = self.directory.shard(shard).map(|known| &known.record);
+                let newest =
+                    known.filter(|known| known.revision > record.revision).cloned().unwrap_or(record);
+                self.on_shard_record(shard, newest, clients);
+            }
             Ok(Progress::Opened(mut log)) => {
                 let epoch = log.record().value.epoch;
                 let cx =
