@@ -35,12 +35,12 @@ pub fn extra_holders(
     let mut extra_holders: Vec<Holder> = Vec::new();
     for recovered in recovered {
         let write_set = recovered.write_set(replication);
-        let lacking =
-            replication.ack_quorum().saturating_sub(write_set.and(recovered.held_by.or(copied)).len());
-        let mut outsiders =
-            done_by.iter().filter(|holder| !seat_of(holder).is_some_and(|seat| write_set.contains(seat)));
-        for _ in 0..lacking {
-            let substitute = outsiders.next()?;
+        let seated = write_set.and(recovered.held_by.or(copied)).iter();
+        // Nodes are counted, not disks: one that has been emptied since it answered has one copy, not two.
+        let mut nodes: Vec<_> = seated.filter_map(|seat| Some(&seats[seat].as_ref()?.node)).collect();
+        while nodes.len() < replication.ack_quorum() {
+            let substitute = done_by.iter().find(|holder| !nodes.contains(&&holder.node))?;
+            nodes.push(&substitute.node);
             if !extra_holders.contains(substitute) {
                 probe::reached("recovery: a substitute took a copy");
                 extra_holders.push(substitute.clone());

@@ -1,0 +1,28 @@
+//! An exhaustive check of write, roll, fence, recover and close, at small sizes.
+//!
+//! The model follows one generation from its opening to its close, by a roll or by a recovery. The next
+//! generation starts from nothing, so what holds for one holds for the chain. Every rule that weighs
+//! replies is the one that ships (`rules`); the model supplies only the world around them (`steps`)
+//! and the promises (`invariants`).
+//!
+//! The world is harsher than the real one:
+//!
+//! - There is no network. Whatever was once sent may take effect at any later time, again, or never.
+//! - Any node may restart, and any number of brokers may claim the shard, any number of times.
+//! - One node is *bad*. It may be rolled back, emptied, damaged, or declared lost while it still runs,
+//!   and its copies never count as surviving. Every node has a turn at being the bad one.
+
+mod bits;
+mod flaw;
+mod invariants;
+mod merge;
+mod rules;
+mod search;
+mod shape;
+mod state;
+mod steps;
+
+pub use flaw::Flaw;
+pub use invariants::Violation;
+pub use search::{Counterexample, check};
+pub use shape::Shape;
