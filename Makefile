@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs.
 
-.PHONY: build test lint tools
+.PHONY: build test demo lint tools
 
 ## Build target/release/ledgerline.
 build: tools
@@ -10,6 +10,10 @@ build: tools
 test: tools
 	scripts/provide java
 	cargo test --workspace --locked --no-fail-fast
+
+## Run a small Harbormesh on this machine, and kill a broker half-way.
+demo: build
+	@scripts/demo
 
 ## Check the formatting, and deny every clippy warning.
 lint: tools
