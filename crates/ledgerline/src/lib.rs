@@ -4,7 +4,7 @@ mod broker;
 pub mod cluster;
 mod meta;
 mod process;
-pub mod settings;
+mod settings;
 mod storage;
 
 use std::process::ExitCode;

@@ -14,13 +14,6 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(10);
 
 pub fn run(selection: &Selection) -> Result<()> {
-    let stopped = stop(selection, Signal::TERM)?;
-    println!("Stopped {stopped} node(s)");
-    Ok(())
-}
-
-/// Sends `signal`, and kills the nodes that outlast it. Returns how many had been running.
-pub fn stop(selection: &Selection, signal: Signal) -> Result<usize> {
     let manifest = Manifest::read(&selection.dir)?;
     let nodes = selection.nodes(&manifest)?;
     let mut stopped = 0;
@@ -28,11 +21,12 @@ pub fn stop(selection: &Selection, signal: Signal) -> Result<usize> {
         let of_role = nodes.iter().filter(|node| node.role == role);
         let daemons = of_role.map(|node| Daemon::new(&selection.dir, node));
         let running: Vec<_> = daemons.filter(|daemon| daemon.pid().is_some()).collect();
-        let gone = obeyed(&running, signal)? || obeyed(&running, Signal::KILL)?;
+        let gone = obeyed(&running, Signal::TERM)? || obeyed(&running, Signal::KILL)?;
         ensure!(gone, "a {} node outlived SIGKILL; its disk may be hung", role.name());
         stopped += running.len();
     }
-    Ok(stopped)
+    println!("Stopped {stopped} node(s)");
+    Ok(())
 }
 
 fn obeyed(daemons: &[Daemon], signal: Signal) -> Result<bool> {

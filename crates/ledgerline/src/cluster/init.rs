@@ -13,7 +13,7 @@ use toml::{Table, Value};
 
 use super::layout::{Layout, MOST_BROKER_THREADS, Place};
 use super::manifest::{Manifest, Node, Role};
-use crate::settings::Setting;
+use crate::settings::{Setting, interpret};
 
 const LOOPBACK: &str = "127.0.0.1";
 const DEFAULT_NODES_PER_ROLE: usize = 3;
@@ -70,11 +70,14 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 /// Checks everything first, so that a refusal leaves no files.
-pub fn write(args: &Args) -> Result<Manifest> {
+fn write(args: &Args) -> Result<Manifest> {
     let dir = std::path::absolute(&args.dir)?;
     let layout = args.layout()?;
     args.check_quorums(&layout)?;
     let configs: Vec<_> = layout.places.iter().map(|place| args.config(&dir, &layout, place)).collect();
+    for (place, config) in layout.places.iter().zip(&configs) {
+        check_keys(place.role, config.clone()).with_context(|| format!("in --set {}", place.role.name()))?;
+    }
     check_same_cluster(&dir, &layout, &configs)?;
 
     let mut nodes = Vec::new();
@@ -89,6 +92,14 @@ pub fn write(args: &Args) -> Result<Manifest> {
     let manifest = Manifest { system: "ledgerline".into(), service_url: layout.service_url(), nodes };
     manifest.write(&dir)?;
     Ok(manifest)
+}
+
+fn check_keys(role: Role, config: Table) -> Result<()> {
+    match role {
+        Role::Meta => interpret::<metadata::member::Config>(config).map(drop),
+        Role::Storage => interpret::<storage::Config>(config).map(drop),
+        Role::Broker => interpret::<broker::Config>(config).map(drop),
+    }
 }
 
 /// Running `init` again may add nodes or change their tuning. Other etcd members, or other quorums,
@@ -246,6 +257,14 @@ mod tests {
         let manifest = init(dir.path(), &format!("--storage 3 --hosts {}", hosts.display())).unwrap();
         let places = manifest.nodes.iter().map(|node| (node.host.as_deref().unwrap(), node.ports[0]));
         assert!(places.eq([("a", 7000), ("a", 7010), ("b", 7000), ("a", 7020), ("c", 7000)]));
+    }
+
+    #[test]
+    fn a_misspelt_key_is_refused_before_anything_is_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let refusal = init(dir.path(), "--set storage:tuning.jornal_bytes=1").err().unwrap();
+        assert!(format!("{refusal:#}").contains("`jornal_bytes`"));
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! `ledgerline cluster`: a whole cluster, described by the manifest in one directory.
 
 mod daemon;
-pub mod down;
-pub mod init;
+mod down;
+mod init;
 mod layout;
 pub mod manifest;
 mod status;
-pub mod up;
+mod up;
 
 use std::path::PathBuf;
 
@@ -40,10 +40,10 @@ pub fn run(command: Command) -> Result<()> {
 pub struct Selection {
     /// The directory that `cluster init` wrote.
     #[arg(long)]
-    pub dir: PathBuf,
+    dir: PathBuf,
     /// Node names such as `broker-0`, roles, or hosts of a `--hosts` file. All nodes if none.
     #[arg(value_name = "NODE")]
-    pub names: Vec<String>,
+    names: Vec<String>,
 }
 
 impl Selection {

@@ -220,7 +220,7 @@ fn lock(data_dir: &Path) -> io::Result<File> {
     fs::create_dir_all(data_dir)?;
     let folder = File::open(data_dir)?;
     flock(&folder, FlockOperation::NonBlockingLockExclusive)
-        .map_err(|_| io::Error::other("another process uses it; give each member its own"))?;
+        .map_err(|_| io::Error::other("it is in use by another process; give each member its own"))?;
     Ok(folder)
 }
 
