@@ -1,0 +1,175 @@
+//! A cluster of real processes, run from its manifest, and the faults that can befall its nodes.
+//!
+//! Wherever a method takes `nodes`, that is a node's name or a role.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use ledgerline::cluster::manifest::{Manifest, Node, Role};
+use rustix::process::Signal;
+
+use super::process::Process;
+use super::slot::Slot;
+use super::{eventually, ledgerline, succeed};
+
+const LOG_LINES_SHOWN: usize = 25;
+
+/// So small that a test's few megabytes reach the generation files, and not only the journal.
+const SMALL_STORAGE: &str =
+    "--set storage:tuning.journal_bytes=4194304 --set storage:tuning.buffer_bytes=524288";
+
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub manifest: Manifest,
+    running: BTreeMap<String, Process>,
+    _slot: Slot,
+}
+
+impl Cluster {
+    /// Starts a cluster. `shape` holds the flags for `ledgerline cluster init`.
+    pub fn up(shape: &str) -> Self {
+        let mut cluster = Self::init(shape);
+        cluster.start_all();
+        cluster
+    }
+
+    /// Lays a cluster out, and starts nothing.
+    pub fn init(shape: &str) -> Self {
+        let slot = Slot::acquire();
+        let test = std::thread::current().name().unwrap().replace("scenarios::", "").replace("::", ".");
+        let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(test);
+        let _ = fs::remove_dir_all(&dir);
+        let mut init = ledgerline();
+        init.args(["cluster", "init", "--base-port", &slot.base_port.to_string(), "--dir"]).arg(&dir);
+        succeed(init.args(SMALL_STORAGE.split(' ')).args(shape.split_whitespace()));
+        Self { manifest: Manifest::read(&dir).unwrap(), dir, running: BTreeMap::new(), _slot: slot }
+    }
+
+    pub fn nodes(&self, nodes: &str) -> Vec<Node> {
+        let found: Vec<_> =
+            self.manifest.nodes.iter().filter(|node| node.answers_to(nodes)).cloned().collect();
+        assert!(!found.is_empty(), "the cluster has no {nodes}");
+        found
+    }
+
+    pub fn node(&self, name: &str) -> Node {
+        self.nodes(name).remove(0)
+    }
+
+    pub fn start_all(&mut self) {
+        Role::START_ORDER.iter().for_each(|role| self.start(role.name()));
+    }
+
+    /// Starts nodes and waits until they are ready.
+    pub fn start(&mut self, nodes: &str) {
+        self.launch(nodes);
+        self.await_ready(nodes);
+    }
+
+    /// Starts nodes without waiting.
+    pub fn launch(&mut self, nodes: &str) {
+        for node in self.nodes(nodes) {
+            assert!(!self.running.contains_key(&node.name), "{} runs already", node.name);
+            let process = Process::spawn(&mut command_of(&node), &self.log_file(&node.name));
+            self.running.insert(node.name, process);
+        }
+    }
+
+    pub fn await_ready(&mut self, nodes: &str) {
+        for node in self.nodes(nodes) {
+            eventually(&format!("{} is ready", node.name), || {
+                self.assert_no_node_ended();
+                node.is_ready()
+            });
+        }
+    }
+
+    /// SIGKILL, to all of them at the same moment.
+    pub fn kill(&mut self, nodes: &str) {
+        self.assert_no_node_ended();
+        self.signal(nodes, Signal::KILL);
+        self.nodes(nodes).iter().for_each(|node| drop(self.running.remove(&node.name)));
+    }
+
+    pub fn kill_all(&mut self) {
+        self.assert_no_node_ended();
+        self.running.values().for_each(|process| process.signal(Signal::KILL));
+        self.running.clear();
+    }
+
+    pub fn restart(&mut self, nodes: &str) {
+        self.kill(nodes);
+        self.start(nodes);
+    }
+
+    pub fn pause(&self, nodes: &str) {
+        self.signal(nodes, Signal::STOP);
+    }
+
+    pub fn resume(&self, nodes: &str) {
+        self.signal(nodes, Signal::CONT);
+    }
+
+    fn signal(&self, nodes: &str, signal: Signal) {
+        let processes = self.nodes(nodes).into_iter().filter_map(|node| self.running.get(&node.name));
+        processes.for_each(|process| process.signal(signal));
+    }
+
+    /// Runs a node's command with more flags, beside the cluster. It must refuse to run; returns why.
+    pub fn refusal_of(&self, name: &str, flags: &[&str]) -> String {
+        let log = self.dir.join("refused.log");
+        let _ = fs::remove_file(&log);
+        let mut process = Process::spawn(command_of(&self.node(name)).args(flags), &log);
+        eventually(&format!("{name} refuses {flags:?}"), || process.exit_status().is_some());
+        assert_eq!(
+            process.exit_status().unwrap().code(),
+            Some(1),
+            "a refusal is neither a crash nor a success"
+        );
+        fs::read_to_string(log).unwrap()
+    }
+
+    fn log_file(&self, name: &str) -> PathBuf {
+        self.dir.join(format!("{name}.log"))
+    }
+
+    fn assert_no_node_ended(&mut self) {
+        for (name, process) in &mut self.running {
+            assert_eq!(process.exit_status(), None, "{name} ended by itself");
+        }
+    }
+
+    fn show_logs(&self) {
+        for name in self.manifest.nodes.iter().map(|node| node.name.as_str()).chain(["java"]) {
+            let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
+            println!("──── the end of {}\n{tail}", self.log_file(name).display());
+        }
+    }
+}
+
+/// A failed test keeps its logs and data. A node that ended unasked fails a test that saw nothing else wrong.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let ended =
+            self.running.iter_mut().find_map(|(name, node)| Some((name.clone(), node.exit_status()?)));
+        self.running.clear();
+        if ended.is_none() && !std::thread::panicking() {
+            return fs::remove_dir_all(&self.dir).unwrap();
+        }
+        self.show_logs();
+        if let Some((name, status)) = ended {
+            println!("{name} ended by itself: {status}");
+            assert!(std::thread::panicking(), "{name} ended by itself");
+        }
+    }
+}
+
+fn command_of(node: &Node) -> Command {
+    let mut command = Command::new(&node.command[0]);
+    command.args(&node.command[1..]);
+    command
+}

@@ -1,0 +1,93 @@
+//! One socket to a broker, for sending what no stock client would.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use pulsar_wire::{
+    Body, Command, Connect, DEFAULT_MAX_FRAME, Metadata, PROTOCOL_VERSION, Producer, SendMessage, decode,
+    encode,
+};
+
+use super::PATIENCE;
+
+pub struct RawClient {
+    socket: TcpStream,
+    input: Vec<u8>,
+}
+
+impl RawClient {
+    /// A socket on which nothing has been said.
+    pub fn open(port: u16) -> Self {
+        let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self { socket, input: Vec::new() }
+    }
+
+    pub fn connect(port: u16) -> Self {
+        let mut client = Self::open(port);
+        let reply = client.ask(Connect { protocol_version: PROTOCOL_VERSION, ..Default::default() });
+        assert!(matches!(reply, Command::Connected(_)), "{reply:?}");
+        client
+    }
+
+    /// Attaches producer 0. Returns the last sequence id that is stored under its name.
+    pub fn attach_producer(&mut self, topic: &str) -> i64 {
+        let producer =
+            Producer { topic: topic.into(), producer_name: Some("raw".into()), ..Default::default() };
+        match self.ask(producer) {
+            Command::ProducerSuccess(success) => success.last_sequence_id,
+            refusal => panic!("{refusal:?}"),
+        }
+    }
+
+    /// The frame with which producer 0 publishes a message.
+    pub fn send_frame(sequence_id: u64) -> Vec<u8> {
+        let metadata = Metadata { producer_name: "raw", sequence_id, ..Default::default() };
+        let send = SendMessage { sequence_id, ..Default::default() };
+        let mut frame = Vec::new();
+        encode(&send.into(), Some(&Body::compose(&metadata, b"forty containers")), &mut frame);
+        frame
+    }
+
+    #[track_caller]
+    pub fn publish(&mut self, sequence_id: u64) {
+        self.write(&Self::send_frame(sequence_id));
+        let reply = self.next();
+        assert!(
+            matches!(&reply, Some(Command::SendReceipt(it)) if it.sequence_id == sequence_id),
+            "{reply:?}"
+        );
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, request: impl Into<Command>) -> Command {
+        let mut frame = Vec::new();
+        encode(&request.into(), None, &mut frame);
+        self.write(&frame);
+        self.next().expect("the broker hung up")
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) {
+        self.socket.write_all(bytes).unwrap();
+    }
+
+    /// The next command other than a ping, or `None` if the broker hangs up.
+    pub fn next(&mut self) -> Option<Command> {
+        loop {
+            if let Some((frame, size)) = decode(&self.input, DEFAULT_MAX_FRAME).unwrap() {
+                self.input.drain(..size);
+                match frame.command {
+                    Command::Ping => continue,
+                    command => return Some(command),
+                }
+            }
+            let mut buffer = [0; 4096];
+            match self.socket.read(&mut buffer) {
+                Ok(0) => return None,
+                Ok(size) => self.input.extend(&buffer[..size]),
+                Err(error) if error.kind() == ErrorKind::ConnectionReset => return None,
+                Err(error) => panic!("the broker neither answered nor hung up: {error}"),
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+import java.util.List;
+import org.apache.pulsar.client.api.*;
+
+/** What a topic's next owner must know. The harness kills every broker between the two methods. */
+final class Handover extends Scenarios {
+    private final String deduplicated = freshTopic(), acked = freshTopic(), sought = freshTopic(), unsubscribed = freshTopic();
+    private MessageId last;
+
+    Handover(PulsarClient client) {
+        super(client);
+    }
+
+    void before() throws Exception {
+        try (var producer = producer(deduplicated).producerName("crane").create()) {
+            last = publish(producer, range(0, 10)).get(9);
+        }
+        for (String topic : List.of(acked, sought, unsubscribed)) {
+            publish(topic, range(0, 5));
+        }
+        try (var consumer = consumer(acked, SubscriptionType.Shared).subscribe()) {
+            var messages = expect(consumer, range(0, 5));
+            consumer.acknowledge(messages.get(1));
+            consumer.acknowledge(messages.get(3));
+        }
+        try (var consumer = consumer(sought, SubscriptionType.Exclusive).subscribe()) {
+            var messages = expect(consumer, range(0, 5));
+            consumer.acknowledgeCumulative(messages.get(4));
+            consumer.seek(messages.get(2).getMessageId());
+        }
+        var consumer = consumer(unsubscribed, SubscriptionType.Exclusive).subscribe();
+        consumer.acknowledgeCumulative(expect(consumer, range(0, 5)).get(4));
+        consumer.unsubscribe();
+    }
+
+    void after() throws Exception {
+        try (var reader = reader(deduplicated, MessageId.earliest).create()) {
+            Check.equal(0, last.compareTo(reader.getLastMessageIds().get(0)));
+        }
+        try (var producer = producer(deduplicated).producerName("crane").create()) {
+            Check.equal(9L, producer.getLastSequenceId());
+            for (int number : range(5, 15)) {
+                MessageId id = producer.newMessage().sequenceId(number).value(payload(number)).send();
+                Check.that(number < 10 || id.compareTo(last) > 0, id + " does not follow " + last);
+            }
+        }
+        expectUnacked(deduplicated, range(0, 15));
+        expectUnacked(acked, List.of(0, 2, 4));
+        expectUnacked(sought, range(2, 5));
+        expectUnacked(unsubscribed, range(0, 5));
+    }
+}

@@ -1,0 +1,57 @@
+//! The commands that people type.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use crate::harness::{Cluster, assert_mentions, ledgerline, succeed};
+
+fn cluster_command(verb: &str, dir: &Path) -> Command {
+    let mut command = ledgerline();
+    command.args(["cluster", verb, "--dir"]).arg(dir);
+    command
+}
+
+/// `cluster up` detaches its nodes from the test. This stops them when the test ends, in whatever way.
+struct Janitor(Child);
+
+impl Janitor {
+    fn new(dir: &Path) -> Self {
+        use std::os::unix::process::CommandExt;
+        let mut shell = Command::new("sh");
+        shell
+            .args(["-c", r#"read _; "$0" cluster down --dir "$1""#])
+            .arg(ledgerline().get_program())
+            .arg(dir);
+        Self(shell.process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for Janitor {
+    fn drop(&mut self) {
+        // Waiting closes its input first.
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn up_status_and_down_run_a_cluster() {
+    let cluster = Cluster::init("--meta 3 --storage 3 --brokers 2");
+    let _janitor = Janitor::new(&cluster.dir);
+    let command = |verb| cluster_command(verb, &cluster.dir);
+
+    assert_mentions(&succeed(&mut command("up")), &[&cluster.manifest.service_url]);
+    succeed(&mut command("status"));
+    for node in &cluster.manifest.nodes {
+        assert_mentions(&node.metrics().unwrap(), &["# TYPE"]);
+    }
+
+    assert_mentions(&succeed(command("down").arg("broker-1")), &["Stopped 1 "]);
+    assert!(!command("status").output().unwrap().status.success());
+    succeed(command("up").arg("broker-1"));
+    succeed(&mut command("status"));
+
+    assert_mentions(&succeed(&mut command("down")), &["Stopped 8 "]);
+    for port in cluster.manifest.nodes.iter().flat_map(|node| node.ports.clone()) {
+        assert!(std::net::TcpStream::connect(("127.0.0.1", port)).is_err(), "port {port} is still served");
+    }
+}
