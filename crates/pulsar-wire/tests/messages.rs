@@ -1,0 +1,93 @@
+//! Metadata, batches, keys and topic names.
+
+use pulsar_wire::*;
+
+#[test]
+fn every_field_of_the_metadata_survives() {
+    let metadata = Metadata {
+        producer_name: "p",
+        sequence_id: u64::MAX,
+        highest_sequence_id: 2,
+        publish_time: 3,
+        batch_size: Some(4),
+        partition_key: Some(b"partition"),
+        partition_key_is_base64: true,
+        ordering_key: Some(b"ordering"),
+        deliver_at: Some(-5),
+        chunk: Some(Chunk { uuid: b"uuid", index: 0, count: 2 }),
+        compression: 6,
+        uncompressed_size: 7,
+        marker_type: Some(8),
+        in_transaction: true,
+    };
+    let body = Body::compose(&metadata, b"payload");
+    assert_eq!((body.metadata(), body.payload()), (Ok(metadata), Ok(&b"payload"[..])));
+    assert_eq!(metadata.routing_key(), Some(&b"ordering"[..]));
+}
+
+#[test]
+fn a_batch_size_that_would_upset_permits_is_refused() {
+    for size in [0, u32::MAX] {
+        assert!(
+            Body::compose(&Metadata { batch_size: Some(size), ..Metadata::default() }, b"")
+                .metadata()
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn a_batch_gives_back_its_messages_and_a_short_one_an_error() {
+    let (messages, mut batch): ([&[u8]; 3], _) = ([b"one", b"", b"three"], Vec::new());
+    messages.iter().for_each(|message| append_to_batch(message, &mut batch));
+    assert_eq!(Vec::from_iter(BatchEntries::new(&batch)), messages.map(Ok));
+    assert!(BatchEntries::new(&batch[..batch.len() - 1]).last().unwrap().is_err());
+}
+
+#[test]
+fn keys_hash_as_in_the_java_client() {
+    let hashes = ["", "a", "hello", "freight-42"].map(|key| key_hash(key.as_bytes()));
+    assert_eq!(hashes, [0, 1_009_084_850, 613_153_351, 210_512_888]);
+}
+
+#[test]
+fn every_spelling_of_a_topic_is_the_same_name() {
+    for spelling in ["orders", "public/default/orders", "persistent://public/default/orders"] {
+        let name = TopicName::parse(spelling).unwrap();
+        assert_eq!(name.as_str(), "persistent://public/default/orders");
+        assert_eq!(
+            (name.tenant(), name.namespace(), name.local_name()),
+            ("public", "public/default", "orders")
+        );
+    }
+}
+
+#[test]
+fn invalid_names_are_refused() {
+    let long = "x".repeat(1020);
+    for name in [
+        "",
+        "a/b",
+        "a/b/",
+        "/b/c",
+        "a/b/c/d",
+        "a b/c/d",
+        "non-persistent://a/b/c",
+        "persistent://",
+        " x",
+        "x\ny",
+        &long,
+    ] {
+        assert!(TopicName::parse(name).is_err(), "{name:?}");
+    }
+}
+
+#[test]
+fn only_a_plain_number_makes_a_partition() {
+    let parent = TopicName::parse("t").unwrap();
+    let partition = parent.partition(12).unwrap();
+    assert_eq!((partition.partition_index(), partition.parent()), (Some(12), Some(parent)));
+    for suffix in ["", "01", "+1", "-1", "1x", "99999999999"] {
+        assert_eq!(TopicName::parse(&format!("t-partition-{suffix}")).unwrap().partition_index(), None);
+    }
+}
