@@ -14,6 +14,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Space {
+    /// Less what the journal may grow to.
     capacity: u64,
     reserve: u64,
     status: Status,
@@ -25,7 +26,7 @@ pub(crate) struct Space {
 impl Space {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            capacity: settings.capacity_bytes.unwrap_or(u64::MAX),
+            capacity: settings.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(settings.journal_bytes),
             reserve: settings.reserve_bytes,
             status: Status::default(),
             next_measurement: None,
@@ -46,7 +47,7 @@ impl Space {
         self.next_measurement.take_if(|due| *due <= now).is_some()
     }
 
-    /// The file system has `free` bytes left, and the node holds `used`.
+    /// The file system has `free` bytes left, and the generations take `used`.
     pub fn measured(&mut self, now: Time, free: u64, used: u64) {
         self.next_measurement = Some(now + INTERVAL);
         // By then a retry would have failed again.

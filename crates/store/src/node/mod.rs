@@ -215,7 +215,7 @@ impl Node {
 
     fn measured(&mut self, free_bytes: u64) {
         let buffered = self.buffers.bytes();
-        let used = self.archive.stored_bytes() + self.journal.file_bytes() + buffered;
+        let used = self.archive.stored_bytes() + buffered;
         self.space.measured(self.now, free_bytes.saturating_sub(buffered), used);
     }
 

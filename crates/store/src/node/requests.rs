@@ -88,7 +88,7 @@ impl Node {
             self.journal.record(key, &entries, marks);
         }
         let bytes = entries.iter().map(|entry| entry.payload.bytes.len() as u64).sum();
-        self.space.consume(bytes);
+        self.space.consume(entries.iter().map(buffer::cost).sum());
         let buffer = self.buffers.insert(&self.archive, key, entries, marks, self.journal.pin());
         if has_entries {
             buffer.last_batch = self.journal.wanted();

@@ -1,0 +1,114 @@
+//! A damaged disk costs the damaged entries, and never a start or a right answer.
+
+use ledger::{ClusterId, DiskId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use store::{Chore, Disk, OpenError, Setup};
+
+use crate::rig::{KEY, Rig, entries, entry, key, setup};
+
+#[test]
+fn flipped_bytes_anywhere_never_stop_a_start_or_change_an_answer() {
+    let mut original = Rig::new();
+    for first in (0..300).step_by(10) {
+        (1..4).for_each(|ledger| {
+            original.append(KEY, entries(KEY, ledger, first..first + 10), vec![]).unwrap()
+        });
+    }
+    for seed in 0..100 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = original.disk.clone();
+        for name in disk.names("") {
+            disk.tamper(&name, |bytes| {
+                for _ in 0..8 {
+                    let place = random.random_range(0..bytes.len());
+                    bytes[place] ^= random.random_range(1..=255);
+                }
+            });
+        }
+        let mut rig = Rig::open(disk, setup(2)).unwrap();
+        assert_eq!(rig.node.seat().disk, original.node.seat().disk, "seed {seed}");
+        for ledger in 1..4 {
+            let unreadable = rig.unreadable(KEY, ledger, 0..300);
+            let held: Vec<_> =
+                rig.held(Chore::Scrub(KEY), ledger).into_iter().flat_map(|(from, to)| from..to).collect();
+            assert!((0..300).all(|id| held.contains(&id) != unreadable.contains(&id)), "seed {seed}");
+            assert!(held.len() > 150, "seed {seed}: only {} entries were salvaged", held.len());
+
+            rig.chore(Chore::Store(KEY, unreadable.iter().map(|&id| entry(KEY, ledger, id)).collect()));
+            assert_eq!(rig.unreadable(KEY, ledger, 0..300), [], "seed {seed}");
+            assert_eq!(rig.held(Chore::Survey(KEY), ledger), [(0, 300)], "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_read_that_meets_damage_tells_the_next_survey() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..20);
+    rig.churn();
+    rig.disk.rot(".data", &entry(KEY, 1, 7).payload.bytes);
+    assert_eq!(rig.held(Chore::Survey(KEY), 1), [(0, 20)]);
+    assert_eq!(rig.unreadable(KEY, 1, 0..20), [7]);
+    assert_eq!(rig.held(Chore::Survey(KEY), 1), [(0, 7), (8, 20)]);
+}
+
+#[test]
+fn a_lost_index_file_is_rebuilt_from_the_generation_itself() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..100);
+    rig.churn();
+    rig.disk.remove(&format!("{KEY}.index")).unwrap();
+    let mut rig = rig.after_kill();
+    assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
+    assert_eq!(rig.held(Chore::Survey(KEY), 1), [(0, 100)]);
+    assert_eq!(rig.disk.names(&format!("{KEY}.index")).len(), 1);
+}
+
+#[test]
+fn a_file_under_another_generations_name_yields_nothing() {
+    let (mut rig, other) = (Rig::new(), key(1, 2));
+    rig.fill(KEY, 1, 0..20);
+    rig.churn();
+    for kind in ["data", "index"] {
+        rig.disk.rename(&format!("{KEY}.{kind}"), &format!("{other}.{kind}")).unwrap();
+    }
+    assert_eq!(rig.after_kill().unreadable(other, 1, 0..20).len(), 20);
+}
+
+#[test]
+fn a_disk_that_has_lost_its_identity_gets_a_new_one_and_keeps_its_entries() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..100);
+    rig.disk.tamper("identity", |bytes| bytes.fill(0));
+    let mut rig = rig.after_kill();
+    assert_eq!(rig.node.seat().disk, DiskId(2));
+    assert_eq!(rig.unreadable(KEY, 1, 0..100), []);
+}
+
+#[test]
+fn another_clusters_or_nodes_directory_is_refused_and_left_alone() {
+    let disk = Rig::new().disk;
+    disk.changes_left.set(Some(0));
+    let foreign = Rig::open(disk.clone(), Setup { cluster: ClusterId(2), ..setup(2) });
+    assert!(matches!(foreign, Err(OpenError::ForeignCluster { .. })));
+    let misnamed = Rig::open(disk, Setup { name: "storage-1".into(), ..setup(2) });
+    assert!(matches!(misnamed, Err(OpenError::ForeignNode { .. })));
+}
+
+#[test]
+fn a_recycled_segment_never_replays_its_earlier_life() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..400);
+    rig.chore(Chore::Drop(KEY));
+    // The dropped entries stay in the spare segments, and behind the head of the current one.
+    let mut other = 0;
+    while rig.after_kill().unreadable(KEY, 1, 0..400).len() < 400 {
+        rig.fill(key(2, 1), 1, other..other + 1);
+        other += 1;
+        assert!(other < 400, "the dropped generation keeps coming back");
+    }
+    let text = format!("<{KEY} ");
+    let is_stale = |name: &String| memchr::memmem::find(&rig.disk.contents(name), text.as_bytes()).is_some();
+    assert!(rig.disk.names("journal-").iter().any(is_stale), "the test needs stale records");
+}

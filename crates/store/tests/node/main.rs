@@ -1,0 +1,10 @@
+//! The whole node, on a disk in memory that crashes, rots and fills.
+
+mod chores;
+mod crashes;
+mod damage;
+mod disk;
+mod full;
+mod known_failures;
+mod requests;
+mod rig;
