@@ -21,6 +21,8 @@ pub struct Replica {
 struct Generations {
     fenced: GenerationId,
     newest: GenerationId,
+    /// The first to which this incarnation took an append.
+    first_served: Option<GenerationId>,
 }
 
 impl Replica {
@@ -45,7 +47,14 @@ impl Replica {
             return Err(Refusal::WrongIncarnation);
         }
         generations.newest = generations.newest.max(generation);
+        generations.first_served.get_or_insert(generation);
         Ok(())
+    }
+
+    /// Whether the generation is known to have been opened after this process started.
+    pub fn postdates_start(&self, shard: ShardId, generation: GenerationId) -> bool {
+        let first_served = self.shards.get(&shard).and_then(|generations| generations.first_served);
+        first_served.is_some_and(|first| first <= generation)
     }
 
     /// Returns the shard's newest generation of which there is any trace.

@@ -55,7 +55,7 @@ impl Answer {
 pub(crate) struct Tail {
     marks: BTreeMap<LedgerId, Extent>,
     entries: BTreeMap<(LedgerId, EntryId), Entry>,
-    is_damaged: bool,
+    pub is_damaged: bool,
 }
 
 impl Tail {

@@ -102,7 +102,10 @@ impl Node {
         let newest = self.replica.fence(fence.shard, fence.generation);
         let key = Key { shard: fence.shard, generation: fence.generation };
         let buffer = self.buffers.get(key);
-        let tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
+        let mut tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
+        // Nothing says whose entries a gap in the journal held.
+        tail.is_damaged =
+            self.stats.journal_gaps > 0 && !self.replica.postdates_start(key.shard, key.generation);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
             Output::Reply(from, Reply::Fenced(tail.into_reply(fence, newest)))
         } else {

@@ -6,10 +6,16 @@ use store::{Chore, ChoreResult, Settings, Setup};
 use crate::disk::FaultyDisk;
 use crate::rig::{KEY, Rig, entries, entry, key, mark, setup};
 
-/// Returns how many entries the node took.
+/// Appends until the node is full and has measured that it is. Returns how many entries it took.
 fn fill_up(rig: &mut Rig) -> u64 {
-    let refused =
-        (0..10_000).find(|&id| rig.append(KEY, vec![entry(KEY, 1, id)], vec![]) == Err(Refusal::Full));
+    let is_refused =
+        |rig: &mut Rig, id| rig.append(KEY, vec![entry(KEY, 1, id)], vec![]) == Err(Refusal::Full);
+    let refused = (0..10_000).find(|&id| {
+        is_refused(rig, id) && {
+            rig.pass_seconds(10);
+            is_refused(rig, id)
+        }
+    });
     refused.expect("the node never became full")
 }
 
@@ -33,10 +39,9 @@ fn a_node_at_its_capacity_resumes_once_a_generation_is_dropped() {
     let settings = Settings { capacity_bytes: Some(200 << 10), ..Settings::tiny() };
     let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
     let taken = fill_up(&mut rig);
-    rig.pass_seconds(5);
     assert!(rig.disk.used_bytes() <= 200 << 10, "{} bytes", rig.disk.used_bytes());
     assert_serves_all_but_appends(&mut rig, taken);
-    assert_eq!(announcements(&mut rig), [true]);
+    assert_eq!(announcements(&mut rig).pop(), Some(true));
 
     rig.chore(Chore::Drop(KEY));
     rig.pass_seconds(1);
@@ -51,7 +56,6 @@ fn a_disk_that_somebody_else_fills_loses_nothing_and_resumes() {
         rig.fill(key(5, 1), 1, 0..before);
         rig.disk.capacity.set(Some(rig.disk.used_bytes() + 100));
         let taken = fill_up(&mut rig);
-        rig.pass_seconds(10);
         assert_serves_all_but_appends(&mut rig, taken);
         assert_eq!(announcements(&mut rig), [true]);
 

@@ -77,6 +77,9 @@ fn failure_16_replay_tells_damage_from_a_torn_tail_and_goes_on_past_it() {
         let mut rig = rig.after_kill();
         assert_eq!(rig.node.stats().journal_gaps, gaps);
         assert_eq!(rig.unreadable(KEY, 1, 0..6), [rotten]);
+        assert_eq!(rig.fence(KEY).damaged, gaps > 0);
+        rig.fill(key(1, 2), 1, 0..1);
+        assert!(!rig.fence(key(1, 2)).damaged);
     }
 }
 
