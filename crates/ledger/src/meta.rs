@@ -91,6 +91,9 @@ pub struct Retention {
     pub bytes: Option<u64>,
     /// Unacked messages go too, oldest first, when a topic holds more than this.
     pub backlog_bytes: Option<u64>,
+    /// Messages count as acked by every subscription at this age.
+    #[serde(default)]
+    pub ttl_seconds: Option<u64>,
 }
 
 /// A record that a watch has seen, in the store's order. After a broken watch, records come again.

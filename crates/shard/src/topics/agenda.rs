@@ -6,9 +6,10 @@ use std::time::Duration;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
+use super::chain::Offset;
 use super::subscription::Round;
 use super::topic::Topic;
-use super::{Context, SubscriptionKey, Topics};
+use super::{Context, Shared, SubscriptionKey, Topics};
 use crate::port::Clients;
 
 /// What a slow consumer has not taken from the tail cache is dropped after one or two of these.
@@ -105,7 +106,19 @@ impl Topics {
         let topic = &mut self.table[ledger];
         topic.awake = false;
         let (chain, tail, turns, reads) = (&topic.chain, &topic.tail, &mut self.turns, &mut self.reads);
-        let mut round = Round { ledger, chain, tail, turns, reads, cx, alarm: Time::NEVER, deliveries: 0 };
+        let expiry = topic.expiry(cx.now.wall);
+        let mut round = Round {
+            ledger,
+            chain,
+            tail,
+            expiry,
+            turns,
+            reads,
+            cx,
+            alarm: Time::NEVER,
+            deliveries: 0,
+            has_expired_any: false,
+        };
         let mut found = Vec::new();
         let mut wanted = chain.end();
         for subscription in &mut topic.subscriptions {
@@ -119,16 +132,14 @@ impl Topics {
                 }
             }
         }
-        let Round { alarm, deliveries, .. } = round;
+        let Round { alarm, deliveries, has_expired_any, .. } = round;
+        if has_expired_any {
+            self.writer.touch(topic, cx.now);
+        }
         self.load += deliveries;
         self.agenda.set_alarm(topic, alarm);
 
-        // Every entry has had this round to reach the consumers that keep up, however full the cache.
-        let cached = &mut cx.shared.stats.tail_cache_bytes;
-        topic.tail.drop_before(wanted, cached);
-        while let Some(first) = topic.tail.first().filter(|_| *cached > cx.shared.tuning.tail_cache_bytes) {
-            topic.tail.drop_before(first + 1, cached);
-        }
+        trim_tail(topic, wanted, cx.shared);
         self.agenda.watch_memory(topic, cx.now.time);
 
         for (id, offset) in found {
@@ -151,6 +162,16 @@ impl Topics {
         });
         self.agenda.sweep_at =
             if self.agenda.sweepable.is_empty() { Time::NEVER } else { cx.now.time + SWEEP_INTERVAL };
+    }
+}
+
+/// Keeps what is `wanted`, as far as the lane's cache has room. This comes after a round of dispatch,
+/// so consumers that keep up are served from memory however full the cache is.
+fn trim_tail(topic: &mut Topic, wanted: Offset, shared: &mut Shared) {
+    let cached = &mut shared.stats.tail_cache_bytes;
+    topic.tail.drop_before(wanted, cached);
+    while let Some(first) = topic.tail.first().filter(|_| *cached > shared.tuning.tail_cache_bytes) {
+        topic.tail.drop_before(first + 1, cached);
     }
 }
 

@@ -28,7 +28,10 @@ impl Topics {
         for ledger in self.table.ledgers() {
             self.drop_lost_readers(ledger, cx);
             self.forget_producers(ledger, cx);
-            if let Some(&retention) = cx.shared.retention.get(self.table[ledger].name.namespace()) {
+            let retention = cx.shared.retention.get(self.table[ledger].name.namespace()).copied();
+            self.table[ledger].ttl_seconds = retention.and_then(|retention| retention.ttl_seconds);
+            if let Some(retention) = retention {
+                self.apply_ttl(ledger, cx);
                 wants_roll |= self.apply_retention(ledger, retention, cx);
             }
         }
@@ -61,6 +64,24 @@ impl Topics {
         for id in stale.into_iter().rev() {
             names.remove(id);
             self.writer.record(ledger, &Record::Forgotten(id), cx.now);
+        }
+    }
+
+    /// Acks the ledgers that have expired whole. Dispatch sees to single entries.
+    fn apply_ttl(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let topic = &mut self.table[ledger];
+        let expiry = topic.expiry(cx.now.wall);
+        let Some(&Link { end, .. }) =
+            topic.chain.links().iter().take_while(|link| link.newest < expiry).last()
+        else {
+            return;
+        };
+        if topic.subscriptions.iter().any(|subscription| subscription.cursor.floor() < end) {
+            for subscription in &mut topic.subscriptions {
+                subscription.ack_before(end, cx.shared.tuning.unacked_entries_max);
+            }
+            self.writer.touch(topic, cx.now);
+            self.agenda.wake(topic);
         }
     }
 

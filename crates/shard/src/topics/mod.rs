@@ -159,11 +159,6 @@ impl Topics {
         self.phase.failure().into_iter().chain(self.reads.alerts())
     }
 
-    /// The first of the [alerts](Self::alerts).
-    pub fn alert(&self) -> Option<String> {
-        self.alerts().next().map(String::from)
-    }
-
     /// Runs the steps that waited for `confirmed`, which is `entry` or a barrier.
     fn pass(
         &mut self,

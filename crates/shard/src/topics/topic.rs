@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use ledger::{LedgerId, Time};
+use ledger::{LedgerId, Time, WallTime};
 use pulsar_wire::TopicName;
 use rustc_hash::FxHashMap;
 
@@ -21,6 +21,8 @@ pub struct Topic {
     /// The batch size of the last entry, which the last message id needs.
     pub last_batch_size: Option<u32>,
     pub tail: Window,
+    /// Its namespace's time to live, as of the last housekeeping.
+    pub ttl_seconds: Option<u64>,
 
     pub names: Names,
     /// The state ledger's marks account for every entry before this.
@@ -42,6 +44,11 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// What was published before this has outlived the time to live.
+    pub fn expiry(&self, now: WallTime) -> WallTime {
+        WallTime(self.ttl_seconds.map_or(0, |ttl| now.0.saturating_sub(ttl.saturating_mul(1000))))
+    }
+
     pub fn subscription(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
         let index = self.subscriptions.binary_search_by_key(&id, |subscription| subscription.id).ok()?;
         Some(&mut self.subscriptions[index])
@@ -108,6 +115,7 @@ impl Table {
             chain: Chain::default(),
             last_batch_size: None,
             tail: Window::default(),
+            ttl_seconds: None,
             names: Names::default(),
             checkpoint: 0,
             exclusive_epoch: None,

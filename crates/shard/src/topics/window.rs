@@ -14,6 +14,7 @@ use super::chain::Offset;
 #[derive(Clone, Copy, Debug)]
 pub struct Summary {
     pub batch_size: Option<u32>,
+    pub is_chunk: bool,
     pub published: WallTime,
     pub deliver_at: WallTime,
 }
@@ -22,6 +23,7 @@ impl Summary {
     pub fn of(metadata: &Metadata) -> Self {
         Self {
             batch_size: metadata.batch_size,
+            is_chunk: metadata.chunk.is_some(),
             published: WallTime(metadata.publish_time),
             deliver_at: WallTime(metadata.deliver_at.map_or(0, |time| time.max(0) as u64)),
         }

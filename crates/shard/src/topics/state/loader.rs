@@ -76,23 +76,25 @@ impl Loader {
     /// Once no read is left: the topics as the state ledger has them, and a writer to carry on with.
     pub fn finish(self, cx: &mut Context<impl Log, impl Clients>) -> Result<(Table, Writer), StateError> {
         let mut table = Table::default();
-        if self.snapshot_at.is_some() {
-            self.apply_commits(&mut table, cx.now.time)?;
-        }
+        let snapshot_bytes = match self.snapshot_at {
+            Some(_) => self.apply_commits(&mut table, cx.now.time)?,
+            None => 0,
+        };
         link_chains(&mut table, cx.log)?;
-        let gap_bytes = self.entries.values().map(Writer::cost_of).sum();
+        let gap_bytes = self.entries.values().map(Writer::cost_of).sum::<usize>() - snapshot_bytes;
         let delay = Duration::from_millis(cx.shared.tuning.ack_delay_millis);
-        let mut writer = Writer::resume(self.chain, self.snapshot_at, gap_bytes, delay);
+        let mut writer = Writer::resume(self.chain, self.snapshot_at, snapshot_bytes, gap_bytes, delay);
         writer.trim(cx.log);
         Ok((table, writer))
     }
 
-    fn apply_commits(&self, table: &mut Table, now: Time) -> Result<(), StateError> {
+    /// Returns the size of the first commit, which is the snapshot.
+    fn apply_commits(&self, table: &mut Table, now: Time) -> Result<usize, StateError> {
         let mut commit = Vec::new();
-        let mut has_snapshot = false;
+        let mut snapshot_bytes = None;
         for (index, payload) in self.entries.values().enumerate() {
             let (header, part) = Header::unwrap(payload)?;
-            if !has_snapshot && header.first != (index == 0) {
+            if snapshot_bytes.is_none() && header.first != (index == 0) {
                 return Err(StateError::NoSnapshot);
             }
             if header.first && !commit.is_empty() {
@@ -102,11 +104,11 @@ impl Loader {
             commit.extend_from_slice(part);
             if header.last {
                 Record::apply_all(&commit, table, now)?;
+                snapshot_bytes.get_or_insert(commit.len());
                 commit.clear();
-                has_snapshot = true;
             }
         }
-        has_snapshot.then_some(()).ok_or(StateError::NoSnapshot)
+        snapshot_bytes.ok_or(StateError::NoSnapshot)
     }
 }
 

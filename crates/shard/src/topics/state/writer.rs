@@ -43,8 +43,14 @@ pub struct Writer {
 
 impl Writer {
     /// Carries on from a chain that has been loaded.
-    pub fn resume(chain: Chain, snapshot_at: Option<Offset>, gap_bytes: usize, delay: Duration) -> Self {
-        Self { chain, snapshot_at, gap_bytes, delay, ..Self::default() }
+    pub fn resume(
+        chain: Chain,
+        snapshot_at: Option<Offset>,
+        snapshot_bytes: usize,
+        gap_bytes: usize,
+        delay: Duration,
+    ) -> Self {
+        Self { chain, snapshot_at, snapshot_bytes, gap_bytes, delay, ..Self::default() }
     }
 
     pub fn cost_of(entry: &Payload) -> usize {

@@ -30,12 +30,15 @@ pub struct Round<'a, 'b, L: Log, C: Clients> {
     pub ledger: LedgerId,
     pub chain: &'a Chain,
     pub tail: &'a Window,
+    /// What was published before this has outlived its time to live.
+    pub expiry: WallTime,
     pub turns: &'a mut Turns,
     pub reads: &'a mut Reads,
     pub cx: &'a mut Context<'b, L, C>,
     /// When the topic needs another round even if nothing happens.
     pub alarm: Time,
     pub deliveries: u64,
+    pub has_expired_any: bool,
 }
 
 impl Subscription {
@@ -71,7 +74,9 @@ impl Subscription {
                 return false;
             };
             self.sharing.unpark(offset);
-            self.send(taker, offset, slot, &entry, round);
+            if !self.expire(offset, &entry, round) {
+                self.send(taker, offset, slot, &entry, round);
+            }
         }
         self.sharing.stirred = false;
         true
@@ -89,6 +94,9 @@ impl Subscription {
                 return self.fetcher.request(self.id, offset..offset + self.appetite(), round);
             };
             self.next = offset + 1;
+            if self.expire(offset, &entry, round) {
+                continue;
+            }
             let slot = self.slot_of(&entry);
             if self.is_shared() && entry.summary.deliver_at > round.cx.now.wall {
                 self.sharing.delay(offset, slot, entry.summary.deliver_at);
@@ -106,6 +114,16 @@ impl Subscription {
         }
     }
 
+    /// Acks an entry instead of sending it, if it is too old.
+    fn expire(&mut self, offset: Offset, entry: &Stored, round: &mut Round<impl Log, impl Clients>) -> bool {
+        let expired = entry.summary.published < round.expiry;
+        if expired {
+            self.ack(offset, &[], round.cx.shared.tuning.unacked_entries_max);
+            round.has_expired_any = true;
+        }
+        expired
+    }
+
     fn is_clogged(&self, round: &Round<impl Log, impl Clients>) -> bool {
         let tuning = &round.cx.shared.tuning;
         self.sharing.parked() >= tuning.parked_entries_max.max(1)
@@ -115,8 +133,13 @@ impl Subscription {
     fn slot_of(&self, entry: &Stored) -> Slot {
         // Clients that declare ranges expect messages without a key in the slot of this one.
         const NO_KEY: &[u8] = b"NONE_KEY";
-        (self.kind == SubType::KeyShared)
-            .then(|| key_slot(metadata_of(&entry.body).routing_key().unwrap_or(NO_KEY)))
+        match self.kind {
+            SubType::KeyShared => Some(key_slot(metadata_of(&entry.body).routing_key().unwrap_or(NO_KEY))),
+            SubType::Shared if entry.summary.is_chunk => {
+                metadata_of(&entry.body).chunk.map(|chunk| key_slot(chunk.uuid))
+            }
+            _ => None,
+        }
     }
 
     fn appetite(&self) -> u64 {
@@ -129,19 +152,24 @@ impl Subscription {
 
     /// The consumer that should get an entry of this slot, if it can take one now.
     fn taker(&mut self, slot: Slot, round: &mut Round<impl Log, impl Clients>) -> Option<usize> {
+        let holder = self.sharing.holder(slot);
+        let taker = match (self.kind, slot, holder) {
+            (SubType::Exclusive | SubType::Failover, ..) => self.current,
+            (SubType::KeyShared, Some(slot), _) => {
+                let claims = self.consumers.iter().enumerate();
+                claims.filter_map(|(index, consumer)| Some((consumer.claim_on(slot)?, index))).max()?.1
+            }
+            // Whoever has a message's first chunk gets the others.
+            (.., Some(holder)) => self.consumers.iter().position(|consumer| consumer.serial == holder)?,
+            (.., None) => return self.next_in_turn(round),
+        };
+        let consumer = self.consumers.get_mut(taker)?;
+        (holder.is_none_or(|holder| holder == consumer.serial) && can_take(consumer, round)).then_some(taker)
+    }
+
+    /// The next in turn among the consumers of the best priority that are ready.
+    fn next_in_turn(&mut self, round: &mut Round<impl Log, impl Clients>) -> Option<usize> {
         let count = self.consumers.len();
-        if !self.is_shared() {
-            return can_take(self.consumers.get_mut(self.current)?, round).then_some(self.current);
-        }
-        if let Some(key) = slot {
-            let claims = self.consumers.iter().enumerate();
-            let (_, owner) =
-                claims.filter_map(|(index, consumer)| Some((consumer.claim_on(key)?, index))).max()?;
-            let consumer = &mut self.consumers[owner];
-            return (self.sharing.is_open_to(slot, consumer.serial) && can_take(consumer, round))
-                .then_some(owner);
-        }
-        // In turn among the best consumers that are ready.
         let mut best: Option<usize> = None;
         for index in (0..count).map(|step| (self.current + step) % count) {
             let priority = self.consumers[index].priority;

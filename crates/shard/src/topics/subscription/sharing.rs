@@ -12,7 +12,8 @@ use rustc_hash::FxHashMap;
 use crate::topics::Serial;
 use crate::topics::chain::Offset;
 
-/// An entry's key slot, in a Key_Shared subscription.
+/// What ties entries to one consumer: their key, or in a Shared subscription the message that they are
+/// chunks of.
 pub type Slot = Option<u16>;
 
 /// A key slot with entries in play.
@@ -66,8 +67,9 @@ impl Sharing {
         self.key(slot).is_some_and(|key| key.parked > 0)
     }
 
-    pub fn is_open_to(&self, slot: Slot, consumer: Serial) -> bool {
-        self.key(slot).is_none_or(|key| key.lent == 0 || key.holder == consumer)
+    /// Who has been lent entries of the slot.
+    pub fn holder(&self, slot: Slot) -> Option<Serial> {
+        self.key(slot).filter(|key| key.lent > 0).map(|key| key.holder)
     }
 
     pub fn lend(&mut self, offset: Offset, slot: Slot, holder: Serial) {

@@ -1,1 +1,13 @@
-//! Tests.
+//! A shard's topics over a log in memory, which confirms, answers and changes owner when told to.
+
+mod attaching;
+mod consuming;
+mod failures;
+mod log;
+mod publishing;
+mod random;
+mod readers;
+mod retention;
+mod rig;
+mod sharing;
+mod state;

@@ -1,0 +1,199 @@
+use ledger::log::LogEvent;
+use ledger::protocol::Class;
+use pulsar_wire::{
+    Ack, AckId, AckType, ActiveConsumerChange, Command, Flow, MessageId, Redeliver, ServerError, SubType,
+    Subscribe, Unsubscribe,
+};
+
+use super::rig::*;
+
+#[test]
+fn live_deliveries_cost_no_read_and_no_barrier_and_leave_nothing_cached() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.consume(B, subscribe(SubType::Shared), 1);
+    let barriers = rig.log.barriers;
+    for sequence in 0..10 {
+        rig.tell(A, send("p", sequence));
+        assert_eq!(rig.received(B), []);
+        rig.settle();
+        assert_eq!(rig.received(B), [sequence]);
+        rig.flow(B, 1);
+    }
+    assert_eq!(
+        (rig.log.barriers, rig.log.reads_started, rig.shared.stats().tail_cache_bytes),
+        (barriers, 0, 0)
+    );
+}
+
+#[test]
+fn an_append_from_before_a_permit_does_not_vouch_for_it() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.consume(B, subscribe(SubType::Exclusive), 0);
+    rig.tell(A, send("p", 0));
+    rig.tell(B, Flow { consumer_id: 0, permits: 1 });
+    rig.confirm_one();
+    assert_eq!(rig.received(B), []);
+    rig.confirm_one();
+    assert_eq!(rig.received(B), [0]);
+}
+
+#[test]
+fn an_owner_that_can_confirm_nothing_answers_nothing() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    rig.ask(A, ack(&ids[..1]));
+    rig.tell(A, Flow { consumer_id: 0, permits: 5 });
+    rig.tell(A, redeliver(&[]));
+    rig.tell(A, ack(&ids[..1]));
+    rig.tell(A, pulsar_wire::GetLastMessageId::default());
+    rig.tell(A, producer("p"));
+    rig.tell(B, reader(MessageId::EARLIEST));
+    while rig.answer_one() {}
+    rig.tick(10_000);
+    assert_eq!((rig.heard(A), rig.heard(B)), (vec![], vec![]));
+}
+
+#[test]
+fn acks_without_a_receipt_are_written_within_100_ms() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Exclusive), 4);
+    rig.tell(A, Ack { request_id: None, ack_type: AckType::Cumulative.into(), ..ack(&ids[1..2]) });
+    rig.tell(A, Ack { request_id: None, ..ack(&ids[3..]) });
+    rig.wait(100);
+    rig.crash();
+    assert_eq!(rig.unacked(), [2]);
+}
+
+#[test]
+fn an_ack_for_what_is_not_confirmed_is_refused_and_forgotten() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.fill(1);
+    let early = Ack { ack_type: AckType::Cumulative.into(), ..ack(&[MessageId::new(1, 1)]) };
+    assert_eq!(error_in(&rig.ask(A, early)), Some(ServerError::NotAllowed));
+    rig.fill(1);
+    rig.crash();
+    assert_eq!(rig.unacked(), [0, 1]);
+}
+
+#[test]
+fn batch_index_acks_intersect_survive_and_cost_no_permits() {
+    let mut rig = Rig::new();
+    let ids = rig.fill_with(3, |_, metadata| metadata.batch_size = Some(4));
+    let partly =
+        |unacked| Ack { ids: vec![AckId { ack_set: vec![unacked], ..ack(&ids).ids.remove(0) }], ..ack(&[]) };
+    rig.consume(A, subscribe(SubType::Shared), 1);
+    assert_eq!(rig.received(A), [0]);
+    rig.ask(A, partly(0b1110));
+    rig.ask(A, partly(0b0101));
+    rig.crash();
+    rig.consume(A, subscribe(SubType::Shared), 2);
+    let sets: Vec<_> = rig.messages(A).into_iter().map(|(_, message)| message.ack_set).collect();
+    assert_eq!(sets, [vec![0b0100], vec![]]);
+    rig.ask(A, partly(0b1011));
+    rig.crash();
+    assert_eq!(rig.unacked(), [1, 2]);
+}
+
+#[test]
+fn a_rewind_overtakes_a_read_without_a_gap_and_stamps_the_new_epoch() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(4);
+    rig.log.read_entries_max = Some(2);
+    rig.consume(A, subscribe(SubType::Exclusive), 2);
+    rig.ask(A, ack(&ids[1..2]));
+    rig.tell(A, Flow { consumer_id: 0, permits: 10 });
+    rig.tell(A, Redeliver { consumer_epoch: Some(1), ..redeliver(&[]) });
+    rig.settle();
+    let got: Vec<_> =
+        rig.messages(A).into_iter().map(|(number, message)| (number, message.consumer_epoch)).collect();
+    assert_eq!(got, [(0, Some(1)), (2, Some(1)), (3, Some(1))]);
+}
+
+#[test]
+fn failover_serves_one_consumer_and_tells_the_next_when_it_leaves() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    rig.consume(A, subscribe(SubType::Failover), 5);
+    let heard = rig.ask(B, subscribe(SubType::Failover));
+    assert_eq!(heard[1], ActiveConsumerChange { consumer_id: 0, is_active: false }.into());
+    rig.flow(B, 5);
+    assert_eq!((rig.received(A), rig.received(B)), (vec![0, 1], vec![]));
+    rig.ask(A, ack(&ids[..1]));
+    rig.disconnect(A);
+    rig.settle();
+    let heard = rig.heard(B);
+    assert_eq!(heard[0], ActiveConsumerChange { consumer_id: 0, is_active: true }.into());
+    assert!(matches!(&heard[1..], [Command::Message(message)] if message.message_id == ids[1]));
+}
+
+#[test]
+fn a_congested_connection_gets_nothing_until_it_drains_and_pins_no_cache() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    rig.outbox.congested.insert(A);
+    rig.fill(3);
+    assert!(rig.shared.stats().tail_cache_bytes > 0);
+    (0..2).for_each(|_| rig.wait(1_000));
+    assert_eq!((rig.received(A), rig.shared.stats().tail_cache_bytes), (vec![], 0));
+    rig.outbox.congested.clear();
+    rig.with(|topics, cx| topics.client_drained(A, cx));
+    rig.settle();
+    assert_eq!(rig.received(A), [0, 1, 2]);
+}
+
+#[test]
+fn a_stalled_backlog_reader_gives_the_budget_back() {
+    let mut rig = Rig::tuned(|tuning| tuning.read_budget_bytes = 1_000);
+    rig.fill(5_000);
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    rig.ask(B, reader(MessageId::EARLIEST));
+    rig.tell(B, Flow { consumer_id: 0, permits: 1 });
+    rig.confirm_one();
+    assert!(rig.log.reads.is_empty());
+    while rig.log.reads.is_empty() {
+        assert!(rig.now.time.0 < 3_000_000);
+        rig.tick(10);
+    }
+    assert!(matches!(rig.log.reads.values().next(), Some((_, Class::Backlog))));
+    rig.settle();
+    assert_eq!((rig.received(B), rig.shared.stats().tail_cache_bytes), (vec![0], 0));
+}
+
+#[test]
+fn an_unreadable_entry_raises_an_alert_and_is_not_skipped() {
+    let mut rig = Rig::new();
+    rig.fill(2);
+    rig.ask(A, subscribe(SubType::Exclusive));
+    rig.tell(A, Flow { consumer_id: 0, permits: 5 });
+    rig.confirm_one();
+    let id = *rig.log.reads.keys().next().unwrap();
+    rig.report(Some(LogEvent::Unreadable { id, reason: "no copy".into() }));
+    assert!(rig.topics.alerts().next().unwrap().starts_with(&format!("entry 1:0 of {TOPIC}")));
+    rig.settle();
+    assert_eq!((rig.received(A), rig.topics.alerts().next()), (vec![0, 1], None));
+}
+
+#[test]
+fn a_subscription_starts_where_it_was_created_until_it_is_unsubscribed() {
+    let latest = || Subscribe { initial_position: 0, ..subscribe(SubType::Shared) };
+    let mut rig = Rig::new();
+    rig.fill(1);
+    rig.consume(A, latest(), 0);
+    rig.fill(1);
+    rig.crash();
+    rig.consume(A, latest(), 5);
+    rig.consume(B, latest(), 0);
+    assert_eq!(rig.received(A), [1]);
+    assert_eq!(error_in(&rig.ask(A, Unsubscribe::default())), Some(ServerError::ConsumerBusy));
+    assert!(matches!(
+        rig.ask(A, Unsubscribe { force: true, ..Unsubscribe::default() })[..],
+        [Command::Success(_)]
+    ));
+    rig.crash();
+    assert_eq!(rig.unacked(), [0, 1]);
+}

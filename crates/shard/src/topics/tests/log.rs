@@ -1,0 +1,138 @@
+//! A [`Log`] in memory.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ledger::log::{Log, LogEvent, Ticket};
+use ledger::protocol::{Class, ReadId, Span};
+use ledger::{ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position, WallTime};
+
+#[derive(Default)]
+pub struct MemoryLog {
+    pub ledgers: BTreeMap<(GenerationId, LedgerId), Vec<Payload>>,
+    pub closed: Vec<ClosedGeneration>,
+    /// An append, or a barrier.
+    pub unconfirmed: VecDeque<(Ticket, Option<(LedgerId, Payload)>)>,
+    pub reads: BTreeMap<ReadId, (Span, Class)>,
+    pub reads_started: u64,
+    pub barriers: u64,
+    pub wants_roll: bool,
+    /// Reads stop short after this many entries.
+    pub read_entries_max: Option<usize>,
+    rolls: u64,
+    tickets: u64,
+}
+
+impl MemoryLog {
+    fn open(&self) -> GenerationId {
+        GenerationId(self.rolls + 1)
+    }
+
+    fn ticket(&mut self, entry: Option<(LedgerId, Payload)>) -> Ticket {
+        self.unconfirmed.push_back((Ticket(self.tickets), entry));
+        self.tickets += 1;
+        Ticket(self.tickets - 1)
+    }
+
+    pub fn confirm_one(&mut self) -> Option<LogEvent> {
+        let (ticket, entry) = self.unconfirmed.pop_front()?;
+        let Some((ledger, payload)) = entry else { return Some(LogEvent::Passed(ticket)) };
+        let generation = self.open();
+        let entries = self.ledgers.entry((generation, ledger)).or_default();
+        entries.push(payload.clone());
+        let position = Position { generation, entry: entries.len() as u64 - 1 };
+        Some(LogEvent::Confirmed { ticket, ledger, position, payload })
+    }
+
+    pub fn answer_one(&mut self) -> Option<LogEvent> {
+        let (id, (span, _)) = self.reads.pop_first()?;
+        let entries = self.ledgers.get(&(span.generation, span.ledger)).expect("nothing trimmed is read");
+        let wanted = &entries[span.entries.start as usize..span.entries.end as usize];
+        let mut bytes = 0;
+        let has_room = |payload: &&Payload| {
+            let before = bytes;
+            bytes += payload.bytes.len();
+            before == 0 || before < span.bytes_max as usize
+        };
+        let payloads = wanted.iter().take_while(has_room).take(self.read_entries_max.unwrap_or(usize::MAX));
+        Some(LogEvent::Read { id, payloads: payloads.cloned().collect() })
+    }
+
+    pub fn roll(&mut self, closed_at: WallTime) {
+        let id = self.open();
+        let extent = |entries: &Vec<Payload>| {
+            let mut extent = Extent::default();
+            entries.iter().for_each(|payload| extent.push(payload));
+            extent
+        };
+        let open = self.ledgers.range((id, LedgerId(0))..);
+        let ledgers: BTreeMap<_, _> = open.map(|(&(_, ledger), entries)| (ledger, extent(entries))).collect();
+        if !ledgers.is_empty() {
+            self.closed.push(ClosedGeneration {
+                id,
+                closed_at,
+                seats: vec![],
+                extra_holders: vec![],
+                ledgers,
+            });
+        }
+        (self.rolls, self.wants_roll) = (self.rolls + 1, false);
+    }
+
+    /// Ends each ledger before the first unconfirmed entry that does not `survive`.
+    pub fn recover(&mut self, now: WallTime, mut survives: impl FnMut(LedgerId) -> bool) {
+        let mut ended = Vec::new();
+        for (ledger, payload) in
+            std::mem::take(&mut self.unconfirmed).into_iter().filter_map(|(_, entry)| entry)
+        {
+            if !ended.contains(&ledger) && survives(ledger) {
+                self.ledgers.entry((self.open(), ledger)).or_default().push(payload);
+            } else {
+                ended.push(ledger);
+            }
+        }
+        self.reads.clear();
+        self.roll(now);
+    }
+
+    pub fn entries(&self, ledger: LedgerId) -> impl Iterator<Item = &Payload> {
+        self.ledgers.iter().filter(move |((_, each), _)| *each == ledger).flat_map(|(_, entries)| entries)
+    }
+}
+
+impl Log for MemoryLog {
+    fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
+        self.ticket(Some((ledger, payload)))
+    }
+
+    fn barrier(&mut self) -> Ticket {
+        self.barriers += 1;
+        self.ticket(None)
+    }
+
+    fn read(&mut self, span: Span, class: Class) -> ReadId {
+        assert!(!span.entries.is_empty());
+        self.reads_started += 1;
+        self.reads.insert(ReadId(self.reads_started), (span, class));
+        ReadId(self.reads_started)
+    }
+
+    fn cancel_read(&mut self, read: ReadId) {
+        self.reads.remove(&read);
+    }
+
+    fn closed(&self) -> &[ClosedGeneration] {
+        &self.closed
+    }
+
+    fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {
+        for generation in self.closed.iter_mut().filter(|generation| generation.id < keep_from) {
+            generation.ledgers.remove(&ledger);
+            self.ledgers.remove(&(generation.id, ledger));
+        }
+        self.closed.retain(|generation| !generation.ledgers.is_empty());
+    }
+
+    fn request_roll(&mut self) {
+        self.wants_roll = true;
+    }
+}

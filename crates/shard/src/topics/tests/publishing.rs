@@ -1,0 +1,125 @@
+use pulsar_wire::{Body, Chunk, Command, Frame, MessageId, Metadata, SendMessage, ServerError};
+
+use super::rig::*;
+
+#[test]
+fn a_receipt_waits_for_its_entry_and_ids_follow_rolls() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.tell(A, send("p", 0));
+    rig.tell(A, send("p", 1));
+    assert_eq!(rig.heard(A), []);
+    rig.confirm_one();
+    rig.roll();
+    rig.settle();
+    assert_eq!(rig.receipts(A), [MessageId::new(1, 0), MessageId::new(2, 0)]);
+}
+
+#[test]
+fn resends_are_stored_once_whether_the_marks_come_from_a_checkpoint_or_a_replay() {
+    for checkpoint in [false, true] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        (0..3).for_each(|sequence| rig.tell(A, send("p", sequence)));
+        if checkpoint {
+            rig.settle();
+            rig.wait(100);
+        }
+        rig.take_over(|_| true);
+        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 2);
+        (0..4).for_each(|sequence| rig.tell(A, send("p", sequence)));
+        rig.settle();
+        assert_eq!(
+            rig.receipts(A),
+            [MessageId::NONE, MessageId::NONE, MessageId::NONE, MessageId::new(2, 0)]
+        );
+        assert_eq!(rig.stored(), [0, 1, 2, 3]);
+    }
+}
+
+#[test]
+fn nothing_is_stored_after_a_damaged_send_until_the_producer_attaches_again() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.tell(A, send("p", 0));
+    rig.tell(A, Command::DamagedSend(SendMessage { sequence_id: 1, ..SendMessage::default() }));
+    let heard = rig.ask(A, send("p", 2));
+    assert!(matches!(heard[..], [Command::SendReceipt(_), Command::SendError(_), Command::CloseProducer(_)]));
+
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 0);
+    rig.ask(A, send("p", 1));
+    rig.ask(A, send("p", 2));
+    assert_eq!(rig.stored(), [0, 1, 2]);
+}
+
+#[test]
+fn nothing_is_stored_after_a_send_that_was_refused_for_want_of_room() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.with(|topics, cx| topics.refuse_send(A, 0, cx));
+    assert!(matches!(rig.ask(A, send("p", 1))[..], [Command::CloseProducer(_)]));
+    assert_eq!(rig.stored(), []);
+}
+
+#[test]
+fn malformed_and_transactional_sends_are_refused() {
+    let malformed = Frame { body: Some(Body::new(vec![0xff; 9].into())), ..send("p", 0) };
+    let transactional = send_with(&Metadata { in_transaction: true, ..metadata("p", 0) }, 0);
+    for frame in [malformed, transactional] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        let heard = rig.ask(A, frame);
+        assert!(
+            matches!(&heard[0], Command::SendError(failure) if failure.error() == ServerError::NotAllowed)
+        );
+        assert_eq!(rig.stored(), []);
+    }
+}
+
+#[test]
+fn a_producer_that_counts_from_zero_again_has_its_new_messages_stored_once() {
+    let mut rig = Rig::new();
+    let run = |rig: &mut Rig, first_number: u64, count: u64| {
+        rig.produce(A, producer("p"));
+        (0..count)
+            .for_each(|sequence| rig.tell(A, send_with(&metadata("p", sequence), first_number + sequence)));
+        rig.take_over(|_| true);
+    };
+    run(&mut rig, 100, 3);
+    run(&mut rig, 200, 1);
+    run(&mut rig, 200, 2);
+    assert_eq!(rig.stored(), [100, 101, 102, 200, 201]);
+}
+
+#[test]
+fn a_client_that_never_resends_is_never_deduplicated() {
+    let mut rig = Rig::new();
+    rig.shared.client_connected(A, 12);
+    for _ in 0..2 {
+        rig.produce(A, producer("p"));
+        rig.ask(A, send("p", 0));
+        rig.ask(A, send("p", 1));
+    }
+    assert_eq!(rig.stored(), [0, 1, 0, 1]);
+}
+
+#[test]
+fn a_chunked_message_is_a_duplicate_only_once_its_last_chunk_is_stored() {
+    let chunk = |index: u32| {
+        let chunk = Some(Chunk { uuid: b"p-0", index, count: 3 });
+        send_with(&Metadata { chunk, ..metadata("p", 0) }, index.into())
+    };
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.ask(A, chunk(0));
+    rig.crash();
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, -1);
+    rig.tell(A, chunk(1));
+    rig.tell(A, chunk(2));
+    rig.take_over(|_| true);
+    rig.produce(A, producer("p"));
+    (0..3).for_each(|index| rig.tell(A, chunk(index)));
+    rig.settle();
+    assert_eq!(rig.receipts(A), [MessageId::NONE; 3]);
+    assert_eq!(rig.stored(), [0, 1, 2]);
+}

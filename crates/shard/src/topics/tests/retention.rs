@@ -1,0 +1,107 @@
+use ledger::meta::Retention;
+use pulsar_wire::{MessageId, SubType};
+
+use super::rig::*;
+
+fn retaining(retention: Retention) -> Rig {
+    let mut rig = Rig::new();
+    rig.shared.set_retention("public/default".into(), Some(retention));
+    rig.ask(A, subscribe(SubType::Shared));
+    rig
+}
+
+/// Three closed generations of two messages each.
+fn fill_three_generations(rig: &mut Rig) -> Vec<MessageId> {
+    let generation = |_| {
+        let ids = rig.fill(2);
+        rig.roll();
+        ids
+    };
+    (0..3).flat_map(generation).collect()
+}
+
+#[test]
+fn only_what_is_old_and_durably_acked_is_deleted() {
+    let mut rig = retaining(Retention { age_seconds: Some(60), ..Retention::default() });
+    let ids = fill_three_generations(&mut rig);
+    rig.ask(A, ack(&ids[..1]));
+    rig.wait(61_000);
+    rig.tell(A, ack(&ids[1..3]));
+    rig.tick(5_000);
+    assert_eq!(rig.stored().len(), 6);
+    rig.settle();
+    assert_eq!(rig.stored(), [2, 3, 4, 5]);
+    rig.crash();
+    assert_eq!(rig.unacked(), [3, 4, 5]);
+}
+
+#[test]
+fn a_size_limit_leaves_at_least_that_much() {
+    let mut rig = retaining(Retention { bytes: Some(60), ..Retention::default() });
+    let ids = fill_three_generations(&mut rig);
+    rig.ask(A, ack(&ids));
+    rig.wait(5_000);
+    assert_eq!(rig.stored(), [2, 3, 4, 5]);
+}
+
+#[test]
+fn the_backlog_limit_drops_unacked_messages_from_under_a_consumer() {
+    let mut rig = retaining(Retention { backlog_bytes: Some(1), ..Retention::default() });
+    let ids = fill_three_generations(&mut rig);
+    rig.flow(A, 1);
+    rig.tell(A, redeliver(&[]));
+    rig.tell(A, pulsar_wire::Flow { consumer_id: 0, permits: 10 });
+    while rig.confirm_one() {}
+    rig.wait(5_000);
+    assert_eq!(rig.received(A), [0, 4, 5]);
+    assert!(is_receipt(&rig.ask(A, ack(&ids[..1]))));
+    rig.crash();
+    assert_eq!(rig.unacked(), [4, 5]);
+}
+
+#[test]
+fn a_quiet_topic_gives_back_every_generation_and_keeps_its_marks() {
+    let mut rig = retaining(Retention { age_seconds: Some(60), ..Retention::default() });
+    let ids = rig.fill(2);
+    rig.ask(A, ack(&ids));
+    rig.wait(61_000);
+    assert!(rig.log.wants_roll);
+    rig.roll();
+    rig.wait(5_000);
+    assert_eq!((rig.log.closed.len(), rig.log.wants_roll), (0, false));
+    rig.crash();
+    assert_eq!(rig.produce(B, producer("filler")).last_sequence_id, 1);
+    rig.disconnect(B);
+    rig.fill(1);
+    rig.crash();
+    assert_eq!(rig.unacked(), [2]);
+}
+
+#[test]
+fn a_new_owner_finishes_a_trim() {
+    let mut rig = retaining(Retention { age_seconds: Some(0), ..Retention::default() });
+    let ids = fill_three_generations(&mut rig);
+    rig.ask(A, ack(&ids[..4]));
+    rig.tick(5_000);
+    assert_eq!(rig.stored().len(), 6);
+    rig.shared.set_retention("public/default".into(), None);
+    rig.take_over(|_| true);
+    assert_eq!((rig.stored(), rig.unacked()), (vec![4, 5], vec![4, 5]));
+}
+
+#[test]
+fn messages_past_their_time_to_live_count_as_acked() {
+    let mut rig = retaining(Retention { ttl_seconds: Some(10), ..Retention::default() });
+    rig.fill(1);
+    rig.wait(11_000);
+    rig.fill(1);
+    rig.wait(6_000);
+    rig.fill(1);
+    rig.wait(6_000);
+    rig.flow(A, 10);
+    assert_eq!(rig.received(A), [2]);
+    rig.wait(100);
+    rig.shared.set_retention("public/default".into(), None);
+    rig.crash();
+    assert_eq!(rig.unacked(), [2]);
+}

@@ -1,0 +1,306 @@
+//! Drives one shard's topics. Every client has one producer and one consumer, both with id 0.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledger::log::LogEvent;
+use ledger::{Epoch, LedgerId, Now, ShardId, Time, WallTime};
+use pulsar_wire::{
+    Ack, AckId, AckType, Body, Command, Flow, Frame, InitialPosition, Message, MessageId, Metadata, Producer,
+    ProducerSuccess, Redeliver, SendMessage, ServerError, SubType, Subscribe,
+};
+
+use super::log::MemoryLog;
+use crate::port::{ClientId, Clients};
+use crate::topics::{Context, Shared, TopicTuning, Topics};
+
+pub const TOPIC: &str = "persistent://public/default/freight";
+pub const LEDGER: LedgerId = LedgerId(1);
+pub const A: ClientId = ClientId(1);
+pub const B: ClientId = ClientId(2);
+pub const C: ClientId = ClientId(3);
+/// The connection of [`Rig::fill`].
+const FILLER: ClientId = ClientId(99);
+
+#[derive(Default)]
+pub struct Outbox {
+    frames: BTreeMap<ClientId, Vec<Frame>>,
+    pub congested: BTreeSet<ClientId>,
+}
+
+impl Clients for Outbox {
+    fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
+        self.frames.entry(client).or_default().push(Frame { command: command.clone(), body: body.cloned() });
+    }
+
+    fn is_congested(&mut self, client: ClientId) -> bool {
+        self.congested.contains(&client)
+    }
+
+    fn close(&mut self, _: ClientId) {
+        unreachable!("only the lane closes connections");
+    }
+}
+
+pub struct Rig {
+    pub topics: Topics,
+    pub log: MemoryLog,
+    pub outbox: Outbox,
+    pub shared: Shared,
+    pub now: Now,
+    epoch: Epoch,
+    filled: u64,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::tuned(|_| {})
+    }
+
+    pub fn tuned(tune: impl FnOnce(&mut TopicTuning)) -> Self {
+        let mut tuning = TopicTuning::default();
+        tune(&mut tuning);
+        let (mut log, mut outbox, mut shared) =
+            (MemoryLog::default(), Outbox::default(), Shared::new(tuning));
+        let now = Now { time: Time(0), wall: WallTime(1_000_000) };
+        let cx = &mut Context { now, log: &mut log, clients: &mut outbox, shared: &mut shared };
+        let topics = Topics::open(ShardId(0), Epoch(1), cx);
+        Self { topics, log, outbox, shared, now, epoch: Epoch(1), filled: 0 }
+    }
+
+    /// Does something to the topics, then flushes them.
+    pub fn with(&mut self, act: impl FnOnce(&mut Topics, &mut Context<MemoryLog, Outbox>)) {
+        let cx = &mut Context {
+            now: self.now,
+            log: &mut self.log,
+            clients: &mut self.outbox,
+            shared: &mut self.shared,
+        };
+        act(&mut self.topics, cx);
+        self.topics.flush(cx);
+    }
+
+    pub fn tell(&mut self, client: ClientId, frame: impl Into<Frame>) {
+        self.with(|topics, cx| topics.handle(client, frame.into(), cx));
+    }
+
+    pub fn disconnect(&mut self, client: ClientId) {
+        self.with(|topics, cx| topics.client_closed(client, cx));
+    }
+
+    pub fn report(&mut self, event: Option<LogEvent>) -> bool {
+        event.map(|event| self.with(|topics, cx| topics.on_log(event, cx))).is_some()
+    }
+
+    pub fn confirm_one(&mut self) -> bool {
+        let event = self.log.confirm_one();
+        self.report(event)
+    }
+
+    pub fn answer_one(&mut self) -> bool {
+        let event = self.log.answer_one();
+        self.report(event)
+    }
+
+    /// Confirms and answers until nothing is left.
+    pub fn settle(&mut self) {
+        while self.confirm_one() || self.answer_one() {}
+    }
+
+    pub fn tick(&mut self, millis: u64) {
+        self.now = Now {
+            time: self.now.time + Duration::from_millis(millis),
+            wall: WallTime(self.now.wall.0 + millis),
+        };
+        if self.topics.deadline() <= self.now.time {
+            self.with(|_, _| {});
+        }
+    }
+
+    pub fn wait(&mut self, millis: u64) {
+        self.tick(millis);
+        self.settle();
+    }
+
+    pub fn roll(&mut self) {
+        self.log.roll(self.now.wall);
+        self.report(Some(LogEvent::Rolled));
+    }
+
+    /// Puts a new owner in place, without letting it read yet. The old one is returned.
+    pub fn claim(&mut self, survives: impl FnMut(LedgerId) -> bool) -> Topics {
+        self.log.recover(self.now.wall, survives);
+        self.epoch = self.epoch.next();
+        let cx = &mut Context {
+            now: self.now,
+            log: &mut self.log,
+            clients: &mut self.outbox,
+            shared: &mut self.shared,
+        };
+        std::mem::replace(&mut self.topics, Topics::open(ShardId(0), self.epoch, cx))
+    }
+
+    /// The owner dies without a word. `survives` says which of its unconfirmed entries are recovered.
+    pub fn take_over(&mut self, survives: impl FnMut(LedgerId) -> bool) {
+        self.claim(survives).abandon(None, &mut Outbox::default(), &mut self.shared);
+        self.outbox = Outbox::default();
+        self.settle();
+        assert!(self.topics.is_ready(), "{:?}", self.topics.alerts().next());
+    }
+
+    pub fn crash(&mut self) {
+        self.take_over(|_| false);
+    }
+
+    pub fn frames(&mut self, client: ClientId) -> Vec<Frame> {
+        self.outbox.frames.remove(&client).unwrap_or_default()
+    }
+
+    /// What a client has been sent since it last looked.
+    pub fn heard(&mut self, client: ClientId) -> Vec<Command> {
+        self.frames(client).into_iter().map(|frame| frame.command).collect()
+    }
+
+    pub fn ask(&mut self, client: ClientId, request: impl Into<Frame>) -> Vec<Command> {
+        self.tell(client, request);
+        self.settle();
+        self.heard(client)
+    }
+
+    pub fn produce(&mut self, client: ClientId, request: Producer) -> ProducerSuccess {
+        match &self.ask(client, request)[..] {
+            [Command::ProducerSuccess(success)] => (**success).clone(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Attaches a consumer and gives it permits.
+    pub fn consume(&mut self, client: ClientId, request: Subscribe, permits: u32) {
+        let heard = self.ask(client, request);
+        assert!(matches!(heard[0], Command::Success(_)), "{heard:?}");
+        self.flow(client, permits);
+    }
+
+    pub fn flow(&mut self, client: ClientId, permits: u32) {
+        self.tell(client, Flow { consumer_id: 0, permits });
+        self.settle();
+    }
+
+    /// Publishes `count` more messages, numbered on from the last call's.
+    pub fn fill(&mut self, count: u64) -> Vec<MessageId> {
+        self.fill_with(count, |_, _| {})
+    }
+
+    pub fn fill_with(&mut self, count: u64, shape: impl Fn(u64, &mut Metadata)) -> Vec<MessageId> {
+        self.produce(FILLER, producer("filler"));
+        for number in self.filled..self.filled + count {
+            let mut metadata = Metadata { publish_time: self.now.wall.0, ..metadata("filler", number) };
+            shape(number, &mut metadata);
+            self.tell(FILLER, send_with(&metadata, number));
+        }
+        self.filled += count;
+        self.settle();
+        self.receipts(FILLER)
+    }
+
+    pub fn receipts(&mut self, client: ClientId) -> Vec<MessageId> {
+        let id = |command| {
+            if let Command::SendReceipt(receipt) = command {
+                receipt.message_id
+            } else {
+                panic!("{command:?}")
+            }
+        };
+        self.heard(client).into_iter().map(id).collect()
+    }
+
+    pub fn messages(&mut self, client: ClientId) -> Vec<(u64, Message)> {
+        let message = |frame: Frame| match frame.command {
+            Command::Message(message) => Some((number_in(&frame.body?), message)),
+            _ => None,
+        };
+        self.frames(client).into_iter().filter_map(message).collect()
+    }
+
+    /// The numbers in the messages that a client has been sent since it last looked.
+    pub fn received(&mut self, client: ClientId) -> Vec<u64> {
+        self.messages(client).into_iter().map(|(number, _)| number).collect()
+    }
+
+    /// The numbers in the topic's entries.
+    pub fn stored(&self) -> Vec<u64> {
+        self.log.entries(LEDGER).map(|payload| number_in(&Body::new(payload.bytes.clone()))).collect()
+    }
+
+    /// What a new consumer of the usual subscription gets.
+    pub fn unacked(&mut self) -> Vec<u64> {
+        self.consume(C, subscribe(SubType::Exclusive), u32::MAX);
+        self.disconnect(C);
+        self.received(C)
+    }
+}
+
+pub fn number_in(body: &Body) -> u64 {
+    u64::from_le_bytes(body.payload().unwrap().try_into().unwrap())
+}
+
+pub fn producer(name: &str) -> Producer {
+    Producer { topic: TOPIC.into(), producer_name: Some(name.into()), ..Producer::default() }
+}
+
+pub fn subscribe(kind: SubType) -> Subscribe {
+    Subscribe {
+        topic: TOPIC.into(),
+        subscription: "billing".into(),
+        sub_type: kind.into(),
+        initial_position: InitialPosition::Earliest.into(),
+        ..Subscribe::default()
+    }
+}
+
+pub fn reader(start: MessageId) -> Subscribe {
+    Subscribe {
+        subscription: "reader".into(),
+        durable: Some(false),
+        start_message_id: Some(start),
+        ..subscribe(SubType::Exclusive)
+    }
+}
+
+pub fn metadata(producer_name: &str, sequence_id: u64) -> Metadata<'_> {
+    Metadata { producer_name, sequence_id, ..Metadata::default() }
+}
+
+/// A send whose payload is its sequence number.
+pub fn send(name: &str, sequence_id: u64) -> Frame {
+    send_with(&metadata(name, sequence_id), sequence_id)
+}
+
+pub fn send_with(metadata: &Metadata, number: u64) -> Frame {
+    let Metadata { sequence_id, highest_sequence_id, .. } = *metadata;
+    let send = SendMessage { sequence_id, highest_sequence_id, ..SendMessage::default() };
+    Frame { command: send.into(), body: Some(Body::compose(metadata, &number.to_le_bytes())) }
+}
+
+/// An individual ack that asks for a receipt.
+pub fn ack(ids: &[MessageId]) -> Ack {
+    let ids = ids.iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
+    Ack { ids, ack_type: AckType::Individual.into(), request_id: Some(0), ..Ack::default() }
+}
+
+pub fn redeliver(ids: &[MessageId]) -> Redeliver {
+    Redeliver { ids: ids.to_vec(), ..Redeliver::default() }
+}
+
+/// The error, if that is all that was heard.
+pub fn error_in(heard: &[Command]) -> Option<ServerError> {
+    match heard {
+        [Command::Error(response)] => Some(response.error()),
+        [Command::AckResponse(response)] => response.error.map(|_| response.error()),
+        _ => None,
+    }
+}
+
+pub fn is_receipt(heard: &[Command]) -> bool {
+    matches!(heard, [Command::AckResponse(response)] if response.error.is_none())
+}

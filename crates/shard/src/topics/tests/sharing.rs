@@ -1,0 +1,122 @@
+use pulsar_wire::{
+    Chunk, HashRange, KeySharedMeta, KeySharedMode, Metadata, ServerError, SubType, Subscribe, key_slot,
+};
+
+use super::rig::*;
+
+const KEYS: [&[u8]; 2] = [b"north", b"south"];
+
+/// Even numbers get the first key, odd ones the second.
+fn alternate_keys(number: u64, metadata: &mut Metadata) {
+    metadata.partition_key = Some(KEYS[number as usize % 2]);
+}
+
+fn sticky(key: &[u8]) -> Subscribe {
+    let slot = key_slot(key).into();
+    let hash_ranges = vec![HashRange { start: slot, end: slot }];
+    let meta = KeySharedMeta { mode: KeySharedMode::Sticky.into(), hash_ranges, allow_out_of_order: false };
+    Subscribe { key_shared: Some(meta), ..subscribe(SubType::KeyShared) }
+}
+
+#[test]
+fn consumers_take_turns_and_inherit_what_a_leaver_held() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    rig.consume(C, Subscribe { priority_level: 1, ..subscribe(SubType::Shared) }, 10);
+    let ids = rig.fill(4);
+    assert_eq!([rig.received(A), rig.received(B), rig.received(C)], [vec![0, 2], vec![1, 3], vec![]]);
+    rig.ask(B, ack(&ids[1..2]));
+    rig.disconnect(B);
+    rig.settle();
+    assert_eq!(rig.received(A), [3]);
+}
+
+#[test]
+fn redeliveries_are_counted() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask(A, redeliver(&ids[1..]));
+    rig.tell(A, redeliver(&[]));
+    rig.settle();
+    let counts: Vec<_> =
+        rig.messages(A).into_iter().map(|(number, message)| (number, message.redelivery_count)).collect();
+    assert_eq!(counts, [(0, 1), (1, 2)]);
+}
+
+#[test]
+fn a_consumer_that_does_not_ack_gets_no_more_until_it_does() {
+    let mut rig = Rig::tuned(|tuning| tuning.unacked_entries_max = 2);
+    let ids = rig.fill(4);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    assert_eq!(rig.received(A), [0, 1]);
+    rig.tell(A, ack(&ids[1..2]));
+    rig.settle();
+    assert_eq!(rig.received(A), [2]);
+}
+
+#[test]
+fn a_key_moves_to_a_newcomer_only_when_its_former_consumer_has_acked() {
+    let many_keys = |number: u64, metadata: &mut Metadata| {
+        metadata.partition_key = Some(&b"abcdefghijklmnop"[number as usize % 16..]);
+    };
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::KeyShared), 100);
+    let ids = rig.fill_with(16, many_keys);
+    assert_eq!(rig.received(A).len(), 16);
+    rig.consume(B, Subscribe { consumer_name: "b".into(), ..subscribe(SubType::KeyShared) }, 100);
+    rig.fill_with(16, many_keys);
+    let kept = rig.received(A).len();
+    assert!((1..16).contains(&kept));
+    assert_eq!(rig.received(B), []);
+    rig.ask(A, ack(&ids));
+    assert_eq!(rig.received(B).len(), 16 - kept);
+}
+
+#[test]
+fn a_slow_consumer_holds_up_other_keys_only_at_the_limit_and_keeps_its_order() {
+    let mut rig = Rig::tuned(|tuning| tuning.parked_entries_max = 3);
+    rig.consume(A, sticky(KEYS[0]), 0);
+    rig.consume(B, sticky(KEYS[1]), 100);
+    rig.fill_with(10, alternate_keys);
+    assert_eq!(rig.received(B), [1, 3]);
+    (0..2).for_each(|_| rig.wait(1_000));
+    rig.flow(A, 100);
+    assert_eq!((rig.received(A), rig.received(B)), (vec![0, 2, 4, 6, 8], vec![5, 7, 9]));
+}
+
+#[test]
+fn ranges_may_not_overlap() {
+    let mut rig = Rig::new();
+    rig.consume(A, sticky(KEYS[0]), 0);
+    let second = Subscribe { consumer_id: 1, ..sticky(KEYS[0]) };
+    assert_eq!(error_in(&rig.ask(A, second)), Some(ServerError::ConsumerAssign));
+}
+
+#[test]
+fn a_delay_survives_a_takeover_and_holds_up_nothing_else() {
+    let mut rig = Rig::new();
+    let due = rig.now.wall.0 as i64 + 60_000;
+    rig.fill_with(2, |number, metadata| metadata.deliver_at = (number == 0).then_some(due));
+    for _ in 0..2 {
+        rig.crash();
+        rig.consume(A, subscribe(SubType::Shared), 10);
+        rig.wait(29_999);
+        assert_eq!(rig.received(A), [1]);
+    }
+    rig.wait(2);
+    assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
+fn the_chunks_of_a_message_go_to_one_consumer() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Shared), 2);
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    rig.fill_with(6, |number, metadata| {
+        metadata.chunk = Some(Chunk { uuid: KEYS[number as usize / 3], index: number as u32 % 3, count: 3 });
+    });
+    rig.flow(A, 1);
+    assert_eq!((rig.received(A), rig.received(B)), (vec![0, 1, 2], vec![3, 4, 5]));
+}
