@@ -4,6 +4,8 @@
 //! checksummed line, and any intact copy will do. With none, the disk gets a new id. That is always
 //! safe, and what it holds stays readable, because checksums are bound to the cluster, not to the disk.
 
+use std::io::ErrorKind;
+
 use ledger::{ClusterId, DiskId, NodeName};
 
 use crate::error::{DIRECTORY, DiskResult, WriteError, fitted};
@@ -12,6 +14,7 @@ use crate::{Access, Disk, OpenError};
 const FILE: &str = "identity";
 const DRAFT: &str = "identity.new";
 const FILE_BYTES_MAX: usize = 64 << 10;
+const SECTOR_BYTES: usize = 512;
 const COPIES: usize = 32;
 /// Covers every file in the directory.
 const FORMAT: u32 = 1;
@@ -81,11 +84,20 @@ impl Identity {
     }
 }
 
+/// What can be read of the file. A bad sector costs only the copies that lie in it.
 fn contents(disk: &dyn Disk) -> Result<Vec<u8>, OpenError> {
-    match disk.read(FILE, 0, FILE_BYTES_MAX, Access::Prompt) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
-        result => Ok(result.or_fatal(FILE)?),
+    let mut contents = Vec::new();
+    while contents.len() < FILE_BYTES_MAX {
+        match disk.read(FILE, contents.len() as u64, SECTOR_BYTES, Access::Prompt) {
+            Ok(sector) if sector.len() < SECTOR_BYTES => return Ok([contents, sector].concat()),
+            Ok(sector) => contents.extend(sector),
+            Err(error) if error.kind() == ErrorKind::NotFound => break,
+            // This may be another's directory, and must not be taken for nobody's.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(error).or_fatal(FILE)?,
+            Err(_) => contents.extend([b'\n'; SECTOR_BYTES]),
+        }
     }
+    Ok(contents)
 }
 
 /// The line's format, and its other fields.

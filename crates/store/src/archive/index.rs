@@ -27,6 +27,8 @@ pub(super) struct Index {
     pub end: u64,
     /// Some of the file belongs to no known chunk.
     pub has_gaps: bool,
+    /// The file ends before a chunk that was synced.
+    pub is_truncated: bool,
     /// A read failed, so another try might find more.
     pub is_incomplete: bool,
     runs: usize,
@@ -51,7 +53,7 @@ impl Index {
             if header.end() <= source.length {
                 index.add(&header);
             } else {
-                index.has_gaps = true;
+                index.is_truncated = true;
                 index.end = index.end.max(header.end());
             }
         }
@@ -78,6 +80,11 @@ impl Index {
         let earlier = runs[..runs.partition_point(|run| run.first <= id)].iter().rev();
         let in_reach = earlier.take_while(move |run| id - run.first < RUN_ENTRIES_MAX.into());
         in_reach.filter(move |run| run.ids().contains(&id))
+    }
+
+    /// Whether the run is known to have been synced.
+    pub fn vouches_for(&self, run: &Run) -> bool {
+        !self.unvouched.iter().any(|header| (header.offset..header.end()).contains(&run.offset))
     }
 
     pub fn runs(&self) -> impl Iterator<Item = (LedgerId, &Run)> {

@@ -71,6 +71,8 @@ struct State {
     damaged: BTreeMap<u64, Vec<Range<EntryId>>>,
     /// The value of [`Archive::names`] that covers this file's name.
     name_number: u64,
+    /// An earlier process wrote it, so a crash may have torn the chunks that were not synced.
+    is_inherited: bool,
     is_removed: bool,
 }
 
@@ -110,7 +112,10 @@ impl Archive {
         let mut files = BTreeMap::new();
         for (key, _, length) in of_kind(".data") {
             counters.stored_bytes.fetch_add(length, Relaxed);
-            files.insert(key, File::new(cluster, key, State { length, ..State::default() }));
+            files.insert(
+                key,
+                File::new(cluster, key, State { length, is_inherited: true, ..State::default() }),
+            );
         }
         for (key, name, length) in of_kind(".index") {
             match files.get(&key) {

@@ -125,8 +125,12 @@ impl Archive {
             tail.extend(run.decode(file.binding, ledger, bytes, first));
             doubted.push((ledger, run));
         }
+        // What a crash tore was never synced here, and has come back from the journal. Calling it damage
+        // would stop every recovery after a power cut; and a restarted node's denial is doubtful anyway.
+        let may_be_torn = lock(&file.state).is_inherited;
+        doubted.retain(|(_, run)| !may_be_torn || index.vouches_for(run));
         let lacks_some = doubted.into_iter().any(|(ledger, run)| tail.first_lacking(ledger, run).is_some());
-        if lacks_some || index.has_gaps {
+        if lacks_some || index.is_truncated || (index.has_gaps && !may_be_torn) {
             probe::reached("store: fence finds damage");
             tail.is_damaged = true;
         }
