@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs.
 
-.PHONY: build test demo lint tools
+.PHONY: build test soak replay demo lint tools
 
 ## Build target/release/ledgerline.
 build: tools
@@ -10,6 +10,15 @@ build: tools
 test: tools
 	scripts/provide java
 	cargo test --workspace --locked --no-fail-fast
+
+## Simulate fresh seeds on every core, and print how often each fault and rare branch was reached.
+SEEDS ?= 100000
+soak: tools
+	cargo run --profile soak --locked -p sim -- --seeds $(SEEDS)
+
+## Print the whole trace of one seed: make replay SEED=7.
+replay: tools
+	cargo run --quiet --profile soak --locked -p sim -- --replay $(SEED)
 
 ## Run a small Harbormesh on this machine, and kill a broker half-way.
 demo: build

@@ -1,0 +1,326 @@
+//! A broker process: the real [`Lane`]s, under a driver that takes its input in batches of any size.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::meta::{Change, MetaId, MetaRequest};
+use ledger::protocol::Request;
+use ledger::{BrokerRecord, Incarnation, Now, Owner, Revision};
+use pulsar_wire::{Body, Command, Frame};
+use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers};
+
+use crate::agenda::Alarm;
+use crate::check::violated;
+use crate::clock::Clock;
+use crate::dice::Dice;
+use crate::env::{Env, Event, Moment};
+use crate::host::{Address, Host};
+use crate::metadata::{Answer, Caller, Question};
+use crate::network::{Packet, Socket};
+use crate::scenario::Scenario;
+use crate::trace::note;
+
+const METADATA: Address = Address { host: Host::Metadata, port: 0 };
+
+pub struct Broker {
+    pub host: Host,
+    pub clock: Clock,
+    dice: Dice,
+    /// Present while the process runs.
+    pub record: Option<BrokerRecord>,
+    threads: Vec<Thread>,
+}
+
+struct Thread {
+    lane: Lane,
+    wiring: Wiring,
+    alarm: Alarm,
+    /// Sockets whose next frame is a publish that the lane has no room for.
+    throttled: Vec<Socket>,
+    watch: Option<Socket>,
+    watched: Revision,
+}
+
+struct Wiring {
+    address: Address,
+    incarnation: Incarnation,
+    unread_max: usize,
+    clients: BTreeSet<Socket>,
+    congested: BTreeSet<Socket>,
+    links: BTreeMap<LinkId, Socket>,
+}
+
+/// A lane's way out.
+struct Port<'a> {
+    wiring: &'a mut Wiring,
+    env: &'a mut Env,
+}
+
+impl Broker {
+    pub fn new(number: usize, mut dice: Dice, scenario: &Scenario) -> Self {
+        let clock = Clock::new(&mut dice, scenario.has_skew);
+        Self { host: Host::Broker(number), clock, dice, record: None, threads: Vec::new() }
+    }
+
+    pub fn start(&mut self, env: &mut Env, scenario: &Scenario) -> &BrokerRecord {
+        let (incarnation, lanes) = (Incarnation(self.dice.any()), self.dice.within(1..=scenario.lanes_max));
+        note!(env, "{} starts as {incarnation} with {lanes} lanes", self.host);
+        for port in 0..lanes {
+            let config = LaneConfig {
+                me: Owner { name: self.host.name(), incarnation },
+                lane: port,
+                settings: scenario.settings,
+                tuning: scenario.tuning.clone(),
+                seed: self.dice.any(),
+            };
+            let address = Address { host: self.host, port };
+            let mut thread = Thread {
+                lane: Lane::new(config, self.clock.read(env.now())),
+                wiring: Wiring::new(address, incarnation, scenario.unread_max),
+                alarm: Alarm::default(),
+                throttled: Vec::new(),
+                watch: None,
+                watched: Revision::ABSENT,
+            };
+            thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
+            self.threads.push(thread);
+        }
+        let host = self.host.name();
+        self.record.insert(BrokerRecord { incarnation, host, port: 0, lanes, http_port: 0, leaving: false })
+    }
+
+    pub fn stop(&mut self, env: &mut Env, silently: bool) {
+        self.record = None;
+        for Thread { wiring, watch, throttled, .. } in self.threads.drain(..) {
+            env.abandon(wiring.clients.into_iter().chain(wiring.links.into_values()).chain(watch), silently);
+            throttled.into_iter().for_each(|socket| env.agenda.at(env.now(), Event::Arrive(socket)));
+        }
+    }
+
+    pub fn owns_nothing(&self) -> bool {
+        self.threads.iter().all(|thread| thread.lane.stats().owned_shards == 0)
+    }
+
+    pub fn alerts(&self) -> impl Iterator<Item = String> {
+        self.threads.iter().flat_map(|thread| thread.lane.stats().alerts)
+    }
+
+    /// Its watches notice that they have heard nothing for a while.
+    pub fn lose_watches(&mut self, env: &mut Env) {
+        let now = self.clock.read(env.now());
+        for thread in &mut self.threads {
+            if let Some(watch) = thread.watch.take() {
+                env.close(watch);
+                thread.handle(env, now, Input::Change(Change::Following(false)));
+            }
+        }
+    }
+
+    pub fn on_arrival(&mut self, env: &mut Env, socket: Socket) {
+        let port = env.network.address(socket).port;
+        let has_opened =
+            |thread: &Thread| thread.watch == Some(socket) || thread.wiring.link_of(socket).is_some();
+        let Some(index) = self
+            .threads
+            .iter()
+            .position(has_opened)
+            .or(Some(port.into()).filter(|&port| port < self.threads.len()))
+        else {
+            return env.refuse(socket);
+        };
+        let (thread, now) = (&mut self.threads[index], self.clock.read(env.now()));
+        loop {
+            let is_publish =
+                matches!(env.network.peek(socket), Some(Packet::Frame(Frame { body: Some(_), .. })));
+            if is_publish && !thread.lane.accepts_publishes() {
+                probe::reached("broker: stops reading a publisher");
+                thread.throttled.push(socket);
+                break;
+            }
+            let Some(packet) = env.receive(socket) else { break };
+            thread.on_packet(env, now, socket, packet);
+        }
+        self.flush_soon(env, index);
+    }
+
+    pub fn on_answer(&mut self, env: &mut Env, Answer { caller, reply }: Answer) {
+        if self.record.as_ref().is_some_and(|record| record.incarnation == caller.incarnation) {
+            let index = usize::from(caller.lane.port);
+            note!(env, "{} hears about {:?}: {:.60}", self.host, caller.id, format!("{reply:?}"));
+            self.threads[index].handle(env, self.clock.read(env.now()), Input::Meta(caller.id, reply));
+            self.flush_soon(env, index);
+        }
+    }
+
+    /// Mostly at once, but now and then so late that more input comes first.
+    fn flush_soon(&mut self, env: &mut Env, index: usize) {
+        if self.dice.chance(0.7) {
+            return self.flush(env, index);
+        }
+        let (thread, at) = (&mut self.threads[index], env.now() + self.dice.micros(1..=5_000));
+        thread.alarm.set(&mut env.agenda, at, Event::Wake(thread.wiring.address));
+    }
+
+    pub fn on_wake(&mut self, env: &mut Env, port: u16) {
+        if self.threads.get_mut(usize::from(port)).is_some_and(|thread| thread.alarm.rings(env.now())) {
+            self.flush(env, port.into());
+        }
+    }
+
+    fn flush(&mut self, env: &mut Env, index: usize) {
+        let (thread, now) = (&mut self.threads[index], self.clock.read(env.now()));
+        let has_drained = |socket: &Socket| env.network.unread(*socket) == 0;
+        for socket in thread.wiring.congested.iter().copied().filter(has_drained).collect::<Vec<_>>() {
+            thread.wiring.congested.remove(&socket);
+            thread.handle(env, now, Input::ClientDrained(ClientId(socket.0 as u64)));
+        }
+        thread.lane.flush(now, &mut Port { wiring: &mut thread.wiring, env });
+        if let Some(fatal) = thread.lane.fatal() {
+            violated!(NoCrash, "{} stops: {fatal}", self.host);
+        }
+        if thread.lane.accepts_publishes() {
+            thread.throttled.drain(..).for_each(|socket| env.agenda.at(env.now(), Event::Arrive(socket)));
+        }
+        if thread.watch.is_none() && crate::metadata::is_in_touch(env, self.host) {
+            let watch = *thread.watch.insert(env.connect(self.host, METADATA));
+            env.send(watch, Packet::Watch(thread.watched));
+        }
+        // A deadline that has already passed would spin a real driver too, but there time goes on.
+        let deadline =
+            self.clock.when(thread.lane.deadline()).max(env.now() + std::time::Duration::from_micros(20));
+        thread.alarm.set(&mut env.agenda, deadline, Event::Wake(thread.wiring.address));
+    }
+}
+
+impl Thread {
+    fn handle(&mut self, env: &mut Env, now: Now, input: Input) {
+        self.lane.handle(now, input, &mut Port { wiring: &mut self.wiring, env });
+    }
+
+    fn on_packet(&mut self, env: &mut Env, now: Now, socket: Socket, packet: Packet) {
+        let (client, link) = (ClientId(socket.0 as u64), self.wiring.link_of(socket));
+        let input = match (packet, link) {
+            (Packet::Open, _) => {
+                self.wiring.clients.insert(socket);
+                Input::ClientOpened(client)
+            }
+            (Packet::Frame(frame), _) => {
+                env.checker.on_request(socket, &frame);
+                Input::Client(client, frame)
+            }
+            (Packet::Reply(reply), Some(link)) => Input::Storage(link, reply),
+            (Packet::Changes(revision, changes), _) => {
+                self.watched = revision;
+                return changes.into_iter().for_each(|change| self.handle(env, now, Input::Change(change)));
+            }
+            (Packet::Closed, Some(link)) => {
+                self.wiring.links.remove(&link);
+                Input::LinkClosed(link)
+            }
+            (Packet::Closed, None) if self.watch == Some(socket) => {
+                probe::reached("fault: watch broken");
+                self.watch = None;
+                Input::Change(Change::Following(false))
+            }
+            (Packet::Closed, None) => {
+                self.wiring.forget(socket);
+                Input::ClientClosed(client)
+            }
+            (packet, _) => unreachable!("nobody sends a broker {packet}"),
+        };
+        self.handle(env, now, input);
+    }
+}
+
+impl Wiring {
+    fn new(address: Address, incarnation: Incarnation, unread_max: usize) -> Self {
+        let (clients, congested, links) = Default::default();
+        Self { address, incarnation, unread_max, clients, congested, links }
+    }
+
+    fn link_of(&self, socket: Socket) -> Option<LinkId> {
+        self.links.iter().find(|&(_, &other)| other == socket).map(|(&link, _)| link)
+    }
+
+    fn forget(&mut self, client: Socket) -> bool {
+        self.congested.remove(&client);
+        self.clients.remove(&client)
+    }
+}
+
+impl Clients for Port<'_> {
+    fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
+        let socket = Socket(client.0 as usize);
+        if !self.wiring.clients.contains(&socket) {
+            return;
+        }
+        self.env.send(socket, Packet::Frame(Frame { command: command.clone(), body: body.cloned() }));
+        self.env.checker.on_answer(self.wiring.incarnation, socket, command, body);
+        let moment = match command {
+            Command::SendReceipt(_) => Moment::PublishAcknowledged,
+            Command::AckResponse(_) => Moment::AckAcknowledged,
+            Command::Message(_) => Moment::Delivered,
+            _ => return,
+        };
+        self.env.pass(moment, self.wiring.address.host);
+    }
+
+    fn is_congested(&mut self, client: ClientId) -> bool {
+        let socket = Socket(client.0 as usize);
+        let is_congested = self.wiring.clients.contains(&socket)
+            && self.env.network.unread(socket) >= self.wiring.unread_max;
+        if is_congested {
+            probe::reached("broker: a client is congested");
+            self.wiring.congested.insert(socket);
+        }
+        is_congested
+    }
+
+    fn close(&mut self, client: ClientId) {
+        let socket = Socket(client.0 as usize);
+        if self.wiring.forget(socket) {
+            self.env.close(socket);
+        }
+    }
+}
+
+impl Peers for Port<'_> {
+    fn connect(&mut self, link: LinkId, address: &str) {
+        let socket = self.env.connect(self.wiring.address.host, Address::parse(address));
+        self.wiring.links.insert(link, socket);
+    }
+
+    fn request(&mut self, link: LinkId, request: Request) {
+        let host = self.wiring.address.host;
+        match &request {
+            Request::Append { appends, .. } => {
+                appends.iter().for_each(|append| self.env.checker.on_append(self.wiring.incarnation, append));
+                if appends.iter().any(|append| !append.entries.is_empty()) {
+                    self.env.pass(Moment::EntriesSent, host);
+                }
+            }
+            Request::Fence(_) => self.env.pass(Moment::FenceSent, host),
+            Request::Copy(_) => self.env.pass(Moment::CopySent, host),
+            _ => {}
+        }
+        if let Some(&socket) = self.wiring.links.get(&link) {
+            self.env.send(socket, Packet::Request(request));
+        }
+    }
+
+    fn disconnect(&mut self, link: LinkId) {
+        if let Some(socket) = self.wiring.links.remove(&link) {
+            self.env.close(socket);
+        }
+    }
+
+    fn meta(&mut self, id: MetaId, request: MetaRequest) {
+        let Wiring { address: lane, incarnation, .. } = *self.wiring;
+        if matches!(request, MetaRequest::Swap(_)) {
+            self.env.pass(Moment::SwapSent, lane.host);
+        }
+        let latency = self.env.network.latency();
+        self.env
+            .agenda
+            .after(latency, Event::Question(Question::new(Caller { lane, incarnation, id }, request)));
+    }
+}

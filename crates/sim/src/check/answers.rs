@@ -1,0 +1,219 @@
+//! The checks on everything that a broker says to a client.
+
+use ledger::Incarnation;
+use pulsar_wire::{
+    Body, Command, GetLastMessageIdResponse, Message, MessageId, ProducerSuccess, SendReceipt,
+};
+
+use super::attachment::unacked_in;
+use super::{Asked, Checker, Step, ensure, violated};
+use crate::network::Socket;
+
+/// Who speaks, and to whom.
+#[derive(Clone, Copy)]
+struct Line {
+    broker: Incarnation,
+    socket: Socket,
+}
+
+impl Checker {
+    pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
+        self.step();
+        let line = Line { broker, socket };
+        match command {
+            Command::ProducerSuccess(success) => self.on_producer_success(line, success),
+            Command::SendReceipt(receipt) => self.on_send_receipt(line, receipt),
+            Command::Message(message) => {
+                self.on_delivery(line, message, body.expect("a delivery has a body"))
+            }
+            Command::GetLastMessageIdResponse(response) => self.on_last_message_id(line, response),
+            Command::Success(success) => self.on_outcome(line, success.request_id, true),
+            Command::Error(error) => self.on_outcome(line, error.request_id, false),
+            Command::AckResponse(response) => {
+                self.on_outcome(line, response.request_id, response.error.is_none())
+            }
+            _ => {}
+        }
+    }
+
+    /// What a broker remembers is an answer only if nobody had taken over when the question came.
+    fn check_fresh(&self, line: Line, topic: usize, asked_at: Step, what: &str) {
+        let topic = &self.topics[topic];
+        ensure!(
+            self.ledgers.reigned_after(topic.shard, line.broker, asked_at),
+            RightAnswer,
+            "{}: broker {} answers {what} from stale memory, after a takeover",
+            topic.name,
+            line.broker
+        );
+    }
+
+    fn on_producer_success(&mut self, line: Line, success: &ProducerSuccess) {
+        let Some((asked_at, Asked::Producer { topic: index, producer_id })) =
+            self.asked.remove(&(line.socket, success.request_id))
+        else {
+            violated!(RightAnswer, "{success:?} answers no request")
+        };
+        self.check_fresh(line, index, asked_at, "a producer");
+        let (topic, name) = (&mut self.topics[index], &success.producer_name);
+        let namesake = *self.names.entry(name.clone()).or_insert(producer_id);
+        ensure!(namesake == producer_id, StoredOnce, "two producers are given the name {name}");
+
+        let length = topic.length_at(asked_at);
+        let sender = topic.senders.entry(name.clone()).or_default();
+        let known = sender.stored.iter().rev().find(|&(_, &ordinal)| ordinal < length);
+        let last_known =
+            known.map_or(-1, |(first, &ordinal)| (first + u64::from(topic.log[ordinal].messages)) as i64 - 1);
+        ensure!(
+            success.last_sequence_id >= last_known,
+            StoredOnce,
+            "{}: {name} is told that it stopped at {}, but {last_known} is stored",
+            topic.name,
+            success.last_sequence_id
+        );
+        if let Ok(last) = u64::try_from(success.last_sequence_id) {
+            topic.expose_sequence(self.now, &mut self.ledgers, name, last);
+        }
+        let publisher = self.publishers.entry((line.socket, producer_id)).or_default();
+        (publisher.topic, publisher.name) = (index, name.clone());
+    }
+
+    fn on_send_receipt(&mut self, line: Line, receipt: &SendReceipt) {
+        let sequence_id = receipt.sequence_id;
+        let Some(publisher) = self.publishers.get_mut(&(line.socket, receipt.producer_id)) else {
+            violated!(RightAnswer, "{receipt:?} is for no producer")
+        };
+        let Some(place) = publisher.unanswered.iter().position(|&(sent, _)| sent == sequence_id) else {
+            violated!(RightAnswer, "{receipt:?} answers no send")
+        };
+        let (_, sent_at) = publisher.unanswered.remove(place).expect("it was just found");
+        let (index, name) = (publisher.topic, &publisher.name);
+        let topic = &mut self.topics[index];
+        if receipt.message_id == MessageId::NONE {
+            probe::reached("client: a resend is answered as a duplicate");
+            topic.expose_sequence(self.now, &mut self.ledgers, name, sequence_id);
+            let sender = &topic.senders[name];
+            ensure!(
+                sender.stored.contains_key(&sequence_id) || sequence_id < sender.abandoned_below,
+                NeverLost,
+                "{}: {sequence_id} of {name} is called a duplicate, but was never stored",
+                topic.name
+            );
+            return;
+        }
+        let ordinal = topic.expose(self.now, &mut self.ledgers, receipt.message_id);
+        ensure!(
+            topic.senders[name].stored.get(&sequence_id) == Some(&ordinal),
+            OneWriter,
+            "{}: {receipt:?} to {name} names another message's place",
+            topic.name
+        );
+        self.check_fresh(line, index, sent_at, "a send");
+    }
+
+    fn on_delivery(&mut self, line: Line, message: &Message, body: &Body) {
+        let Some(attachment) = self.attachments.get_mut(&(line.socket, message.consumer_id)) else {
+            violated!(RightAnswer, "{message:?} is for no consumer")
+        };
+        let index = attachment.topic;
+        let ordinal = self.topics[index].expose(self.now, &mut self.ledgers, message.message_id);
+        let topic = &self.topics[index];
+        let (stored, name) = (&topic.log[ordinal], &topic.name);
+        let position = stored.position;
+        ensure!(
+            (body.crc, &body.bytes) == (stored.payload.crc, &stored.payload.bytes),
+            Order,
+            "{name}: {position:?} is delivered with other bytes than were stored"
+        );
+        let offered = unacked_in(&message.ack_set).unwrap_or(stored.all_messages());
+        let permitted_at = attachment.spend(topic, offered.count_ones());
+        let subscription = attachment.subscription.clone().map(|id| &self.subscriptions[&(index, id)]);
+        if let Some(subscription) = subscription {
+            let id = &attachment.subscription;
+            ensure!(
+                offered & subscription.settled(ordinal, line.broker, permitted_at) == 0,
+                Redelivery,
+                "{name}: {id:?} gets {position:?} again after the receipt for its ack"
+            );
+            ensure!(
+                !subscription.is_steady_since(permitted_at)
+                    || subscription.owed(ordinal, stored) & !offered == 0,
+                Redelivery,
+                "{name}: {id:?} gets {position:?} with messages marked as acked that never were"
+            );
+        }
+        ensure!(
+            !attachment.is_too_old(stored),
+            RightAnswer,
+            "{name}: a reader of the latest gets {position:?}"
+        );
+        if let Some(overtaken) = attachment.overtaken(topic, subscription, message, ordinal) {
+            let skipped = topic.log[overtaken].position;
+            let gap = format!("{name}: {:?} gets {position:?} without {skipped:?}", attachment.subscription);
+            ensure!(skipped.generation < position.generation, Order, "{gap}");
+            self.expire(index, overtaken).unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
+        }
+        self.check_fresh(line, index, permitted_at, "a permit");
+    }
+
+    fn on_last_message_id(&mut self, line: Line, response: &GetLastMessageIdResponse) {
+        let Some((asked_at, Asked::LastMessageId { topic: index })) =
+            self.asked.remove(&(line.socket, response.request_id))
+        else {
+            violated!(RightAnswer, "{response:?} answers no request")
+        };
+        self.check_fresh(line, index, asked_at, "the last message id");
+        let (topic, id) = (&mut self.topics[index], response.last_message_id);
+        let claimed = if id.entry < 0 { 0 } else { topic.expose(self.now, &mut self.ledgers, id) + 1 };
+        if let Some(omitted) = (claimed..topic.length_at(asked_at)).last() {
+            let lie = format!(
+                "{}: {id:?} is called last, but {:?} was there",
+                topic.name, topic.log[omitted].position
+            );
+            ensure!(claimed == 0, RightAnswer, "{lie}");
+            self.expire(index, omitted)
+                .unwrap_or_else(|reason| violated!(RightAnswer, "{lie}, and {reason}"));
+        }
+    }
+
+    fn on_outcome(&mut self, line: Line, request_id: u64, succeeded: bool) {
+        let now = self.now;
+        let Some((asked_at, asked)) = self.asked.remove(&(line.socket, request_id)) else { return };
+        match asked {
+            Asked::Seek { topic, subscription, target } => {
+                if succeeded {
+                    probe::reached("client: a seek succeeds");
+                    self.check_fresh(line, topic, asked_at, "a seek");
+                }
+                if let Some(subscription) =
+                    subscription.and_then(|id| self.subscriptions.get_mut(&(topic, id)))
+                {
+                    subscription.end_seek(now, asked_at, target, succeeded);
+                }
+            }
+            _ if !succeeded => {}
+            Asked::Subscribe { consumer_id } => {
+                let attachment = self.attachments.get_mut(&(line.socket, consumer_id)).expect("it was noted");
+                attachment.attached_at = Some(now);
+                let (topic, id) = (attachment.topic, attachment.subscription.clone());
+                if let Some(subscription) = id.and_then(|id| self.subscriptions.get_mut(&(topic, id))) {
+                    subscription.created_at.get_or_insert(now);
+                }
+                self.check_fresh(line, topic, asked_at, "a subscribe");
+            }
+            Asked::Ack { consumer_id, covered } => {
+                let attachment = &self.attachments[&(line.socket, consumer_id)];
+                let key = (attachment.topic, attachment.subscription.clone().expect("only those are noted"));
+                let subscription = self.subscriptions.get_mut(&key).expect("it has attached");
+                if subscription.is_steady_since(asked_at) {
+                    for (ordinal, messages) in covered {
+                        subscription.note_receipt(now, Some(line.broker), ordinal, messages);
+                    }
+                }
+            }
+            Asked::Producer { .. } | Asked::LastMessageId { .. } => {
+                violated!(RightAnswer, "request {request_id} gets an answer of the wrong kind")
+            }
+        }
+    }
+}

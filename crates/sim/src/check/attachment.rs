@@ -1,0 +1,142 @@
+//! The checks on each delivery to one attachment of one consumer.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use ledger::Position;
+use pulsar_wire::{InitialPosition, Message, MessageId, SubType, Subscribe};
+
+use super::subscription::{Messages, Subscription};
+use super::topic::{Ordinal, Stored, Topic, position_of};
+use super::{Step, violated};
+
+/// Where a reader starts. A durable subscription starts where its acks say.
+#[derive(Clone, Copy)]
+enum Start {
+    Earliest,
+    At(Position),
+    Latest,
+}
+
+pub struct Attachment {
+    pub topic: usize,
+    pub subscription: Option<String>,
+    pub kind: SubType,
+    start: Start,
+    requested_at: Step,
+    pub attached_at: Option<Step>,
+    /// Unspent permits, oldest first, with the step at which each lot arrived.
+    permits: VecDeque<(Step, u32)>,
+    /// Permits overspent on a batch.
+    debt: u32,
+    epoch: Option<u64>,
+    /// Everything before this was delivered here since the last rewind, or did not have to be.
+    next: Ordinal,
+    delivered: BTreeSet<Ordinal>,
+}
+
+/// The messages that an ack or a delivery leaves unacked, if it names some of a batch.
+pub fn unacked_in(ack_set: &[i64]) -> Option<Messages> {
+    ack_set.first().map(|&bits| bits as Messages)
+}
+
+impl Attachment {
+    pub fn new(now: Step, topic: usize, subscribe: &Subscribe) -> Self {
+        let start = match subscribe.start_message_id {
+            Some(MessageId::LATEST) => Start::Latest,
+            Some(id) => position_of(id.ledger, id.entry).map_or(Start::Earliest, Start::At),
+            None if subscribe.initial_position() == InitialPosition::Latest => Start::Latest,
+            None => Start::Earliest,
+        };
+        Self {
+            topic,
+            subscription: subscribe.durable().then(|| subscribe.subscription.clone()),
+            kind: subscribe.sub_type(),
+            start,
+            requested_at: now,
+            attached_at: None,
+            permits: VecDeque::new(),
+            debt: 0,
+            epoch: None,
+            next: 0,
+            delivered: BTreeSet::new(),
+        }
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        matches!(self.kind, SubType::Exclusive | SubType::Failover)
+    }
+
+    pub fn grant(&mut self, now: Step, permits: u32) {
+        let repaid = self.debt.min(permits);
+        self.debt -= repaid;
+        if permits > repaid {
+            self.permits.push_back((now, permits - repaid));
+        }
+    }
+
+    /// Pays for a delivery, and returns when the permit that let it go had arrived.
+    pub fn spend(&mut self, topic: &Topic, mut messages: u32) -> Step {
+        let Some(&(granted_at, _)) = self.permits.front() else {
+            violated!(RightAnswer, "{}: a delivery has no permit", topic.name)
+        };
+        while let Some((_, lot)) = self.permits.front_mut().filter(|_| messages > 0) {
+            let spent = messages.min(*lot);
+            (*lot, messages) = (*lot - spent, messages - spent);
+            if *lot == 0 {
+                self.permits.pop_front();
+            }
+        }
+        self.debt += messages;
+        granted_at
+    }
+
+    /// The latest entry that a delivery overtakes although it is still owed: any earlier one if the
+    /// subscription is ordered, and one with the same key if it is Key_Shared.
+    pub fn overtaken(
+        &mut self,
+        topic: &Topic,
+        subscription: Option<&Subscription>,
+        message: &Message,
+        ordinal: Ordinal,
+    ) -> Option<Ordinal> {
+        // A client that raises its epoch throws away all that it had.
+        if self.is_ordered() && std::mem::replace(&mut self.epoch, message.consumer_epoch) != self.epoch {
+            self.next = 0;
+        }
+        let key = topic.log[ordinal].key;
+        let must_precede = |earlier: &Ordinal| match self.kind {
+            SubType::Exclusive | SubType::Failover => true,
+            SubType::KeyShared => topic.log[*earlier].key == key && !self.delivered.contains(earlier),
+            SubType::Shared => false,
+        };
+        let is_owed = |&earlier: &Ordinal| self.is_owed(subscription, earlier, &topic.log[earlier]);
+        let overtaken = (self.next..ordinal).rev().filter(must_precede).find(is_owed);
+        match self.kind {
+            SubType::KeyShared => drop(self.delivered.insert(ordinal)),
+            _ => self.next = self.next.max(ordinal + 1),
+        }
+        overtaken
+    }
+
+    /// Whether this is a reader that asked for the latest, when the entry was already there.
+    pub fn is_too_old(&self, stored: &Stored) -> bool {
+        self.subscription.is_none()
+            && matches!(self.start, Start::Latest)
+            && stored.logged_at < self.requested_at
+    }
+
+    fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
+        if stored.trimmed {
+            return false;
+        }
+        match (subscription, self.start) {
+            // After a seek, this attachment is about to be closed and may still follow the old acks.
+            (Some(subscription), _) => {
+                subscription.sought_at < self.requested_at && subscription.owed(ordinal, stored) != 0
+            }
+            (None, Start::Earliest) => true,
+            (None, Start::At(start)) => stored.position >= start,
+            (None, Start::Latest) => self.attached_at.is_some_and(|attached| stored.written_at > attached),
+        }
+    }
+}

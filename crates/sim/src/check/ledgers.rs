@@ -1,0 +1,127 @@
+//! The view from inside: every entry that a broker sent to a storage node, every byte that a disk
+//! synced, and who had each shard's open generation when. No client can see these things.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ledger::meta::Swap;
+use ledger::protocol::Append;
+use ledger::{Extent, GenerationId, Incarnation, LedgerId, Payload, Position, Replication, ShardId};
+use memchr::memmem::Finder;
+
+use super::{Step, ensure, violated};
+
+/// One topic's, or the state ledger's, chain of ledgers.
+pub type Chain = (ShardId, LedgerId);
+
+pub struct Written {
+    pub payload: Payload,
+    pub at: Step,
+    known_durable: bool,
+}
+
+/// One broker's time as the writer of one generation.
+struct Reign {
+    broker: Incarnation,
+    until: Step,
+}
+
+pub struct Ledgers {
+    replication: Replication,
+    written: BTreeMap<(Chain, Position), Written>,
+    /// Generation `n` is at index `n - 1`.
+    reigns: BTreeMap<ShardId, Vec<Reign>>,
+    /// For each storage node, all that it ever made durable, in order.
+    synced: BTreeMap<usize, Vec<(Step, Bytes)>>,
+}
+
+impl Ledgers {
+    pub fn new(replication: Replication) -> Self {
+        Self { replication, written: BTreeMap::new(), reigns: BTreeMap::new(), synced: BTreeMap::new() }
+    }
+
+    pub fn open_generation(&self, shard: ShardId) -> GenerationId {
+        GenerationId(self.reigns.get(&shard).map_or(0, Vec::len) as u64)
+    }
+
+    /// Whether `broker` had the shard's open generation at any time after `step`.
+    pub fn reigned_after(&self, shard: ShardId, broker: Incarnation, step: Step) -> bool {
+        let reigns = self.reigns.get(&shard).into_iter().flatten().rev();
+        reigns.take_while(|reign| reign.until > step).any(|reign| reign.broker == broker)
+    }
+
+    pub fn written(&self, chain: Chain, position: Position) -> Option<&Written> {
+        self.written.get(&(chain, position))
+    }
+
+    pub fn note_synced(&mut self, now: Step, node: usize, bytes: Bytes) {
+        self.synced.entry(node).or_default().push((now, bytes));
+    }
+
+    pub fn note_append(&mut self, now: Step, broker: Incarnation, append: &Append) {
+        let Append { shard, generation, .. } = *append;
+        let reign = self.reigns.get(&shard).and_then(|reigns| reigns.get(generation.0 as usize - 1));
+        ensure!(
+            reign.is_some_and(|reign| reign.broker == broker),
+            OneWriter,
+            "broker {broker} appends to generation {generation} of shard {shard}, which it did not open"
+        );
+        for entry in &append.entries {
+            let key = ((shard, entry.ledger), Position { generation, entry: entry.id });
+            let fresh = || Written { payload: entry.payload.clone(), at: now, known_durable: false };
+            let written = self.written.entry(key).or_insert_with(fresh);
+            ensure!(written.payload == entry.payload, OneWriter, "two payloads are written at {key:?}");
+        }
+    }
+
+    /// A swap has applied. Returns the generation that it closed, if any.
+    pub fn note_swap(&mut self, now: Step, swap: &Swap) -> Option<GenerationId> {
+        let (shard, was_open) = (swap.shard, self.open_generation(swap.shard));
+        let open = swap.record.open.as_ref().map_or(GenerationId(0), |open| open.id);
+        if open == was_open {
+            ensure!(swap.closed.is_none(), NeverLost, "shard {shard} closes a generation and opens none");
+            return None;
+        }
+        ensure!(open == was_open.next(), Order, "shard {shard} goes from generation {was_open} to {open}");
+        let reigns = self.reigns.entry(shard).or_default();
+        if let Some(last) = reigns.last_mut() {
+            last.until = now;
+        }
+        reigns.push(Reign { broker: swap.record.owner.incarnation, until: Step::MAX });
+        for (&ledger, &extent) in swap.closed.iter().flat_map(|closed| &closed.ledgers) {
+            self.check_closed((shard, ledger), was_open, extent);
+        }
+        Some(was_open)
+    }
+
+    fn check_closed(&mut self, chain: Chain, generation: GenerationId, extent: Extent) {
+        let mut actual = Extent::default();
+        for entry in 0..extent.entries {
+            actual.push(&self.durable(chain, Position { generation, entry }).payload);
+        }
+        ensure!(actual == extent, RightAnswer, "{chain:?} closes {generation} at {extent:?}, not {actual:?}");
+    }
+
+    /// An entry that is about to be treated as confirmed. Its bytes must have reached enough disks.
+    pub fn durable(&mut self, chain: Chain, position: Position) -> &Written {
+        let Some(written) = self.written.get_mut(&(chain, position)) else {
+            violated!(Durable, "{chain:?} {position:?} is treated as confirmed, but was never written")
+        };
+        if !written.known_durable {
+            let finder = Finder::new(&written.payload.bytes);
+            let has_synced = |writes: &&Vec<(Step, Bytes)>| {
+                let since = writes.partition_point(|(at, _)| *at < written.at);
+                writes[since..].iter().any(|(_, bytes)| finder.find(bytes).is_some())
+            };
+            let needed = self.replication.ack_quorum();
+            let copies = self.synced.values().filter(has_synced).take(needed).count();
+            ensure!(
+                copies == needed,
+                Durable,
+                "{chain:?} {position:?} is treated as confirmed, but only {copies} disks have synced it"
+            );
+            written.known_durable = true;
+        }
+        written
+    }
+}

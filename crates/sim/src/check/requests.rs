@@ -1,0 +1,100 @@
+//! What the checker learns when a client's request reaches a broker.
+
+use pulsar_wire::{Ack, AckType, Body, Command, Frame, InitialPosition, Seek, SendMessage, Subscribe};
+
+use super::attachment::{Attachment, unacked_in};
+use super::subscription::{Messages, Subscription};
+use super::topic::position_of;
+use super::{Asked, Checker};
+use crate::network::Socket;
+
+impl Checker {
+    pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
+        let now = self.step();
+        match &frame.command {
+            Command::Producer(producer) => {
+                let (topic, producer_id) = (self.topic_named(&producer.topic), producer.producer_id);
+                self.await_answer(socket, producer.request_id, Asked::Producer { topic, producer_id });
+            }
+            Command::Send(send) => {
+                self.on_send(socket, send, frame.body.as_ref().expect("a send has a body"))
+            }
+            Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
+            Command::Flow(flow) => {
+                if let Some(attachment) = self.attachments.get_mut(&(socket, flow.consumer_id)) {
+                    attachment.grant(now, flow.permits);
+                }
+            }
+            Command::Ack(ack) => self.on_ack(socket, ack),
+            Command::Seek(seek) => self.on_seek(socket, seek),
+            Command::GetLastMessageId(request) => {
+                let topic = self.attachments[&(socket, request.consumer_id)].topic;
+                self.await_answer(socket, request.request_id, Asked::LastMessageId { topic });
+            }
+            _ => {}
+        }
+    }
+
+    fn topic_named(&self, name: &str) -> usize {
+        self.topics.iter().position(|topic| topic.name == name).expect("clients use the scenario's topics")
+    }
+
+    fn await_answer(&mut self, socket: Socket, request_id: u64, asked: Asked) {
+        self.asked.insert((socket, request_id), (self.now, asked));
+    }
+
+    fn on_send(&mut self, socket: Socket, send: &SendMessage, body: &Body) {
+        let publisher = self.publishers.get_mut(&(socket, send.producer_id)).expect("it has attached");
+        publisher.unanswered.push_back((send.sequence_id, self.now));
+        let sender = self.topics[publisher.topic].senders.get_mut(&publisher.name).expect("it has attached");
+        sender.sent.insert(send.sequence_id, body.clone());
+    }
+
+    fn on_subscribe(&mut self, socket: Socket, subscribe: &Subscribe) {
+        let (topic, consumer_id) = (self.topic_named(&subscribe.topic), subscribe.consumer_id);
+        if subscribe.durable() {
+            let at_latest = subscribe.initial_position() == InitialPosition::Latest;
+            self.subscriptions
+                .entry((topic, subscribe.subscription.clone()))
+                .or_insert_with(|| Subscription::new(self.now, &self.topics[topic], at_latest));
+        }
+        self.attachments.insert((socket, consumer_id), Attachment::new(self.now, topic, subscribe));
+        self.await_answer(socket, subscribe.request_id, Asked::Subscribe { consumer_id });
+    }
+
+    fn on_ack(&mut self, socket: Socket, ack: &Ack) {
+        let attachment = &self.attachments[&(socket, ack.consumer_id)];
+        let Some(name) = attachment.subscription.clone() else { return };
+        let mut covered = Vec::new();
+        for id in &ack.ids {
+            let ordinal =
+                position_of(id.ledger, id.entry).and_then(|at| self.topics[attachment.topic].find(at));
+            let ordinal = ordinal.expect("a client acks what it was given");
+            if ack.ack_type() == AckType::Cumulative {
+                covered.extend((0..ordinal).map(|earlier| (earlier, Messages::MAX)));
+            }
+            covered.push((ordinal, !unacked_in(&id.ack_set).unwrap_or(0)));
+        }
+        let subscription = self.subscriptions.get_mut(&(attachment.topic, name)).expect("it has attached");
+        covered.iter().for_each(|&(ordinal, messages)| subscription.note_ack(self.now, ordinal, messages));
+        if let Some(request_id) = ack.request_id {
+            self.await_answer(socket, request_id, Asked::Ack { consumer_id: ack.consumer_id, covered });
+        }
+    }
+
+    fn on_seek(&mut self, socket: Socket, seek: &Seek) {
+        let attachment = &self.attachments[&(socket, seek.consumer_id)];
+        let (topic, subscription) = (attachment.topic, attachment.subscription.clone());
+        let log = &self.topics[topic].log;
+        let target = match &seek.message_id {
+            Some(id) => {
+                log.partition_point(|stored| Some(stored.position) < position_of(id.ledger, id.entry))
+            }
+            None => log.partition_point(|stored| Some(stored.publish_time) < seek.publish_time),
+        };
+        if let Some(name) = subscription.clone() {
+            self.subscriptions.get_mut(&(topic, name)).expect("it has attached").begin_seek(self.now, target);
+        }
+        self.await_answer(socket, seek.request_id, Asked::Seek { topic, subscription, target });
+    }
+}

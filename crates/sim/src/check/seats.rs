@@ -1,0 +1,93 @@
+//! What storage nodes say. A wrong word from one seat is usually outvoted, so clients would rarely see
+//! it; but a recovery may rest on that word alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::log::Ticket;
+use ledger::protocol::{Appended, Fenced, Read, ReadId, ReadResult, Reply, Request};
+use ledger::{EntryId, GenerationId, LedgerId, Position, ShardId};
+
+use super::{Checker, ensure};
+use crate::network::Socket;
+
+type Names = Vec<(LedgerId, EntryId)>;
+
+/// What one storage process has been asked, and has promised.
+#[derive(Default)]
+pub struct Word {
+    offered: BTreeMap<(Socket, ShardId, GenerationId, Ticket, Ticket), Names>,
+    taken: BTreeMap<(ShardId, GenerationId), BTreeSet<(LedgerId, EntryId)>>,
+    reads: BTreeMap<(Socket, ShardId, ReadId), Read>,
+}
+
+impl Word {
+    pub fn on_request(&mut self, socket: Socket, request: &Request) {
+        match request {
+            Request::Append { appends, .. } => {
+                for append in appends.iter().filter(|append| !append.entries.is_empty()) {
+                    let key =
+                        (socket, append.shard, append.generation, append.tickets.start, append.tickets.end);
+                    // A repeat may hold fewer entries, and the reply does not say which of the two it answers.
+                    let names =
+                        append.entries.iter().map(|entry| (entry.ledger, entry.id)).collect::<Names>();
+                    let offered = self.offered.entry(key).or_insert_with(|| names.clone());
+                    offered.retain(|name| names.contains(name));
+                }
+            }
+            Request::Read(reads) => {
+                self.reads.extend(reads.iter().map(|read| ((socket, read.shard, read.id), read.clone())))
+            }
+            _ => {}
+        }
+    }
+
+    fn on_appended(&mut self, socket: Socket, Appended { shard, generation, tickets, outcome }: &Appended) {
+        let offered = self.offered.get(&(socket, *shard, *generation, tickets.start, tickets.end));
+        if let Some(names) = offered.filter(|_| outcome.is_ok()) {
+            self.taken.entry((*shard, *generation)).or_default().extend(names);
+        }
+    }
+}
+
+impl Checker {
+    pub fn on_storage_reply(&mut self, word: &mut Word, socket: Socket, reply: &Reply) {
+        match reply {
+            Reply::Appended(replies) => replies.iter().for_each(|reply| word.on_appended(socket, reply)),
+            Reply::Fenced(fenced) => self.check_fenced(word, fenced),
+            Reply::Read(results) => results.iter().for_each(|result| self.check_read(word, socket, result)),
+            _ => {}
+        }
+    }
+
+    /// A process that denies an entry, and admits no damage, must never have taken it.
+    fn check_fenced(&mut self, word: &Word, fenced: &Fenced) {
+        let (shard, generation) = (fenced.fence.shard, fenced.fence.generation);
+        if fenced.damaged || generation != self.ledgers.open_generation(shard) {
+            return;
+        }
+        let mark_of =
+            |ledger| fenced.marks.iter().find(|mark| mark.0 == ledger).map_or(0, |mark| mark.1.entries);
+        for &(ledger, id) in word.taken.get(&(shard, generation)).into_iter().flatten() {
+            ensure!(
+                id < mark_of(ledger)
+                    || fenced.entries.iter().any(|entry| (entry.ledger, entry.id) == (ledger, id)),
+                RightAnswer,
+                "a seat of shard {shard} denies entry {generation}:{id} of ledger {ledger}, which it took"
+            );
+        }
+    }
+
+    fn check_read(&self, word: &Word, socket: Socket, result: &ReadResult) {
+        let span = &word.reads[&(socket, result.shard, result.id)].span;
+        for (entry, payload) in (span.entries.start..).zip(&result.payloads) {
+            let position = Position { generation: span.generation, entry };
+            let written = self.ledgers.written((result.shard, span.ledger), position);
+            ensure!(
+                written.is_some_and(|written| written.payload == *payload),
+                RightAnswer,
+                "a node returns other bytes than were written at {position:?} of ledger {}",
+                span.ledger
+            );
+        }
+    }
+}

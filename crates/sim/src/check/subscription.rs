@@ -1,0 +1,123 @@
+//! What a durable subscription may skip, and what it must never deliver again.
+//!
+//! An ack *may* count from the moment it reaches a broker, and *must* count from the moment its
+//! receipt leaves one. Between the two, either behaviour is right. A seek is treated the same way.
+
+use ledger::Incarnation;
+
+use super::Step;
+use super::topic::{Ordinal, Stored, Topic};
+
+/// Some messages of one entry, a bit for each.
+pub type Messages = u64;
+
+#[derive(Clone, Default)]
+struct Acks {
+    requested: Messages,
+    last_requested_at: Step,
+    receipts: Vec<Receipt>,
+}
+
+#[derive(Clone)]
+struct Receipt {
+    messages: Messages,
+    at: Step,
+    broker: Option<Incarnation>,
+}
+
+pub struct Subscription {
+    acks: Vec<Acks>,
+    starts_at_latest: bool,
+    /// When the first consumer was let in.
+    pub created_at: Option<Step>,
+    /// Seeks that have arrived and have had no answer. Any of them may apply at any time.
+    seeks_open: u32,
+    /// When a seek last arrived or was answered.
+    pub sought_at: Step,
+}
+
+impl Subscription {
+    pub fn new(now: Step, topic: &Topic, starts_at_latest: bool) -> Self {
+        let mut subscription =
+            Self { acks: Vec::new(), starts_at_latest, created_at: None, seeks_open: 0, sought_at: 0 };
+        if starts_at_latest {
+            for ordinal in 0..topic.log.len() {
+                subscription.note_receipt(now, None, ordinal, Messages::MAX);
+            }
+        }
+        subscription
+    }
+
+    fn acks(&mut self, ordinal: Ordinal) -> &mut Acks {
+        if self.acks.len() <= ordinal {
+            self.acks.resize_with(ordinal + 1, Acks::default);
+        }
+        &mut self.acks[ordinal]
+    }
+
+    /// The messages of an entry that the subscription still has to deliver.
+    pub fn owed(&self, ordinal: Ordinal, stored: &Stored) -> Messages {
+        if self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created) {
+            return 0;
+        }
+        stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)
+    }
+
+    /// Whether retention must keep an entry for this subscription's sake. A trim takes effect some time
+    /// after it was decided, so a subscription protects only what came after its creation or last seek.
+    pub fn protects(&self, ordinal: Ordinal, stored: &Stored) -> bool {
+        let came_later =
+            self.created_at.is_some_and(|created| stored.written_at > created.max(self.sought_at));
+        came_later && self.owed(ordinal, stored) != 0
+    }
+
+    /// The messages that `broker` must know to be acked, when it answers a request made at `asked_at`.
+    pub fn settled(&self, ordinal: Ordinal, broker: Incarnation, asked_at: Step) -> Messages {
+        let receipts = self.acks.get(ordinal).into_iter().flat_map(|acks| &acks.receipts);
+        let known = receipts.filter(|receipt| receipt.at < asked_at || receipt.broker == Some(broker));
+        known.fold(0, |messages, receipt| messages | receipt.messages)
+    }
+
+    pub fn note_ack(&mut self, now: Step, ordinal: Ordinal, messages: Messages) {
+        let acks = self.acks(ordinal);
+        acks.requested |= messages;
+        acks.last_requested_at = now;
+    }
+
+    /// Whether no seek can undo what was asked for at `step`.
+    pub fn is_steady_since(&self, step: Step) -> bool {
+        self.seeks_open == 0 && self.sought_at < step
+    }
+
+    pub fn note_receipt(
+        &mut self,
+        at: Step,
+        broker: Option<Incarnation>,
+        ordinal: Ordinal,
+        messages: Messages,
+    ) {
+        let receipts = &mut self.acks(ordinal).receipts;
+        if !receipts.iter().any(|receipt| messages & !receipt.messages == 0) {
+            receipts.push(Receipt { messages, at, broker });
+        }
+    }
+
+    pub fn begin_seek(&mut self, now: Step, target: Ordinal) {
+        self.seeks_open += 1;
+        self.sought_at = now;
+        (0..target).for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
+        self.acks.iter_mut().skip(target).for_each(|acks| acks.receipts.clear());
+    }
+
+    /// A seek that arrived at `arrived_at` is answered. If it failed, it may still have applied.
+    pub fn end_seek(&mut self, now: Step, arrived_at: Step, target: Ordinal, succeeded: bool) {
+        self.seeks_open -= 1;
+        let had_no_rival = self.seeks_open == 0 && self.sought_at == arrived_at;
+        self.sought_at = now;
+        if succeeded && had_no_rival {
+            (0..target).for_each(|ordinal| self.note_receipt(now, None, ordinal, Messages::MAX));
+            let undone = self.acks.iter_mut().skip(target).filter(|acks| acks.last_requested_at < arrived_at);
+            undone.for_each(|acks| acks.requested = 0);
+        }
+    }
+}

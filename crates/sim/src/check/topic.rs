@@ -1,0 +1,165 @@
+//! A topic's true log: every entry that a client has heard of or a closed generation holds.
+//!
+//! It only ever grows at its end, and every answer of every broker is compared with it. That one rule
+//! holds the promises of order, of real-time order, and of stable ids.
+
+use std::collections::BTreeMap;
+
+use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
+use pulsar_wire::{Body, MessageId, Metadata};
+
+use super::ledgers::{Chain, Ledgers};
+use super::{Step, ensure, violated};
+
+/// An entry's index in the true log.
+pub type Ordinal = usize;
+
+pub struct Stored {
+    pub position: Position,
+    pub payload: Payload,
+    pub messages: u32,
+    pub key: Option<u8>,
+    pub publish_time: u64,
+    pub written_at: Step,
+    pub logged_at: Step,
+    pub trimmed: bool,
+}
+
+/// What one producer has sent, by the first sequence id of each entry, and how much of it is stored.
+#[derive(Default)]
+pub struct Sender {
+    pub sent: BTreeMap<u64, Body>,
+    /// The sequence id after the last one stored.
+    pub next: u64,
+    pub stored: BTreeMap<u64, Ordinal>,
+    /// The client has given up on the sends below this, so they may be missing.
+    pub abandoned_below: u64,
+}
+
+pub struct Topic {
+    pub name: String,
+    pub shard: ShardId,
+    pub ledger: Option<LedgerId>,
+    pub log: Vec<Stored>,
+    pub senders: BTreeMap<String, Sender>,
+}
+
+pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
+    Some(Position { generation: GenerationId(ledger.try_into().ok()?), entry: entry.try_into().ok()? })
+}
+
+impl Stored {
+    /// One bit for each message of the entry.
+    pub fn all_messages(&self) -> u64 {
+        (1 << self.messages) - 1
+    }
+}
+
+impl Topic {
+    pub fn new(name: &str, shards: u32) -> Self {
+        let shard = ShardId::of_topic(name, shards);
+        Self { name: name.to_owned(), shard, ledger: None, log: Vec::new(), senders: BTreeMap::new() }
+    }
+
+    pub fn chain(&self) -> Option<Chain> {
+        Some((self.shard, self.ledger?))
+    }
+
+    pub fn find(&self, position: Position) -> Option<Ordinal> {
+        self.log.binary_search_by_key(&position, |stored| stored.position).ok()
+    }
+
+    /// How long the log was at `step`.
+    pub fn length_at(&self, step: Step) -> usize {
+        self.log.partition_point(|stored| stored.logged_at < step)
+    }
+
+    /// A broker names `id` to a client, so it must be in the log from now on.
+    pub fn expose(&mut self, now: Step, ledgers: &mut Ledgers, id: MessageId) -> Ordinal {
+        let Some(position) = position_of(id.ledger, id.entry) else {
+            violated!(RightAnswer, "{}: {id:?} names no entry", self.name)
+        };
+        if position.generation == ledgers.open_generation(self.shard) {
+            self.extend(now, ledgers, position.generation, position.entry + 1);
+        }
+        self.find(position).unwrap_or_else(|| {
+            violated!(NeverLost, "{}: a client is told of {position:?}, which was closed out", self.name)
+        })
+    }
+
+    /// A broker says, without an id, that a producer's sequence id is stored.
+    pub fn expose_sequence(&mut self, now: Step, ledgers: &mut Ledgers, producer: &str, sequence_id: u64) {
+        let generation = ledgers.open_generation(self.shard);
+        while self.senders[producer].next <= sequence_id {
+            let next = Position { generation, entry: self.entries_in(generation) };
+            ensure!(
+                self.chain().is_some_and(|chain| ledgers.written(chain, next).is_some()),
+                NeverLost,
+                "{}: sequence id {sequence_id} of {producer} is called stored, but is not",
+                self.name
+            );
+            self.extend(now, ledgers, generation, next.entry + 1);
+        }
+    }
+
+    pub fn close(&mut self, now: Step, ledgers: &mut Ledgers, generation: GenerationId, entries: u64) {
+        let exposed = self.entries_in(generation);
+        ensure!(
+            exposed <= entries,
+            NeverLost,
+            "{}: generation {generation} closes with {entries} entries, but clients know of {exposed}",
+            self.name
+        );
+        self.extend(now, ledgers, generation, entries);
+    }
+
+    fn entries_in(&self, generation: GenerationId) -> u64 {
+        let last = self.log.last().filter(|last| last.position.generation == generation);
+        last.map_or(0, |last| last.position.entry + 1)
+    }
+
+    fn extend(&mut self, now: Step, ledgers: &mut Ledgers, generation: GenerationId, entries: u64) {
+        for entry in self.entries_in(generation)..entries {
+            let Some(chain) = self.chain() else { violated!(Durable, "{} was never written", self.name) };
+            let position = Position { generation, entry };
+            let written = ledgers.durable(chain, position);
+            let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
+            self.check_sequence(&metadata, &written.payload, position);
+            self.log.push(Stored {
+                position,
+                payload: written.payload.clone(),
+                messages: metadata.message_count(),
+                key: metadata.routing_key().map(|key| key[0]),
+                publish_time: metadata.publish_time,
+                written_at: written.at,
+                logged_at: now,
+                trimmed: false,
+            });
+        }
+    }
+
+    /// A producer's stored messages must be a gap-free prefix of what it sent.
+    fn check_sequence(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position) {
+        let (topic, producer, first) = (&self.name, metadata.producer_name, metadata.sequence_id);
+        let Some(sender) = self.senders.get_mut(producer) else {
+            violated!(Order, "{topic}: {position:?} is from {producer}, who never attached to it")
+        };
+        ensure!(
+            sender
+                .sent
+                .get(&first)
+                .is_some_and(|body| body.bytes == payload.bytes && body.crc == payload.crc),
+            RightAnswer,
+            "{topic}: {position:?} is not what {producer} sent as {first}"
+        );
+        ensure!(first >= sender.next, StoredOnce, "{topic}: {position:?} stores {first} of {producer} again");
+        ensure!(
+            first <= sender.next.max(sender.abandoned_below),
+            Order,
+            "{topic}: {position:?} stores {first} of {producer}, but {} is missing",
+            sender.next
+        );
+        sender.next = first + u64::from(metadata.message_count());
+        sender.stored.insert(first, self.log.len());
+    }
+}

@@ -1,0 +1,61 @@
+//! What a check reports. A run ends at its first violation, by unwinding.
+
+use std::fmt;
+
+use strum::Display;
+
+/// The promises of `docs/promises.md`, and the two ways to fail without a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display)]
+pub enum Promise {
+    #[strum(to_string = "promise 1, acknowledged means synced on an ack quorum")]
+    Durable,
+    #[strum(to_string = "promise 2, one order without gaps")]
+    Order,
+    #[strum(to_string = "promise 3, one writer")]
+    OneWriter,
+    #[strum(to_string = "promise 4, unacked messages are redelivered and durably acked ones are not")]
+    Redelivery,
+    #[strum(to_string = "promise 5, never acknowledged or seen and then lost")]
+    NeverLost,
+    #[strum(to_string = "promise 6, a resent publish is stored once")]
+    StoredOnce,
+    #[strum(to_string = "promise 7, a fault never costs a right answer")]
+    RightAnswer,
+    #[strum(to_string = "progress after healing")]
+    Progress,
+    #[strum(to_string = "no node panics or stops unasked")]
+    NoCrash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{}] {}", self.promise, self.evidence)
+    }
+}
+
+/// Ends the run with a [`Violation`].
+macro_rules! violated {
+    ($promise:ident, $($evidence:tt)*) => {
+        std::panic::resume_unwind(Box::new($crate::check::Violation {
+            promise: $crate::check::Promise::$promise,
+            evidence: format!($($evidence)*),
+        }))
+    };
+}
+
+macro_rules! ensure {
+    ($condition:expr, $promise:ident, $($evidence:tt)*) => {
+        let holds: bool = $condition;
+        if !holds {
+            $crate::check::violated!($promise, $($evidence)*)
+        }
+    };
+}
+
+pub(crate) use {ensure, violated};

@@ -1,0 +1,277 @@
+//! A consumer of any subscription type, or a reader. It forgets all that it holds whenever it
+//! attaches or asks for redelivery, so a message that it has not acked comes back only if the broker
+//! keeps its promise.
+
+use std::collections::VecDeque;
+
+use ledger::Position;
+use pulsar_wire::{
+    Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, InitialPosition, Message, MessageId,
+    Redeliver, Seek, SubType, Subscribe,
+};
+
+use super::{Session, Wish};
+use crate::check::position_of;
+use crate::env::Env;
+
+#[derive(Clone, Debug)]
+pub struct ConsumerPlan {
+    pub topic: usize,
+    /// `None` makes it a reader.
+    pub subscription: Option<String>,
+    pub kind: SubType,
+    pub starts_at: InitialPosition,
+    pub queue_size: u32,
+    /// Seeking by time has one right answer only where publish times never fall.
+    pub may_seek_by_time: bool,
+    pub habits: Habits,
+}
+
+/// Chances: the first three for each ack, the others at each tick.
+#[derive(Clone, Copy, Debug)]
+pub struct Habits {
+    pub receipt: f64,
+    pub cumulative: f64,
+    pub partial: f64,
+    pub skip: f64,
+    pub work: f64,
+    pub redeliver: f64,
+    pub last_message_id: f64,
+    pub seek: f64,
+    pub restlessness: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Held {
+    id: MessageId,
+    messages: u32,
+    /// A bit for each message that is not acked yet.
+    unacked: u64,
+    publish_time: u64,
+}
+
+pub struct Consumer {
+    plan: ConsumerPlan,
+    epoch: u64,
+    queue: VecDeque<Held>,
+    /// Taken from the queue and not acked.
+    neglected: Vec<Held>,
+    permits_owed: u32,
+    /// Where a reader goes on, and the furthest entry that it has had since it last sought.
+    start: MessageId,
+    reached: Option<Position>,
+    /// An entry to seek to some day.
+    bookmark: Option<Held>,
+    is_seeking: bool,
+    is_winding_down: bool,
+}
+
+impl Habits {
+    pub const DILIGENT: Self = Self {
+        receipt: 1.0,
+        cumulative: 0.0,
+        partial: 0.0,
+        skip: 0.0,
+        work: 1.0,
+        redeliver: 0.0,
+        last_message_id: 0.0,
+        seek: 0.0,
+        restlessness: 0.0,
+    };
+}
+
+impl Consumer {
+    pub fn new(plan: ConsumerPlan) -> Self {
+        let at_latest = plan.starts_at == InitialPosition::Latest;
+        Self {
+            plan,
+            epoch: 0,
+            queue: VecDeque::new(),
+            neglected: Vec::new(),
+            permits_owed: 0,
+            start: if at_latest { MessageId::LATEST } else { MessageId::EARLIEST },
+            reached: None,
+            bookmark: None,
+            is_seeking: false,
+            is_winding_down: false,
+        }
+    }
+
+    pub fn wind_down(&mut self) {
+        self.plan.habits = Habits::DILIGENT;
+        self.plan.queue_size = self.plan.queue_size.max(50);
+        self.is_winding_down = true;
+    }
+
+    /// A subscription's progress is for the checker to judge, since its consumers share the work.
+    pub fn unfinished(&self, env: &Env, is_attached: bool) -> Option<String> {
+        if self.plan.subscription.is_some() {
+            return (!is_attached && self.plan.kind != SubType::Exclusive).then(|| "cannot subscribe".into());
+        }
+        let end = env.checker.end_of(self.plan.topic);
+        let has_begun = self.start != MessageId::LATEST;
+        (!is_attached || (has_begun && self.reached < end))
+            .then(|| format!("has read {:?} of {end:?}", self.reached))
+    }
+
+    fn is_ordered(&self) -> bool {
+        matches!(self.plan.kind, SubType::Exclusive | SubType::Failover)
+    }
+
+    pub fn request(&self, consumer_id: u64, request_id: u64, topic: String) -> Command {
+        let is_reader = self.plan.subscription.is_none();
+        let request = Subscribe {
+            topic,
+            subscription: self.plan.subscription.clone().unwrap_or_else(|| format!("reader-{consumer_id}")),
+            sub_type: self.plan.kind.into(),
+            consumer_id,
+            request_id,
+            consumer_name: format!("consumer-{consumer_id}"),
+            durable: Some(!is_reader),
+            start_message_id: is_reader.then_some(self.start),
+            initial_position: self.plan.starts_at.into(),
+            consumer_epoch: Some(self.epoch),
+            ..Default::default()
+        };
+        request.into()
+    }
+
+    pub(super) fn on_attached(&mut self, session: &mut Session) -> Wish {
+        self.queue.clear();
+        self.neglected.clear();
+        (self.permits_owed, self.is_seeking) = (0, false);
+        session.send(Flow { consumer_id: session.id, permits: self.plan.queue_size });
+        Wish::Stay
+    }
+
+    pub(super) fn on_command(
+        &mut self,
+        session: &mut Session,
+        command: &Command,
+        body: Option<&Body>,
+    ) -> Wish {
+        match (command, body) {
+            (Command::Message(message), Some(body)) if !self.is_seeking => {
+                self.on_message(session, message, body)
+            }
+            (Command::Error(_), _) if self.is_seeking => return Wish::Reattach,
+            _ => {}
+        }
+        Wish::Stay
+    }
+
+    fn on_message(&mut self, session: &mut Session, message: &Message, body: &Body) {
+        let metadata = body.metadata().expect("the checker has compared it with what was sent");
+        let (id, messages) = (message.message_id, metadata.message_count());
+        let unacked = message.ack_set.first().map_or((1 << messages) - 1, |&bits| bits as u64);
+        if self.is_ordered() && message.consumer_epoch.is_some_and(|epoch| epoch < self.epoch) {
+            probe::reached("client: discards a delivery from before its rewind");
+            return self.refund(session, unacked.count_ones());
+        }
+        let held = Held { id, messages, unacked, publish_time: metadata.publish_time };
+        self.queue.push_back(held);
+        self.start = MessageId::new(id.ledger, id.entry);
+        self.reached = self.reached.max(position_of(id.ledger, id.entry));
+        if self.bookmark.is_none() || session.dice.chance(0.1) {
+            self.bookmark = Some(held);
+        }
+        if self.is_winding_down {
+            self.work(session);
+        }
+    }
+
+    pub(super) fn tick(&mut self, session: &mut Session) -> Wish {
+        let (habits, consumer_id) = (self.plan.habits, session.id);
+        if self.is_seeking {
+            return Wish::Stay;
+        }
+        if session.dice.chance(habits.work) {
+            self.work(session);
+        }
+        if session.dice.chance(habits.redeliver) || (self.is_winding_down && !self.neglected.is_empty()) {
+            self.ask_again(session);
+        }
+        if session.dice.chance(habits.last_message_id) {
+            let request_id = session.request_id();
+            session.send(GetLastMessageId { consumer_id, request_id });
+        }
+        if let Some(bookmark) = self.bookmark.filter(|_| session.dice.chance(habits.seek)) {
+            self.seek(session, bookmark);
+        }
+        if session.dice.chance(habits.restlessness) { Wish::Reattach } else { Wish::Stay }
+    }
+
+    /// Takes what is queued, and acks most of it in one command.
+    fn work(&mut self, session: &mut Session) {
+        let habits = self.plan.habits;
+        let is_reader = self.plan.subscription.is_none();
+        let is_cumulative = is_reader || (self.is_ordered() && session.dice.chance(habits.cumulative));
+        let mut ids = Vec::new();
+        let mut permits = 0;
+        while let Some(mut held) = self.queue.pop_front() {
+            permits += held.unacked.count_ones();
+            if is_reader || !session.dice.chance(habits.skip) {
+                held.unacked &= if session.dice.chance(habits.partial) { session.dice.any() } else { 0 };
+                ids.push(held.ack_id());
+            }
+            if held.unacked != 0 && !is_reader {
+                self.neglected.push(held);
+            }
+        }
+        if is_cumulative {
+            ids.drain(..ids.len().saturating_sub(1));
+        }
+        if !ids.is_empty() {
+            let ack_type = if is_cumulative { AckType::Cumulative } else { AckType::Individual }.into();
+            let request_id =
+                (!is_reader && session.dice.chance(habits.receipt)).then(|| session.request_id());
+            session.send(Ack { consumer_id: session.id, ack_type, ids, request_id, ..Default::default() });
+        }
+        self.refund(session, permits);
+    }
+
+    fn refund(&mut self, session: &mut Session, permits: u32) {
+        self.permits_owed += permits;
+        if self.permits_owed > 0 && (self.is_winding_down || self.permits_owed >= self.plan.queue_size / 2) {
+            session.send(Flow { consumer_id: session.id, permits: std::mem::take(&mut self.permits_owed) });
+        }
+    }
+
+    fn ask_again(&mut self, session: &mut Session) {
+        let consumer_id = session.id;
+        let ids: Vec<_> = self.neglected.drain(..).map(|held| held.id).collect();
+        if self.is_ordered() && self.plan.subscription.is_some() {
+            self.epoch += 1;
+            session.send(Redeliver { consumer_id, ids: Vec::new(), consumer_epoch: Some(self.epoch) });
+            let dropped = self.queue.drain(..).map(|held| held.unacked.count_ones()).sum();
+            self.refund(session, dropped);
+        } else if !ids.is_empty() {
+            session.send(Redeliver { consumer_id, ids, consumer_epoch: None });
+        }
+    }
+
+    /// The broker answers by closing the consumer, which then attaches again.
+    fn seek(&mut self, session: &mut Session, Held { id, publish_time, .. }: Held) {
+        let by_time = self.plan.may_seek_by_time && session.dice.chance(0.5);
+        let request_id = session.request_id();
+        session.send(Seek {
+            consumer_id: session.id,
+            request_id,
+            message_id: (!by_time).then(|| AckId::new(id.ledger, id.entry)),
+            publish_time: by_time.then_some(publish_time),
+        });
+        (self.is_seeking, self.start, self.reached) = (true, MessageId::new(id.ledger, id.entry), None);
+    }
+}
+
+impl Held {
+    fn ack_id(&self) -> AckId {
+        let whole = AckId::new(self.id.ledger, self.id.entry);
+        match self.unacked {
+            0 => whole,
+            unacked => {
+                AckId { ack_set: vec![unacked as i64], batch_size: Some(self.messages as i32), ..whole }
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! A producer. It keeps every send until its receipt, and repeats them all, with the same sequence
+//! ids, each time it attaches.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledger::Time;
+use pulsar_wire::{Body, Command, Frame, Metadata, SendMessage, ServerError};
+
+use super::{Session, Wish};
+use crate::check::ensure;
+use crate::clock::START;
+use crate::env::Env;
+
+const KEYS: u8 = 4;
+
+#[derive(Clone, Debug)]
+pub struct ProducerPlan {
+    pub topic: usize,
+    /// `None` leaves the choice to the broker.
+    pub name: Option<String>,
+    pub entries: u32,
+    /// The chance of a burst at each tick, and its greatest size.
+    pub eagerness: f64,
+    pub burst_max: u64,
+    pub batch_max: u32,
+    pub payload_bytes_max: u64,
+    pub pending_max: usize,
+    /// After this long, all that is pending fails and is never sent again.
+    pub send_timeout: Option<Duration>,
+    /// The chance that a send is damaged on its way.
+    pub damage: f64,
+    pub restlessness: f64,
+}
+
+struct Pending {
+    send: SendMessage,
+    body: Body,
+    since: Time,
+}
+
+pub struct Producer {
+    plan: ProducerPlan,
+    name: Option<String>,
+    attachments: u64,
+    next_sequence_id: u64,
+    pending: VecDeque<Pending>,
+}
+
+impl Producer {
+    pub fn new(plan: ProducerPlan) -> Self {
+        Self { name: plan.name.clone(), plan, attachments: 0, next_sequence_id: 0, pending: VecDeque::new() }
+    }
+
+    pub fn wind_down(&mut self) {
+        let plan = &mut self.plan;
+        (plan.entries, plan.eagerness, plan.send_timeout, plan.damage, plan.restlessness) =
+            (1, 1.0, None, 0.0, 0.0);
+    }
+
+    pub fn unfinished(&self) -> Option<String> {
+        match self.pending.front() {
+            Some(oldest) => Some(format!("has no receipt for {}", oldest.send.sequence_id)),
+            None => (self.plan.entries > 0).then(|| "cannot publish".into()),
+        }
+    }
+
+    pub fn request(&mut self, producer_id: u64, request_id: u64, topic: String) -> Command {
+        self.attachments += 1;
+        let request = pulsar_wire::Producer {
+            topic,
+            producer_id,
+            request_id,
+            producer_name: self.name.clone(),
+            user_provided_name: Some(self.plan.name.is_some()),
+            epoch: self.attachments - 1,
+            ..Default::default()
+        };
+        request.into()
+    }
+
+    pub(super) fn on_attached(&mut self, session: &mut Session, answer: &Command) -> Wish {
+        if let Command::ProducerSuccess(success) = answer {
+            self.name.get_or_insert_with(|| success.producer_name.clone());
+        }
+        self.transmit(session, 0);
+        Wish::Stay
+    }
+
+    pub(super) fn tick(&mut self, session: &mut Session) -> Wish {
+        if session.dice.chance(self.plan.eagerness) {
+            let (first, room) = (self.pending.len(), self.plan.pending_max - self.pending.len());
+            let burst =
+                session.dice.scale(1..=self.plan.burst_max).min(room as u64).min(self.plan.entries.into());
+            (0..burst).for_each(|_| self.compose(session));
+            self.transmit(session, first);
+        }
+        if session.dice.chance(self.plan.restlessness) { Wish::Reattach } else { Wish::Stay }
+    }
+
+    pub fn expire(&mut self, env: &mut Env) {
+        let (Some(oldest), Some(timeout)) = (self.pending.front(), self.plan.send_timeout) else { return };
+        if oldest.since + timeout <= env.now() {
+            probe::reached("client: sends time out");
+            self.pending.clear();
+            let name = self.name.as_ref().expect("it sends only once it has a name");
+            env.checker.on_abandon(self.plan.topic, name, self.next_sequence_id);
+        }
+    }
+
+    fn compose(&mut self, session: &mut Session) {
+        let batch_size = (self.plan.batch_max > 1).then(|| session.dice.within(1..=self.plan.batch_max));
+        let sequence_id = self.next_sequence_id;
+        self.next_sequence_id += u64::from(batch_size.unwrap_or(1));
+        self.plan.entries -= 1;
+        let highest_sequence_id = batch_size.map_or(0, |_| self.next_sequence_id - 1);
+        let key = [session.dice.within(0..=KEYS - 1)];
+        let metadata = Metadata {
+            producer_name: self.name.as_ref().expect("it has attached"),
+            sequence_id,
+            highest_sequence_id,
+            publish_time: START.0 + session.env.now().0 / 1000,
+            batch_size,
+            partition_key: Some(&key),
+            ..Default::default()
+        };
+        let length = session.dice.scale(1..=self.plan.payload_bytes_max) as usize;
+        let send = SendMessage {
+            producer_id: session.id,
+            sequence_id,
+            highest_sequence_id,
+            num_messages: batch_size.map(|size| size as i32),
+            ..Default::default()
+        };
+        let body = Body::compose(&metadata, &session.dice.bytes(length));
+        self.pending.push_back(Pending { send, body, since: session.env.now() });
+    }
+
+    fn transmit(&self, session: &mut Session, first: usize) {
+        for Pending { send, body, .. } in self.pending.range(first..) {
+            if session.dice.chance(self.plan.damage) {
+                probe::reached("fault: send damaged in transit");
+                session.send(Command::DamagedSend(*send));
+            } else {
+                session.send(Frame { command: Command::Send(*send), body: Some(body.clone()) });
+            }
+        }
+    }
+
+    pub(super) fn on_command(&mut self, session: &mut Session, command: &Command) -> Wish {
+        let Some(oldest) = self.pending.front().map(|oldest| oldest.send) else { return Wish::Stay };
+        match command {
+            Command::SendReceipt(receipt) if receipt.sequence_id >= oldest.sequence_id => {
+                ensure!(
+                    (receipt.sequence_id, receipt.highest_sequence_id)
+                        == (oldest.sequence_id, oldest.highest_sequence_id),
+                    Order,
+                    "{receipt:?} comes while {} has no receipt",
+                    oldest.sequence_id
+                );
+                self.pending.pop_front();
+            }
+            Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
+            Command::SendError(_) => return Wish::Reattach,
+            _ => {}
+        }
+        Wish::Stay
+    }
+}

@@ -1,0 +1,47 @@
+//! One machine's clocks. They start anywhere, run fast or slow, and jump; the monotonic one only forwards.
+
+use ledger::{Now, Time, WallTime};
+
+use crate::dice::Dice;
+
+/// What a true wall clock shows when a run begins.
+pub const START: WallTime = WallTime(1_800_000_000_000);
+
+pub struct Clock {
+    /// Local microseconds in 1,024 true ones.
+    rate: u64,
+    monotonic_offset: u64,
+    wall_offset_millis: i64,
+}
+
+impl Clock {
+    pub fn new(dice: &mut Dice, skewed: bool) -> Self {
+        Self {
+            rate: if skewed { dice.within(600..=1600) } else { 1024 },
+            monotonic_offset: dice.pick(&[0, 1 << 20, 1 << 40]),
+            wall_offset_millis: if skewed { dice.within(-60_000..=60_000) } else { 0 },
+        }
+    }
+
+    pub fn read(&self, truth: Time) -> Now {
+        let elapsed = truth.0 * self.rate / 1024;
+        Now {
+            time: Time(self.monotonic_offset + elapsed),
+            wall: WallTime((START.0 + elapsed / 1000).saturating_add_signed(self.wall_offset_millis)),
+        }
+    }
+
+    /// The true time at which the monotonic clock shows `local`.
+    pub fn when(&self, local: Time) -> Time {
+        let elapsed = local.0.saturating_sub(self.monotonic_offset);
+        elapsed.checked_mul(1024).map_or(Time::NEVER, |scaled| Time(scaled.div_ceil(self.rate)))
+    }
+
+    pub fn jump(&mut self, dice: &mut Dice) {
+        if dice.chance(0.5) {
+            self.monotonic_offset += dice.scale(1_000..=100_000_000);
+        } else {
+            self.wall_offset_millis += dice.pick(&[-1, 1]) * dice.scale(10..=100_000_000) as i64;
+        }
+    }
+}

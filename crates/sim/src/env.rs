@@ -1,0 +1,113 @@
+//! What every simulated process acts through: the agenda, the network, the trace and the checker.
+
+use std::time::Duration;
+
+use ledger::Time;
+use strum::EnumIter;
+
+use crate::agenda::Agenda;
+use crate::check::Checker;
+use crate::dice::Dice;
+use crate::fault::Act;
+use crate::host::{Address, Host};
+use crate::metadata::{Answer, Question};
+use crate::network::{Network, Packet, Socket};
+use crate::storage::Work;
+use crate::trace::{Trace, note};
+
+pub enum Event {
+    Arrive(Socket),
+    /// A packet that was held back, or a second copy of one, joins its connection.
+    Straggler(Socket, Packet),
+    /// A process's timer. A broker has one for each lane.
+    Wake(Address),
+    Start(Host),
+    Question(Box<Question>),
+    Answer(Box<Answer>),
+    Work(usize, Box<Work>),
+
+    Act(Act),
+}
+
+/// An instant at which a fault is most likely to do harm. Faults at random times rarely hit one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
+pub enum Moment {
+    EntriesSent,
+    PublishAcknowledged,
+    AckAcknowledged,
+    Delivered,
+    SwapSent,
+    SwapApplied,
+    FenceSent,
+    FenceAnswered,
+    CopySent,
+    DiskWritten,
+    Started,
+}
+
+pub struct Env {
+    pub agenda: Agenda<Event>,
+    pub network: Network,
+    pub trace: Trace,
+    pub checker: Checker,
+    pub ambush: Option<(Moment, Duration)>,
+}
+
+impl Env {
+    pub fn new(network: Network, checker: Checker, in_words: bool) -> Self {
+        Self { agenda: Agenda::new(), network, trace: Trace::new(in_words), checker, ambush: None }
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn soon(&mut self, dice: &mut Dice, micros_max: u64, event: Event) {
+        self.agenda.after(dice.micros(1..=micros_max), event);
+    }
+
+    /// Springs the ambush that waits for this moment, if one does.
+    pub fn pass(&mut self, moment: Moment, host: Host) {
+        if let Some((_, delay)) = self.ambush.take_if(|(awaited, _)| *awaited == moment) {
+            self.agenda.after(delay, Event::Act(Act::Strike(Some(host))));
+        }
+    }
+
+    pub fn connect(&mut self, from: Host, to: Address) -> Socket {
+        let socket = self.network.connect(&mut self.agenda, from, to);
+        note!(self, "{from} connects to {}:{} as {socket:?}", to.host, to.port);
+        socket
+    }
+
+    pub fn send(&mut self, socket: Socket, packet: Packet) {
+        let (from, to) = (self.network.address(socket).host, self.network.address(socket.peer()).host);
+        note!(self, "{from} sends to {to} {socket:?}: {packet}");
+        self.network.send(&mut self.agenda, socket, packet);
+    }
+
+    pub fn receive(&mut self, socket: Socket) -> Option<Packet> {
+        let packet = self.network.receive(&mut self.agenda, socket)?;
+        let (from, to) = (self.network.address(socket.peer()).host, self.network.address(socket).host);
+        self.trace.stir((self.agenda.now().0, socket));
+        note!(self, "{to} hears from {from} {socket:?}: {packet}");
+        Some(packet)
+    }
+
+    pub fn close(&mut self, socket: Socket) {
+        note!(self, "{} closes {socket:?}", self.network.address(socket).host);
+        self.network.close(&mut self.agenda, socket);
+    }
+
+    /// Something has come to a port on which nobody listens.
+    pub fn refuse(&mut self, socket: Socket) {
+        while self.receive(socket).is_some() {
+            self.close(socket);
+        }
+    }
+
+    pub fn abandon(&mut self, sockets: impl IntoIterator<Item = Socket>, silently: bool) {
+        for socket in sockets {
+            self.network.abandon(&mut self.agenda, socket, silently);
+        }
+    }
+}

@@ -1,0 +1,372 @@
+//! The faults, and when they strike.
+//!
+//! A strike is up to four faults at once. Half of the strikes wait in ambush for a delicate
+//! [`Moment`], and hit the node that has it. Anything goes, with one limit, which is the promise's own:
+//! one disk at a time may be bad, and it counts as bad until it has caught up.
+
+mod plot;
+
+use std::time::Duration;
+
+use ledger::meta::{MetaReply, MetaRequest, Move};
+use ledger::{ShardId, StorageState, Time};
+use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
+
+use crate::dice::Dice;
+use crate::disk::Platter;
+use crate::env::{Event, Moment};
+use crate::host::Host;
+use crate::network::{Cut, Packet};
+use crate::trace::note;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter, IntoStaticStr)]
+#[strum(prefix = "fault: ", serialize_all = "kebab-case")]
+pub enum Fault {
+    KillBroker,
+    PowerOffBroker,
+    PauseBroker,
+    /// The broker is asked to leave, and hands its shards over.
+    RetireBroker,
+    ExpireLease,
+    /// A planned move. Two in a row make rival recoveries.
+    MoveShard,
+    KillStorage,
+    PowerOffStorage,
+    PauseStorage,
+    DrainStorage,
+    /// A write or a sync fails part-way through a job, or through a start.
+    FailDisk,
+    SlowDisk,
+    FillDisk,
+    CorruptDisk,
+    EmptyDisk,
+    RollBackDisk,
+    /// The node dies for good, and an operator declares it lost.
+    LoseStorage,
+    /// An operator declares a node lost that is only out of reach.
+    MisjudgeStorage,
+    PowerOffEverything,
+    Isolate,
+    IsolateOneWay,
+    /// Two nodes lose each other, one way or both.
+    CutLink,
+    /// A broker keeps its clients, but hears nothing more of the metadata.
+    CutMetadata,
+    Split,
+    ResetConnection,
+    MetadataOutage,
+    JumpClock,
+    StrandOwner,
+    MisleadRecovery,
+}
+
+/// A fault hits the broker or the storage node, whichever suits it.
+#[derive(Clone, Copy, Debug)]
+pub struct Aim {
+    broker: usize,
+    node: usize,
+}
+
+/// What the nemesis or the operator has planned.
+#[derive(Clone, Debug)]
+pub enum Act {
+    /// The nemesis's regular turn or, with a victim, an ambush that has been sprung.
+    Strike(Option<Host>),
+    Inflict(Fault, Aim),
+    Resume(Host),
+    Mend(Cut),
+    MetadataReturns,
+    SpeedUpDisk(usize),
+    MakeRoom(usize),
+    SetState(usize, StorageState),
+}
+
+pub struct Nemesis {
+    pub dice: Dice,
+    pub calm_at: Time,
+    /// The storage node that uses up the budget of one bad disk.
+    pub bad_disk: Option<usize>,
+    /// The storage node that has been, or is about to be, declared lost.
+    pub lost: Option<usize>,
+    /// It is also dead.
+    pub lost_is_dead: bool,
+}
+
+impl Nemesis {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, calm_at: Time(0), bad_disk: None, lost: None, lost_is_dead: false }
+    }
+
+    pub fn rage_until(&mut self, time: Time) {
+        self.calm_at = self.calm_at.max(time);
+    }
+}
+
+impl World {
+    fn strike(&mut self, victim: Option<Host>) {
+        if victim.is_none() {
+            self.schedule_strike();
+            self.back_up_a_disk();
+            let dice = &mut self.nemesis.dice;
+            if dice.chance(0.5) {
+                let delay = if dice.chance(0.5) { Duration::ZERO } else { dice.micros(10..=30_000) };
+                self.env.ambush = dice.pick_from(Moment::iter()).map(|moment| (moment, delay));
+                return;
+            }
+        }
+        for nth in 0..self.nemesis.dice.pick(&[1, 1, 1, 2, 2, 3, 4]) {
+            let mut aim =
+                Aim { broker: self.likely_owner(), node: self.nemesis.dice.index(self.storage.len()) };
+            match victim.filter(|_| nth == 0) {
+                Some(Host::Broker(broker)) => aim.broker = broker,
+                Some(Host::Storage(node)) => aim.node = node,
+                _ => {}
+            }
+            if let Some(fault) = self.nemesis.dice.pick_from(self.scenario.faults.iter().copied()) {
+                self.apply(Act::Inflict(fault, aim));
+            }
+        }
+    }
+
+    pub fn schedule_strike(&mut self) {
+        let pause =
+            (self.scenario.duration / self.scenario.strikes).mul_f64(self.nemesis.dice.within(0.0..=2.0));
+        if self.env.now() + pause < Time(0) + self.scenario.duration {
+            self.env.agenda.after(pause, Event::Act(Act::Strike(None)));
+        }
+    }
+
+    fn back_up_a_disk(&mut self) {
+        if self.scenario.faults.contains(&Fault::RollBackDisk) {
+            let node = self.nemesis.bad_disk.unwrap_or(self.nemesis.dice.index(self.storage.len()));
+            self.storage[node].back_up();
+        }
+    }
+
+    /// `None` if the fault is not possible now.
+    fn inflict(&mut self, fault: Fault, Aim { broker, node }: Aim) -> Option<()> {
+        let (on_broker, on_node) = (Host::Broker(broker), Host::Storage(node));
+        let on_either = self.nemesis.dice.pick(&[on_broker, on_node]);
+        match fault {
+            Fault::KillBroker => self.crash(on_broker, false),
+            Fault::PowerOffBroker => self.crash(on_broker, true),
+            Fault::PauseBroker => self.pause(on_broker),
+            Fault::RetireBroker => self.retire(broker)?,
+            Fault::ExpireLease => self.expire_lease(broker),
+            Fault::MoveShard => self.plan_moves(None),
+            Fault::KillStorage => self.crash(on_node, false),
+            Fault::PowerOffStorage => self.crash(on_node, true),
+            Fault::PauseStorage => self.pause(on_node),
+            Fault::DrainStorage => {
+                self.apply(Act::SetState(node, StorageState::Draining));
+                self.later(Act::SetState(node, StorageState::Active));
+            }
+            Fault::FailDisk => {
+                self.storage[node].disk.platter().set_fuse(Some(self.nemesis.dice.within(1..=12)))
+            }
+            Fault::SlowDisk => {
+                self.storage[node].job_micros_max = self.nemesis.dice.scale(50_000..=3_000_000);
+                self.later(Act::SpeedUpDisk(node));
+            }
+            Fault::FillDisk => {
+                self.storage[node].disk.platter().fill(self.nemesis.dice.scale(1..=100_000) as usize);
+                self.later(Act::MakeRoom(node));
+            }
+            Fault::CorruptDisk | Fault::EmptyDisk | Fault::RollBackDisk => self.spoil_disk(fault, node)?,
+            Fault::LoseStorage | Fault::MisjudgeStorage => {
+                self.lose_storage(node, fault == Fault::LoseStorage)?
+            }
+            Fault::PowerOffEverything => self.nodes().into_iter().for_each(|host| self.crash(host, true)),
+            Fault::Isolate => self.cut(vec![on_either], self.all_but(on_either), true),
+            Fault::IsolateOneWay => self.cut(vec![on_either], self.all_but(on_either), false),
+            Fault::CutLink => {
+                let both_ways = self.nemesis.dice.chance(0.5);
+                self.cut(vec![on_broker], vec![on_node], both_ways);
+            }
+            Fault::CutMetadata => self.cut(vec![on_broker], vec![Host::Metadata], true),
+            Fault::Split => {
+                let (left, right) = self.hosts().into_iter().partition(|_| self.nemesis.dice.chance(0.5));
+                self.cut(left, right, true);
+            }
+            Fault::ResetConnection => {
+                let socket = self.env.network.any_open()?;
+                self.env.network.reset(&mut self.env.agenda, socket);
+                // The keep-alive of a watch, which is not simulated, tells the other end in the end.
+                if self.env.network.address(socket).host == Host::Metadata {
+                    let delay = self.how_long();
+                    self.env.agenda.after(delay, Event::Straggler(socket.peer(), Packet::Closed));
+                }
+            }
+            Fault::MetadataOutage => {
+                self.env.network.unplug(Host::Metadata);
+                self.later(Act::MetadataReturns);
+            }
+            Fault::StrandOwner => self.strand_owner()?,
+            Fault::MisleadRecovery => self.mislead_recovery()?,
+            Fault::JumpClock => match on_either {
+                Host::Broker(_) => self.brokers[broker].clock.jump(&mut self.nemesis.dice),
+                _ => self.storage[node].clock.jump(&mut self.nemesis.dice),
+            },
+        }
+        Some(())
+    }
+
+    pub fn apply(&mut self, act: Act) {
+        if matches!(act, Act::Strike(_) | Act::Inflict(..)) && self.env.now() >= self.nemesis.calm_at {
+            return;
+        }
+        note!(self.env, "ACT {act:?}");
+        match act {
+            Act::Strike(victim) => self.strike(victim),
+            Act::Inflict(fault, aim) => {
+                if self.inflict(fault, aim).is_some() {
+                    probe::reached(fault.into());
+                }
+            }
+            Act::Resume(host) => self.resume(host),
+            Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
+            Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),
+            Act::SpeedUpDisk(node) => self.storage[node].job_micros_max = self.scenario.job_micros_max,
+            Act::MakeRoom(node) => self.storage[node].disk.platter().make_room(),
+            Act::SetState(node, state) => {
+                self.metadata.store.set_storage_state(&Host::Storage(node).name(), state);
+                self.metadata.notify(&mut self.env);
+            }
+        }
+    }
+
+    /// Ends every fault, as an operator would. A dead node stays dead, and is declared lost.
+    pub fn heal(&mut self) {
+        note!(self.env, "HEAL");
+        self.metadata.flakiness = 0.0;
+        self.env.network.heal(&mut self.env.agenda);
+        self.apply(Act::MetadataReturns);
+        for node in 0..self.storage.len() {
+            let state =
+                if self.nemesis.lost == Some(node) { StorageState::Lost } else { StorageState::Active };
+            for act in [Act::SpeedUpDisk(node), Act::MakeRoom(node), Act::SetState(node, state)] {
+                self.apply(act);
+            }
+            self.storage[node].disk.platter().set_fuse(None);
+        }
+        for host in self.nodes() {
+            self.resume(host);
+            self.env.soon(&mut self.nemesis.dice, 100_000, Event::Start(host));
+        }
+    }
+
+    fn how_long(&mut self) -> Duration {
+        self.nemesis.dice.millis(5..=10_000)
+    }
+
+    fn later(&mut self, act: Act) {
+        let delay = self.how_long();
+        self.env.agenda.after(delay, Event::Act(act));
+    }
+
+    /// The broker that some shard's record names, more often than not.
+    fn likely_owner(&mut self) -> usize {
+        let shard = ShardId(self.nemesis.dice.within(0..=self.scenario.settings.shards - 1));
+        match self.metadata.shard(shard).map(|record| Host::named(&record.owner.name)) {
+            Some(Host::Broker(owner)) if self.nemesis.dice.chance(0.7) => owner,
+            _ => self.nemesis.dice.index(self.brokers.len()),
+        }
+    }
+
+    pub fn crash(&mut self, host: Host, loses_power: bool) {
+        self.stop(host, loses_power);
+        let delay = self.how_long();
+        self.env.agenda.after(delay, Event::Start(host));
+    }
+
+    fn pause(&mut self, host: Host) {
+        self.paused.entry(host).or_default();
+        self.later(Act::Resume(host));
+    }
+
+    fn cut(&mut self, one: Vec<Host>, other: Vec<Host>, both_ways: bool) {
+        let duration = self.how_long();
+        self.cut_for(duration, one, other, both_ways);
+    }
+
+    fn cut_for(&mut self, duration: Duration, one: Vec<Host>, other: Vec<Host>, both_ways: bool) {
+        let mut cuts = vec![Cut { from: one.clone(), to: other.clone() }, Cut { from: other, to: one }];
+        if !both_ways {
+            cuts.swap_remove(self.nemesis.dice.index(2));
+        }
+        for cut in cuts {
+            note!(self.env, "{cut:?}");
+            self.env.network.cut(cut.clone());
+            self.env.agenda.after(duration, Event::Act(Act::Mend(cut)));
+        }
+    }
+
+    fn all_but(&self, host: Host) -> Vec<Host> {
+        self.hosts().into_iter().filter(|&other| other != host).collect()
+    }
+
+    fn plan_moves(&mut self, away_from: Option<usize>) {
+        let mut moves = Vec::new();
+        for shard in (0..self.scenario.settings.shards).map(ShardId) {
+            let Some(record) = self.metadata.shard(shard) else { continue };
+            // A move for the next epoch takes the shard from a claimer that is still recovering it.
+            for epoch in [record.epoch, record.epoch.next()].into_iter().take(self.nemesis.dice.within(1..=2))
+            {
+                let targets = (0..self.brokers.len()).filter(|&broker| Some(broker) != away_from);
+                let to = self.nemesis.dice.pick_from(targets).map(|broker| Host::Broker(broker).name());
+                moves.extend(to.map(|to| Move { shard, epoch, to }));
+            }
+        }
+        assert_eq!(
+            self.metadata.store.request("operator", MetaRequest::PublishMoves(moves)),
+            MetaReply::Done
+        );
+        self.metadata.notify(&mut self.env);
+    }
+
+    fn spoil_disk(&mut self, fault: Fault, node: usize) -> Option<()> {
+        let has_backup = |node: &usize| self.storage[*node].backup.is_some();
+        let node = match self.nemesis.bad_disk {
+            Some(bad) => bad,
+            None if fault == Fault::RollBackDisk => {
+                (node..self.storage.len()).chain(0..node).find(has_backup)?
+            }
+            None => node,
+        };
+        if self.nemesis.lost == Some(node) || (fault == Fault::RollBackDisk && !has_backup(&node)) {
+            return None;
+        }
+        self.nemesis.bad_disk = Some(node);
+        note!(self.env, "the disk of {} goes bad", Host::Storage(node));
+        if fault != Fault::CorruptDisk || self.nemesis.dice.chance(0.4) {
+            self.crash(Host::Storage(node), true);
+        }
+        let storage = &mut self.storage[node];
+        match fault {
+            Fault::CorruptDisk => {
+                for _ in 0..self.nemesis.dice.pick(&[1, 1, 3, 10]) {
+                    storage.disk.platter().corrupt(&mut self.nemesis.dice, storage.is_running());
+                }
+            }
+            Fault::RollBackDisk => *storage.disk.platter() = storage.backup.clone()?,
+            _ => *storage.disk.platter() = Platter::default(),
+        }
+        Some(())
+    }
+
+    fn lose_storage(&mut self, node: usize, is_dead: bool) -> Option<()> {
+        let node = self.nemesis.bad_disk.unwrap_or(node);
+        if self.nemesis.lost.is_some() {
+            return None;
+        }
+        note!(self.env, "{} is given up", Host::Storage(node));
+        (self.nemesis.bad_disk, self.nemesis.lost, self.nemesis.lost_is_dead) =
+            (Some(node), Some(node), is_dead);
+        if is_dead {
+            self.stop(Host::Storage(node), true);
+        }
+        self.later(Act::SetState(node, StorageState::Lost));
+        Some(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Runs fresh seeds, or replays one.
+
+use std::hash::{BuildHasher, RandomState};
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use probe::Bug;
+use sim::{Run, Soak};
+
+/// How much of a failed seed's trace a soak prints.
+const TRACE_LINES: usize = 60;
+
+/// Simulates clusters under faults, and checks every promise at every step.
+#[derive(Parser)]
+struct Args {
+    /// Replay this one seed, and print its whole trace.
+    #[arg(long, conflicts_with_all = ["seeds", "first"])]
+    replay: Option<u64>,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 100_000)]
+    seeds: u64,
+    /// The first seed. Fresh ones by default.
+    #[arg(long)]
+    first: Option<u64>,
+    /// One for each core by default.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop when this many seeds have failed.
+    #[arg(long, default_value_t = 1)]
+    failures: usize,
+    /// Plant a bug, such as ack-before-fsync, to see it caught.
+    #[arg(long)]
+    bug: Option<Bug>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if !cfg!(debug_assertions) {
+        eprintln!("a release build has no planted bugs or coverage marks; build with `--profile soak`");
+        return ExitCode::FAILURE;
+    }
+    let passed = match args.replay {
+        Some(seed) => replay(seed, args.bug, usize::MAX),
+        None => soak(&args),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, bug: Option<Bug>, last_lines: usize) -> bool {
+    let report = Run { bug, traced: true, ..Run::new(seed) }.execute();
+    let lines: Vec<_> = report.trace.lines().collect();
+    println!("{}", lines[lines.len().saturating_sub(last_lines)..].join("\n"));
+    match &report.violation {
+        Some(violation) => println!("seed {seed} FAILED: {violation}"),
+        None => println!("seed {seed} kept every promise, through {} events", report.events),
+    }
+    report.violation.is_none()
+}
+
+fn soak(args: &Args) -> bool {
+    let first = args.first.unwrap_or_else(|| RandomState::new().hash_one(()) % 1_000_000 * 100_000_000);
+    let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    println!("running {} seeds from {first} on {threads} threads", args.seeds);
+    let started = Instant::now();
+    let tally =
+        Soak { seeds: first..first + args.seeds, bug: args.bug, threads, failures_max: args.failures }
+            .execute();
+    println!(
+        "{tally}\n{} seeds, {} failed, in {:.1?}: {} events, {} entries, {} simulated hours",
+        tally.seeds,
+        tally.failures.len(),
+        started.elapsed(),
+        tally.events,
+        tally.entries,
+        tally.virtual_seconds / 3600
+    );
+    for (seed, (violation, events)) in &tally.failures {
+        println!("seed {seed} failed after {events} events: {violation}");
+    }
+    let Some((&shortest, _)) = tally.failures.iter().min_by_key(|(_, (_, events))| *events) else {
+        return true;
+    };
+    println!("\nthe end of the shortest; `make replay SEED={shortest}` prints all of it:");
+    replay(shortest, args.bug, TRACE_LINES);
+    false
+}

@@ -1,0 +1,85 @@
+//! One seed, from start to verdict.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+
+use probe::Bug;
+
+use crate::check::{Promise, Violation};
+use crate::dice::Dice;
+use crate::fault::Fault;
+use crate::scenario::Scenario;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub seed: u64,
+    pub bug: Option<Bug>,
+    /// Only these faults, in place of the ones that the seed would draw.
+    pub faults: Option<&'static [Fault]>,
+    /// Whether to keep a trace in words, which is many times slower.
+    pub traced: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub violation: Option<Violation>,
+    /// A hash of when each message arrived where.
+    pub fingerprint: u64,
+    pub trace: String,
+    pub events: u64,
+    pub entries: usize,
+    pub virtual_seconds: u64,
+    /// How often each fault struck, and each rare branch was taken.
+    pub reached: BTreeMap<&'static str, u64>,
+}
+
+thread_local! {
+    /// While a run is under way: what its panic said, and where.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+impl Run {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, bug: None, faults: None, traced: false }
+    }
+
+    pub fn execute(self) -> Report {
+        let mut dice = Dice::new(self.seed);
+        let mut scenario = Scenario::draw(&mut dice.fork());
+        scenario.faults = self.faults.map_or(scenario.faults, Vec::from);
+        let mut world = World::new(scenario, &mut dice, self.traced);
+        probe::plant(self.bug);
+        let violation = catch(|| world.live());
+        probe::plant(None);
+        let (entries, virtual_seconds) = (world.env.checker.entries_logged(), world.env.now().0 / 1_000_000);
+        let (fingerprint, trace) = world.env.trace.finish();
+        let reached = probe::take_reached();
+        Report { violation, fingerprint, trace, events: world.events, entries, virtual_seconds, reached }
+    }
+}
+
+/// A failed check unwinds with its violation. Any other panic is a node's broken invariant.
+fn catch(live: impl FnOnce()) -> Option<Violation> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            PANIC.with_borrow_mut(|said| match said {
+                Some(said) => *said = info.to_string().replace('\n', " "),
+                None => usual(info),
+            })
+        }));
+    });
+    PANIC.set(Some("a panic".into()));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(live));
+    let evidence = PANIC.take().unwrap_or_default();
+    Some(
+        outcome
+            .err()?
+            .downcast()
+            .map_or(Violation { promise: Promise::NoCrash, evidence }, |violation| *violation),
+    )
+}

@@ -1,0 +1,128 @@
+//! Who publishes and who consumes in a seed's world.
+
+use ledger::Time;
+use pulsar_wire::{InitialPosition, SubType};
+
+use crate::client::{Client, Consumer, ConsumerPlan, Habits, Producer, ProducerPlan, Role, Temper};
+use crate::dice::Dice;
+use crate::env::Env;
+use crate::host::{Address, Host};
+use crate::scenario::Scenario;
+
+const KINDS: [SubType; 4] = [SubType::Exclusive, SubType::Failover, SubType::Shared, SubType::KeyShared];
+/// About how many times a client looks at its work while the faults last.
+const TICKS: u64 = 80;
+
+pub struct Workload {
+    dice: Dice,
+    handlers: u64,
+}
+
+impl Workload {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, handlers: 0 }
+    }
+
+    pub fn populate(&mut self, env: &mut Env, scenario: &Scenario) -> Vec<Client> {
+        let count = self.dice.within(1..=3);
+        let mut clients: Vec<_> = (0..count).map(|number| self.client(number, env, scenario)).collect();
+        for topic in 0..scenario.topics.len() {
+            let producers = self.dice.pick(&[1, 1, 2, 3]);
+            let mut roles: Vec<_> = (0..producers).map(|number| self.producer(topic, number)).collect();
+            for number in 0..self.dice.pick(&[0, 1, 1, 2, 3]) {
+                let plan = self.consumer_plan(topic, Some(format!("sub-{number}")), producers == 1);
+                let consumers =
+                    self.dice.pick(if plan.kind == SubType::Exclusive { &[1, 1, 2] } else { &[1, 2, 3] });
+                roles.extend((0..consumers).map(|_| Role::Consumer(Consumer::new(plan.clone()))));
+            }
+            if self.dice.chance(0.5) {
+                roles.push(Role::Consumer(Consumer::new(self.consumer_plan(topic, None, false))));
+            }
+            for role in roles {
+                let from = if self.dice.chance(0.2) {
+                    self.dice.within(0..=scenario.duration.as_micros() as u64)
+                } else {
+                    0
+                };
+                let client = self.dice.index(count);
+                clients[client].add(self.next_id(), scenario.topics[topic].clone(), role, Time(from));
+            }
+        }
+        clients
+    }
+
+    /// A stranger who reads every topic from its beginning.
+    pub fn auditor(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
+        let mut client = self.client(number, env, scenario);
+        for (topic, name) in scenario.topics.iter().enumerate() {
+            let plan = ConsumerPlan {
+                starts_at: InitialPosition::Earliest,
+                ..self.consumer_plan(topic, None, false)
+            };
+            client.add(self.next_id(), name.clone(), Role::Consumer(Consumer::new(plan)), Time(0));
+        }
+        client
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.handlers += 1;
+        self.handlers
+    }
+
+    fn client(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
+        let temper = Temper {
+            tick_millis: (scenario.duration.as_millis() as u64 / TICKS).clamp(10, 100),
+            keep_alive: self.dice.millis(500..=10_000),
+            operation_timeout: self.dice.millis(1_000..=20_000),
+        };
+        let brokers = (0..scenario.brokers).map(|broker| Address { host: Host::Broker(broker), port: 0 });
+        Client::new(number, self.dice.fork(), temper, brokers.collect(), env)
+    }
+
+    fn producer(&mut self, topic: usize, number: usize) -> Role {
+        let dice = &mut self.dice;
+        // Only a long ledger moves on to another write set.
+        let is_flood = dice.chance(0.05);
+        Role::Producer(Producer::new(ProducerPlan {
+            topic,
+            name: dice.chance(0.6).then(|| format!("p{topic}-{number}")),
+            entries: if is_flood { 250 } else { dice.within(10..=80) },
+            eagerness: dice.pick(&[0.1, 0.3, 0.6]),
+            burst_max: if is_flood { 80 } else { dice.pick(&[1, 2, 6]) },
+            batch_max: dice.pick(&[1, 1, 3, 8]),
+            payload_bytes_max: dice.pick(&[8, 100, 100, 1_500]),
+            pending_max: dice.pick(&[1, 8, 100, 100]),
+            send_timeout: dice.chance(0.15).then(|| dice.millis(100..=3_000)),
+            damage: dice.rate(0.05),
+            restlessness: dice.rate(0.05),
+        }))
+    }
+
+    fn consumer_plan(
+        &mut self,
+        topic: usize,
+        subscription: Option<String>,
+        may_seek_by_time: bool,
+    ) -> ConsumerPlan {
+        let dice = &mut self.dice;
+        ConsumerPlan {
+            topic,
+            kind: if subscription.is_some() { dice.pick(&KINDS) } else { SubType::Exclusive },
+            subscription,
+            starts_at: if dice.chance(0.2) { InitialPosition::Latest } else { InitialPosition::Earliest },
+            queue_size: dice.pick(&[1, 4, 20, 1_000]),
+            may_seek_by_time,
+            habits: Habits {
+                receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
+                cumulative: dice.pick(&[0.0, 0.2, 1.0]),
+                partial: dice.rate(0.8),
+                skip: dice.rate(0.5),
+                work: dice.pick(&[0.05, 0.5, 1.0]),
+                redeliver: dice.rate(0.15),
+                last_message_id: dice.rate(0.3),
+                seek: dice.rate(0.04),
+                restlessness: dice.rate(0.08),
+            },
+        }
+    }
+}
