@@ -29,7 +29,7 @@ pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
 }
 
 pub fn ledgerline() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_ledgerline-under-test"))
+    Command::new(env!("CARGO_BIN_EXE_ledgerline_under_test"))
 }
 
 /// Runs a command that must succeed, and returns what it printed.
