@@ -96,6 +96,7 @@ pub fn draw_store_settings(dice: &mut Dice) -> store::Settings {
 fn draw_retention(dice: &mut Dice) -> Retention {
     let by_age = dice.chance(0.5);
     Retention {
+        ttl_seconds: None,
         age_seconds: by_age.then(|| dice.within(0..=3)),
         bytes: (!by_age).then(|| dice.scale(1..=2_000)),
         backlog_bytes: None,
