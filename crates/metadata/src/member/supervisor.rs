@@ -17,7 +17,7 @@ use super::admission::{self, Disk, Member, Verdict};
 use super::peers::{self, Peers};
 use super::process::{self, Start};
 use super::state::{Report, State};
-use super::{Config, Error, Recover};
+use super::{Config, Error, Recover, wal};
 use crate::etcd::Endpoints;
 use crate::kv::{Op, Store, Txn};
 use crate::{Client, key};
@@ -101,7 +101,10 @@ impl Supervisor {
         let me = self.state.clone().report().await;
         match (self.state.config.recover, me.disk) {
             (Some(Recover::TrustDisk), Disk::Log(_)) => return Ok(Ok(Start::Resume)),
-            (Some(Recover::Alone), Disk::Log(_)) => return Ok(Ok(Start::Alone)),
+            (Some(Recover::Alone), Disk::Log(_)) => {
+                wal::commit_all(&self.state.config.etcd_dir())?;
+                return Ok(Ok(Start::Alone));
+            }
             _ => {}
         }
         let reports = peers::reports(&self.others).await;

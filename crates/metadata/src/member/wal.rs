@@ -4,8 +4,9 @@
 //! numbered files of length-prefixed protobuf records, under one running CRC32C.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
-use std::path::Path;
+use std::io::{self, BufReader, Read, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ pub struct LogEnd {
 }
 
 const ENTRY: i64 = 2;
+const STATE: i64 = 3;
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
 
@@ -47,8 +49,18 @@ struct Snapshot {
     term: u64,
 }
 
-/// Zero if there is no log.
-pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
+#[derive(Message)]
+struct HardState {
+    #[prost(uint64, tag = 1)]
+    term: u64,
+    #[prost(uint64, tag = 2)]
+    vote: u64,
+    #[prost(uint64, tag = 3)]
+    commit: u64,
+}
+
+/// Oldest first.
+fn files(etcd_dir: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files: Vec<_> = match fs::read_dir(etcd_dir.join("member/wal")) {
         Ok(files) => files.map(|file| Ok(file?.path())).collect::<io::Result<_>>()?,
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -56,6 +68,12 @@ pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
     };
     files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
     files.sort();
+    Ok(files)
+}
+
+/// Zero if there is no log.
+pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
+    let mut files = files(etcd_dir)?;
     let (mut entry, mut snapshot) = (None, LogEnd::default());
     while let (None, Some(file)) = (entry, files.pop()) {
         let (mut file, mut crc) = (BufReader::new(File::open(file)?), 0);
@@ -75,6 +93,33 @@ pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
         }
     }
     Ok(entry.unwrap_or_default().max(snapshot))
+}
+
+/// Marks the whole log of a stopped member as committed.
+///
+/// A member that goes on alone keeps only what its log marks so, and that mark trails the writes that
+/// were acknowledged. With no other member left, to commit the rest contradicts nobody.
+pub fn commit_all(etcd_dir: &Path) -> io::Result<()> {
+    let end = log_end(etcd_dir)?;
+    let path = files(etcd_dir)?.pop().ok_or(io::ErrorKind::NotFound)?;
+    let mut reader = BufReader::new(File::options().read(true).write(true).open(path)?);
+    let (mut state, mut running_crc, mut crc, mut offset) = (HardState::default(), 0, 0, 0);
+    while let Some(record) = next_record(&mut reader, &mut running_crc)? {
+        (crc, offset) = (running_crc, reader.stream_position()?);
+        if record.kind == STATE {
+            state = HardState::decode(record.data.as_slice())?;
+        }
+    }
+    let data = HardState { term: state.term.max(end.term), commit: end.index, ..state }.encode_to_vec();
+    let mut record = Record { kind: STATE, crc: crc32c::crc32c_append(crc, &data), data }.encode_to_vec();
+    let (length, padding) = (record.len() as u64, record.len().wrapping_neg() as u64 % 8);
+    let frame = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
+    record.resize((length + padding) as usize, 0);
+
+    let file = reader.into_inner();
+    file.set_len(offset)?;
+    file.write_all_at(&[&frame.to_le_bytes(), record.as_slice()].concat(), offset)?;
+    file.sync_all()
 }
 
 /// `None` at the end of the file, at its preallocated zeros, and at a torn record.
