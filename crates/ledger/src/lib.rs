@@ -5,10 +5,12 @@
 
 mod entry;
 mod id;
+mod key;
 pub mod log;
 pub mod meta;
 pub mod owner;
 pub mod protocol;
+pub mod reconcile;
 mod record;
 pub mod replica;
 mod replication;
@@ -20,9 +22,10 @@ pub use id::{
     ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, ShardId,
     SwapId,
 };
+pub use key::Key;
 pub use record::{
-    BrokerRecord, ClosedGeneration, ClusterSettings, Holder, OpenGeneration, Owner, Seat, ShardRecord,
-    StorageRecord, StorageState, Versioned,
+    BrokerRecord, ClosedGeneration, ClusterSettings, Holder, OpenGeneration, Owner, Presence, Repair, Seat,
+    ShardRecord, StorageRecord, StorageState, Versioned,
 };
 pub use replication::{InvalidReplication, Replication, SeatSet};
 pub use time::{Now, Time, WallTime};

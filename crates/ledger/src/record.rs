@@ -7,7 +7,7 @@ use smol_str::SmolStr;
 
 use crate::{
     ClusterId, DiskId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Replication, Revision,
-    ShardId, SwapId, WallTime,
+    SeatSet, ShardId, SwapId, WallTime,
 };
 
 /// A record with the revision at which it was last written.
@@ -76,6 +76,16 @@ pub struct ClosedGeneration {
     pub extra_holders: Vec<Holder>,
     /// Every ledger that has entries and has not been trimmed.
     pub ledgers: BTreeMap<LedgerId, Extent>,
+    /// Seats on their way to other nodes. Each stays with its holder until the target has all of it.
+    pub repairs: Vec<Repair>,
+    /// While there are extra holders: the seats whose holders have found their own share complete.
+    pub vouched: SeatSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repair {
+    pub seat: usize,
+    pub target: Holder,
 }
 
 /// A live broker. The record is tied to a lease, and vanishes some seconds after the process does.
@@ -101,6 +111,14 @@ pub struct StorageRecord {
     pub incarnation: Incarnation,
     pub rack: Option<SmolStr>,
     pub state: StorageState,
+}
+
+/// A storage node that is running. The record is tied to a lease, and steers nothing but repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    pub incarnation: Incarnation,
+    /// Rounded, since every other node hears of each change. Zero if the disk is full.
+    pub free_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,7 +151,21 @@ impl OpenGeneration {
             seats,
             extra_holders,
             ledgers,
+            repairs: Vec::new(),
+            vouched: SeatSet::EMPTY,
         })
+    }
+}
+
+impl ClosedGeneration {
+    /// Those who should have some of it already.
+    pub fn holders(&self) -> impl Iterator<Item = &Holder> {
+        self.seats.iter().flatten().chain(&self.extra_holders)
+    }
+
+    /// Its holders and its repair targets.
+    pub fn named(&self) -> impl Iterator<Item = &Holder> {
+        self.holders().chain(self.repairs.iter().map(|repair| &repair.target))
     }
 }
 

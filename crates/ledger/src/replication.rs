@@ -88,7 +88,7 @@ impl Default for Replication {
 }
 
 /// Some of a generation's seats, by number.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SeatSet(u16);
 
 impl SeatSet {

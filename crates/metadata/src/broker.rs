@@ -16,10 +16,7 @@ pub async fn answer(
     Ok(match request {
         MetaRequest::ReadShard(shard) => MetaReply::Shard(store.get(key::shard(shard)).await?),
         MetaRequest::Swap(request) => swap(store, request).await?,
-        MetaRequest::ReadClosed(shard) => {
-            let items = store.list(key::closed_of(shard)).await?;
-            MetaReply::Closed(items.iter().map(Item::decode).collect::<Result<_, _>>()?)
-        }
+        MetaRequest::ReadClosed(shard) => MetaReply::Closed(seats::closed_generations(store, shard).await?),
         MetaRequest::Trim(request) => trim(store, request).await?,
         MetaRequest::ReadStorage(node) => {
             MetaReply::Storage(store.get(key::storage(&node)).await?.map(|record| record.value))

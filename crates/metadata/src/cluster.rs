@@ -1,6 +1,6 @@
 //! The records that describe a cluster: its settings, its storage nodes and its policies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::meta::Retention;
 use ledger::{ClusterSettings, NodeName, Revision, StorageRecord, StorageState};
@@ -66,6 +66,12 @@ async fn update_storage(
 pub async fn storage_nodes(store: &impl Store) -> Result<BTreeMap<NodeName, StorageRecord>, Error> {
     let items = store.list(key::STORAGE.into()).await?;
     items.iter().map(|item| Ok((item.key[key::STORAGE.len()..].into(), item.decode()?))).collect()
+}
+
+/// The storage nodes that are running.
+pub async fn present_nodes(store: &impl Store) -> Result<BTreeSet<NodeName>, Error> {
+    let items = store.list(key::PRESENCE.into()).await?;
+    Ok(items.iter().map(|item| item.key[key::PRESENCE.len()..].into()).collect())
 }
 
 pub async fn retention(store: &impl Store, namespace: &str) -> Result<Option<Retention>, Error> {

@@ -40,7 +40,7 @@ mod tests {
     use super::*;
 
     fn item(value: Vec<u8>) -> Item {
-        Item { key: "k".into(), value, revision: Revision(1) }
+        Item { key: "k".into(), value, revision: Revision(1), lease: None }
     }
 
     #[test]

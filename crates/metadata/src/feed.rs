@@ -1,7 +1,8 @@
-//! From what a watch sees to what a broker hears.
+//! From what a watch sees to what a broker or a storage node hears.
 
 use ledger::ShardId;
 use ledger::meta::Change;
+use ledger::reconcile::News;
 
 use crate::kv::Item;
 use crate::{Fatal, key};
@@ -20,12 +21,28 @@ impl Event {
         }
     }
 
-    /// `None` for a key that is none of a broker's business.
-    pub fn change(&self) -> Result<Option<Change>, Fatal> {
-        let item = match self {
+    fn item(&self) -> Option<&Item> {
+        match self {
             Self::Put(item) => Some(item),
             Self::Deleted(_) => None,
-        };
+        }
+    }
+
+    /// `None` for a key that is none of this storage node's business.
+    pub fn news(&self, node: &str) -> Result<Option<News>, Fatal> {
+        let item = self.item();
+        Ok(if let Some(name) = self.key().strip_prefix(key::STORAGE) {
+            item.map(Item::decode).transpose()?.map(|record| News::Node(name.into(), record))
+        } else if let Some(name) = self.key().strip_prefix(key::PRESENCE) {
+            Some(News::Presence(name.into(), item.map(Item::decode).transpose()?))
+        } else {
+            key::parse_seat(node, self.key()).map(|key| News::Generation(key, item.map(|item| item.revision)))
+        })
+    }
+
+    /// `None` for a key that is none of a broker's business.
+    pub fn change(&self) -> Result<Option<Change>, Fatal> {
+        let item = self.item();
         let under = |prefix| self.key().strip_prefix(prefix);
         Ok(if let Some(shard) = under(key::SHARDS).and_then(|number| number.parse().ok()) {
             item.map(Item::versioned).transpose()?.map(|record| Change::Shard(ShardId(shard), record))
@@ -45,4 +62,8 @@ impl Event {
 
 pub fn changes<'a>(events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<Change>, Fatal> {
     events.into_iter().filter_map(|event| event.change().transpose()).collect()
+}
+
+pub fn news<'a>(node: &str, events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<News>, Fatal> {
+    events.into_iter().filter_map(|event| event.news(node).transpose()).collect()
 }

@@ -1,6 +1,6 @@
 //! Where each record lives. Numbers have a fixed width, so that keys sort as the numbers do.
 
-use ledger::{GenerationId, ShardId};
+use ledger::{GenerationId, Key, ShardId};
 
 /// The cluster's settings.
 pub const CLUSTER: &str = "/ledgerline/cluster";
@@ -13,7 +13,10 @@ pub const BARRIER: &str = "/ledgerline/barrier";
 pub const LIVE: &str = "/ledgerline/live/";
 pub const SHARDS: &str = "/ledgerline/live/shard/";
 pub const BROKERS: &str = "/ledgerline/live/broker/";
+/// The next two, which storage nodes watch.
+pub const NODES: &str = "/ledgerline/live/storage";
 pub const STORAGE: &str = "/ledgerline/live/storage/";
+pub const PRESENCE: &str = "/ledgerline/live/storage-presence/";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
@@ -31,6 +34,10 @@ pub fn broker(name: &str) -> String {
 
 pub fn storage(name: &str) -> String {
     format!("{STORAGE}{name}")
+}
+
+pub fn presence(name: &str) -> String {
+    format!("{PRESENCE}{name}")
 }
 
 pub fn retention(namespace: &str) -> String {
@@ -55,4 +62,10 @@ pub fn seats_of(node: &str) -> String {
 
 pub fn seat(node: &str, shard: ShardId, generation: GenerationId) -> String {
     format!("{}{:010}/{:020}", seats_of(node), shard.0, generation.0)
+}
+
+/// The inverse of [`seat`], for this node's keys alone.
+pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
+    let (shard, generation) = key.strip_prefix(&seats_of(node))?.split_once('/')?;
+    Some(Key { shard: ShardId(shard.parse().ok()?), generation: GenerationId(generation.parse().ok()?) })
 }

@@ -58,6 +58,7 @@ pub struct Item {
     pub key: String,
     pub value: Vec<u8>,
     pub revision: Revision,
+    pub lease: Option<Lease>,
 }
 
 impl Txn {

@@ -13,8 +13,8 @@ mod key;
 pub mod kv;
 pub mod member;
 mod memory;
-mod seats;
+pub mod seats;
 
 pub use error::{Error, Fatal};
-pub use etcd::{Client, Membership};
+pub use etcd::{Client, Listing, Membership};
 pub use memory::MemoryStore;

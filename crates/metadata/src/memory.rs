@@ -9,11 +9,12 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use ledger::meta::{Change, MetaReply, MetaRequest, Retention};
-use ledger::{BrokerRecord, ClusterSettings, Revision, StorageRecord, StorageState};
+use ledger::reconcile::{Answer, News, Question};
+use ledger::{BrokerRecord, ClusterSettings, Presence, Revision, StorageRecord, StorageState};
 
 use crate::feed::{self, Event};
 use crate::kv::{Item, Op, Outcome, Store, Txn};
-use crate::{Error, broker, cluster, key};
+use crate::{Error, broker, cluster, key, seats};
 
 #[derive(Clone, Debug)]
 pub struct MemoryStore(RefCell<State>);
@@ -74,6 +75,31 @@ impl MemoryStore {
     pub fn changes_after(&self, revision: Revision) -> Vec<Change> {
         feed::changes(self.0.borrow().events_after(revision)).expect("this program wrote the records")
     }
+
+    pub fn answer(&self, node: &str, question: &Question) -> Answer {
+        at_once(seats::answer(self, node, question))
+    }
+
+    /// Starts or ends a storage node's lease.
+    pub fn set_presence(&self, node: &str, presence: Option<Presence>) {
+        let key = key::presence(node);
+        let op = presence.map_or(Op::Delete(key.clone()), |presence| Op::put(key, &presence));
+        at_once(self.transact(Txn::of([op])));
+    }
+
+    /// What a storage node's watch hears first.
+    pub fn first_news(&self, node: &str) -> Vec<News> {
+        let lists = at_once(self.transact(Txn::of([key::NODES.into(), key::seats_of(node)].map(Op::List))));
+        let events: Vec<_> = lists.reads.into_iter().flatten().map(Event::Put).collect();
+        let mut news = feed::news(node, &events).expect("this program wrote the records");
+        news.push(News::Following(true));
+        news
+    }
+
+    /// What a storage node's watch hears after `revision`, up to the present.
+    pub fn news_after(&self, node: &str, revision: Revision) -> Vec<News> {
+        feed::news(node, self.0.borrow().events_after(revision)).expect("this program wrote the records")
+    }
 }
 
 impl Store for MemoryStore {
@@ -99,8 +125,8 @@ impl State {
                 let from = self.items.range(prefix.clone()..).map(|(_, item)| item);
                 return from.take_while(|item| item.key.starts_with(&prefix)).cloned().collect();
             }
-            Op::Put { key, value, lease: _ } => {
-                let item = Item { key: key.clone(), value, revision };
+            Op::Put { key, value, lease } => {
+                let item = Item { key: key.clone(), value, revision, lease };
                 self.items.insert(key, item.clone());
                 Some(Event::Put(item))
             }

@@ -5,10 +5,47 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{ClosedGeneration, ShardId};
+use ledger::reconcile::{Answer, Census, Question, Standing};
+use ledger::{ClosedGeneration, Key, ShardId, ShardRecord};
 
-use crate::key;
-use crate::kv::Op;
+use crate::kv::{Item, Op, Store, Txn};
+use crate::{Error, key};
+
+/// Answers a storage node's question. A failure is for the caller to turn into [`Answer::Unknown`].
+pub async fn answer(store: &impl Store, node: &str, question: &Question) -> Result<Answer, Error> {
+    Ok(match question {
+        Question::Read(key) => Answer::Read(*key, standing(store, *key).await?),
+        Question::Rewrite { shard, before, after } => {
+            let txn = Txn::of(rewrite(*shard, Some(&before.value), after));
+            store.transact(txn.guarded(key::closed(*shard, after.id), before.revision)).await?;
+            Answer::Tried(Key { shard: *shard, generation: after.id })
+        }
+        Question::Census => Answer::Census(census(store, node).await?),
+    })
+}
+
+pub async fn standing(store: &impl Store, Key { shard, generation }: Key) -> Result<Standing, Error> {
+    let read =
+        store.transact(Txn::of([key::shard(shard), key::closed(shard, generation)].map(Op::Get))).await?;
+    let open = read.record::<ShardRecord>(0)?.and_then(|shard| shard.value.open);
+    Ok(Standing { open: open.map(|open| open.id), closed: read.record(1)? })
+}
+
+pub async fn census(store: &impl Store, node: &str) -> Result<Census, Error> {
+    let read = store.transact(Txn::of([key::SHARDS.into(), key::seats_of(node)].map(Op::List))).await?;
+    let shards: Vec<ShardRecord> = read.reads[0].iter().map(Item::decode).collect::<Result<_, _>>()?;
+    let open_seats = shards.into_iter().filter_map(|shard| shard.open).flat_map(|open| open.seats).flatten();
+    let closed = |item: &Item| Some((key::parse_seat(node, &item.key)?, item.revision));
+    Ok(Census {
+        open: open_seats.filter(|seat| seat.node == node).collect(),
+        closed: read.reads[1].iter().filter_map(closed).collect(),
+    })
+}
+
+/// Oldest first.
+pub async fn closed_generations(store: &impl Store, shard: ShardId) -> Result<Vec<ClosedGeneration>, Error> {
+    Ok(store.list(key::closed_of(shard)).await?.iter().map(Item::decode).collect::<Result<_, _>>()?)
+}
 
 /// Replaces `before` with `after`. A generation with no ledger left loses its record.
 pub(crate) fn rewrite(
@@ -29,5 +66,5 @@ pub(crate) fn rewrite(
 }
 
 fn nodes(closed: &ClosedGeneration) -> BTreeSet<&str> {
-    closed.seats.iter().flatten().chain(&closed.extra_holders).map(|holder| holder.node.as_str()).collect()
+    closed.named().map(|holder| holder.node.as_str()).collect()
 }

@@ -49,7 +49,7 @@ pub struct Holdings {
 }
 
 impl Chore {
-    pub(crate) fn key(&self) -> Option<Key> {
+    pub fn key(&self) -> Option<Key> {
         match self {
             Self::List => None,
             Self::Survey(key) | Self::Scrub(key) | Self::Drop(key) => Some(*key),

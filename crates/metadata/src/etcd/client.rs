@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use ledger::reconcile::{self, Question};
 use ledger::{ClusterId, ClusterSettings, Revision, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
 use super::endpoints::Endpoints;
 use crate::kv::{Outcome, Store, Txn};
-use crate::{Error, Fatal, cluster, key};
+use crate::{Error, Fatal, cluster, key, seats};
 
 /// Of reads, and again of writes. When it is full, callers wait.
 const QUEUE_MAX: usize = 4096;
@@ -98,6 +99,11 @@ impl Client {
     /// Keeps trying until it has [registered](cluster::register_storage) the node.
     pub async fn register_storage(&self, name: &str, record: StorageRecord) -> Result<StorageRecord, Fatal> {
         persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
+    }
+
+    pub async fn answer(&self, node: &str, question: Question) -> reconcile::Answer {
+        let answer = seats::answer(self, node, &question).await;
+        answer.inspect_err(|error| self.report(error)).unwrap_or(reconcile::Answer::Unknown(question.key()))
     }
 
     /// Passes a fatal error on to [`Self::fatal`].

@@ -3,10 +3,12 @@
 mod batch;
 mod client;
 mod endpoints;
+mod listing;
 mod membership;
 mod watch;
 mod wire;
 
 pub use client::Client;
 pub(crate) use endpoints::Endpoints;
+pub use listing::Listing;
 pub use membership::Membership;

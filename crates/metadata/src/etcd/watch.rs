@@ -8,8 +8,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use etcd_client::{EventType, WatchOptions, WatchStream};
-use ledger::Revision;
 use ledger::meta::Change;
+use ledger::reconcile::News;
+use ledger::{NodeName, Revision};
 
 use super::{Client, wire};
 use crate::feed::{self, Event};
@@ -20,7 +21,7 @@ use crate::{Error, Fatal, key};
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 
-pub(super) enum Update {
+enum Update {
     /// All that is there, and a deletion of whatever has gone since the last update.
     Snapshot(Vec<Event>),
     Events(Vec<Event>),
@@ -40,11 +41,24 @@ impl Client {
         });
     }
 
-    pub(super) fn follow(
-        &self,
-        prefix: String,
-        deliver: impl FnMut(Update) -> Result<(), Fatal> + Send + 'static,
-    ) {
+    /// Starts a storage node's feed: every storage node, and of the closed generations only its own.
+    pub fn watch_seats(&self, node: NodeName, deliver: impl Fn(Vec<News>) + Clone + Send + 'static) {
+        for prefix in [key::NODES.into(), key::seats_of(&node)] {
+            let (node, deliver, of_nodes) = (node.clone(), deliver.clone(), prefix == key::NODES);
+            self.follow(prefix, move |update| {
+                let (mut news, following) = match update {
+                    Update::Snapshot(events) => (feed::news(&node, &events)?, Some(true)),
+                    Update::Events(events) => (feed::news(&node, &events)?, None),
+                    Update::Broken => (Vec::new(), Some(false)),
+                };
+                news.extend(following.filter(|_| of_nodes).map(News::Following));
+                deliver(news);
+                Ok(())
+            });
+        }
+    }
+
+    fn follow(&self, prefix: String, deliver: impl FnMut(Update) -> Result<(), Fatal> + Send + 'static) {
         let follower =
             Follower { client: self.clone(), prefix, deliver, keys: BTreeSet::new(), following: false };
         tokio::spawn(follower.run());

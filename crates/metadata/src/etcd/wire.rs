@@ -5,7 +5,7 @@ use ledger::Revision;
 
 use super::endpoints::Endpoints;
 use crate::Error;
-use crate::kv::{Item, Op, Outcome, Store, Txn};
+use crate::kv::{Item, Lease, Op, Outcome, Store, Txn};
 
 /// The bare store, with no check of whose it is: for finding that out.
 impl Store for Endpoints {
@@ -65,6 +65,7 @@ pub fn outcome(
 
 pub fn item(found: KeyValue) -> Item {
     let revision = Revision(found.mod_revision() as u64);
+    let lease = (found.lease() != 0).then(|| Lease(found.lease()));
     let (key, value) = found.into_key_value();
-    Item { key: String::from_utf8_lossy(&key).into_owned(), value, revision }
+    Item { key: String::from_utf8_lossy(&key).into_owned(), value, revision, lease }
 }

@@ -2,8 +2,9 @@
 
 use std::fmt;
 
-use ledger::{GenerationId, ShardId};
 use serde::{Deserialize, Serialize};
+
+use crate::{GenerationId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
@@ -13,7 +14,7 @@ pub struct Key {
 
 impl Key {
     /// The inverse of `to_string`.
-    pub(crate) fn parse(text: &str) -> Option<Self> {
+    pub fn parse(text: &str) -> Option<Self> {
         let (shard, generation) = text.strip_prefix("shard-")?.split_once("-generation-")?;
         Some(Self { shard: ShardId(shard.parse().ok()?), generation: GenerationId(generation.parse().ok()?) })
     }

@@ -1,0 +1,99 @@
+//! The three edits that repair makes to a closed generation's record. Each returns `None` for no change.
+//!
+//! Only [`settle`] takes a holder out of the record, and only on the word of whoever replaces it.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::Roster;
+use crate::{ClosedGeneration, Holder, Repair, Replication, SeatSet};
+
+/// If `me` is the planner: gives a target to each seat that needs one, and calls off every other repair.
+pub fn plan(
+    closed: &ClosedGeneration,
+    me: &str,
+    roster: &Roster,
+    replication: Replication,
+    rng: &mut impl Rng,
+) -> Option<ClosedGeneration> {
+    let planner = closed.holders().find(|holder| roster.is_present(&holder.node))?;
+    let needs_repair =
+        |&seat: &usize| closed.seats[seat].as_ref().is_none_or(|holder| roster.is_leaving(holder));
+    let needy: SeatSet = (0..closed.seats.len()).filter(needs_repair).collect();
+    if planner.node != me || (needy.is_empty() && closed.repairs.is_empty()) {
+        return None;
+    }
+    let mut planned = closed.clone();
+    let can_go_on = |repair: &Repair| roster.targets().any(|(target, _)| target == repair.target);
+    planned.repairs.retain(|repair| needy.contains(repair.seat) && can_go_on(repair));
+    if planned.repairs.len() < closed.repairs.len() {
+        probe::reached("reconcile: a repair was called off");
+    }
+    for seat in needy.iter() {
+        if planned.repairs.iter().all(|repair| repair.seat != seat)
+            && let Some(target) = choose_target(&planned, seat, roster, replication, rng)
+        {
+            planned.repairs.push(Repair { seat, target });
+        }
+    }
+    (planned != *closed).then_some(planned)
+}
+
+/// A node with no other seat here, on the rack least shared with this seat's write sets. Among those the
+/// choice is random, by free space, which spreads a lost node's generations over all the survivors.
+fn choose_target(
+    closed: &ClosedGeneration,
+    seat: usize,
+    roster: &Roster,
+    replication: Replication,
+    rng: &mut impl Rng,
+) -> Option<Holder> {
+    let target_of =
+        |seat| closed.repairs.iter().find(|repair| repair.seat == seat).map(|repair| &repair.target);
+    let other_seats = || (0..closed.seats.len()).filter(|&other| other != seat);
+    let has_other_seat = |node: &Holder| {
+        let taken = other_seats().flat_map(|other| [closed.seats[other].as_ref(), target_of(other)]);
+        taken.flatten().any(|holder| holder.node == node.node)
+    };
+    let write_sets = replication.for_seats(closed.seats.len()).write_sets();
+    let neighbours = write_sets.filter(|set| set.contains(seat)).fold(SeatSet::EMPTY, SeatSet::or);
+    let rack_clashes = |node: &Holder| {
+        let neighbours = other_seats().filter(|&other| neighbours.contains(other));
+        let holders = neighbours.filter_map(|other| target_of(other).or(closed.seats[other].as_ref()));
+        holders
+            .filter_map(|holder| roster.rack(&holder.node))
+            .filter(|&rack| Some(rack) == roster.rack(&node.node))
+            .count()
+    };
+    let mut targets: Vec<_> = roster.targets().filter(|(target, _)| !has_other_seat(target)).collect();
+    let fewest = targets.iter().map(|(target, _)| rack_clashes(target)).min()?;
+    targets.retain(|(target, _)| rack_clashes(target) == fewest);
+    Some(targets.choose_weighted(rng, |&(_, free_bytes)| free_bytes as f64).ok()?.0.clone())
+}
+
+/// Records that `me` holds every entry of the seats in `complete`, synced. A seat under repair becomes its
+/// own; and once every seat is vouched for, the extra holders are released.
+pub fn settle(closed: &ClosedGeneration, me: &Holder, complete: SeatSet) -> Option<ClosedGeneration> {
+    if closed.repairs.is_empty() && closed.extra_holders.is_empty() {
+        return None;
+    }
+    let mut settled = closed.clone();
+    for done in
+        settled.repairs.extract_if(.., |repair| repair.target == *me && complete.contains(repair.seat))
+    {
+        settled.seats[done.seat] = Some(done.target);
+    }
+    let mine = (0..settled.seats.len()).filter(|&seat| settled.seats[seat].as_ref() == Some(me));
+    settled.vouched = settled.vouched.or(complete.and(mine.collect()));
+    if settled.extra_holders.is_empty() || settled.vouched.len() == settled.seats.len() {
+        (settled.extra_holders, settled.vouched) = Default::default();
+    }
+    (settled != *closed).then_some(settled)
+}
+
+/// Gives back the repairs that `me` cannot finish, for the planner to offer again.
+pub fn resign(closed: &ClosedGeneration, me: &Holder) -> Option<ClosedGeneration> {
+    let mut resigned = closed.clone();
+    resigned.repairs.retain(|repair| repair.target != *me);
+    (resigned != *closed).then_some(resigned)
+}

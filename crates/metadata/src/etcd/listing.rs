@@ -1,0 +1,137 @@
+//! A record that says "this process is running", kept alive on a lease.
+//!
+//! No promise rests on a lease, and failover does not wait for one. Nobody expires while etcd has no
+//! quorum, because a new leader starts every lease afresh.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use ledger::Presence;
+use serde::Serialize;
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+
+use super::Client;
+use super::client::persist;
+use crate::kv::{Lease, Op, Store, Txn};
+use crate::{Error, Fatal, key};
+
+const LEASE_SECONDS: i64 = 10;
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct Listing {
+    keeper: Arc<Keeper>,
+    task: AbortHandle,
+}
+
+struct Keeper {
+    client: Client,
+    key: String,
+    lease: AtomicI64,
+    changed: Notify,
+}
+
+impl Client {
+    /// Lists a storage node as running, whenever `presence` has something to say.
+    pub async fn announce(
+        &self,
+        name: &str,
+        first: Presence,
+        presence: impl Fn() -> Option<Presence> + Send + 'static,
+    ) -> Result<Listing, Fatal> {
+        Listing::start(self, key::presence(name), first, presence).await
+    }
+}
+
+impl Listing {
+    /// Writes `first`, in place of any earlier process's record. After that the lease is renewed, and the
+    /// record brought up to date, only while `current` returns one.
+    pub(super) async fn start<R: Serialize + Send + Sync + 'static>(
+        client: &Client,
+        key: String,
+        first: R,
+        current: impl Fn() -> Option<R> + Send + 'static,
+    ) -> Result<Self, Fatal> {
+        let (lease, changed) = Default::default();
+        let keeper = Arc::new(Keeper { client: client.clone(), key, lease, changed });
+        let list = || async {
+            keeper.renew().await?;
+            client.transact(Txn::of([keeper.put(&first)])).await
+        };
+        persist("registering this node", list).await?;
+        Ok(Self { task: tokio::spawn(keeper.clone().keep(current)).abort_handle(), keeper })
+    }
+
+    pub(super) fn lease(&self) -> Lease {
+        self.keeper.lease()
+    }
+
+    pub(super) fn update_now(&self) {
+        self.keeper.changed.notify_one();
+    }
+
+    /// Removes the record now, if etcd answers; otherwise it expires.
+    pub async fn exit(&self) {
+        self.task.abort();
+        let (lease, endpoints) = (self.lease().0, &self.keeper.client.shared.endpoints);
+        let _ = endpoints.call(|mut etcd| async move { etcd.lease_revoke(lease).await }).await;
+    }
+}
+
+impl Keeper {
+    fn lease(&self) -> Lease {
+        Lease(self.lease.load(Ordering::Relaxed))
+    }
+
+    fn put(&self, record: &impl Serialize) -> Op {
+        Op::put_leased(self.key.clone(), record, Some(self.lease()))
+    }
+
+    async fn keep<R: Serialize>(self: Arc<Self>, current: impl Fn() -> Option<R>) {
+        let mut pause = RENEW_EVERY;
+        loop {
+            let _ = tokio::time::timeout(pause, self.changed.notified()).await;
+            pause = RETRY;
+            let Some(record) = current() else { continue };
+            match self.refresh(&record).await {
+                Ok(()) => pause = RENEW_EVERY,
+                Err(error) => self.client.report(&error),
+            }
+        }
+    }
+
+    async fn refresh(&self, record: &impl Serialize) -> Result<(), Error> {
+        self.renew().await?;
+        let found = self.client.transact(Txn::of([Op::Get(self.key.clone())])).await?.reads.concat().pop();
+        match &found {
+            Some(found) if found.lease != Some(self.lease()) => {
+                tracing::warn!("another process has registered as {}; give each its own name", self.key);
+                return Ok(());
+            }
+            Some(found) if found.value == crate::encoding::encode(record) => return Ok(()),
+            Some(_) => {}
+            None => tracing::warn!("the lease of {} had expired; registering again", self.key),
+        }
+        let revision = found.map(|found| found.revision).unwrap_or_default();
+        self.client.transact(Txn::of([self.put(record)]).guarded(self.key.clone(), revision)).await.map(drop)
+    }
+
+    /// Extends the lease, or takes a new one if it is gone.
+    async fn renew(&self) -> Result<(), Error> {
+        let lease = self.lease().0;
+        let renew = |mut etcd: etcd_client::Client| async move {
+            match etcd.lease_keep_alive(lease).await {
+                Ok(_) => Ok(lease),
+                Err(etcd_client::Error::LeaseKeepAliveError(reason)) if reason == "lease not found" => {
+                    Ok(etcd.lease_grant(LEASE_SECONDS, None).await?.id())
+                }
+                Err(error) => Err(error),
+            }
+        };
+        self.lease.store(self.client.shared.endpoints.call(renew).await?, Ordering::Relaxed);
+        Ok(())
+    }
+}

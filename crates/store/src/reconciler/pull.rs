@@ -1,0 +1,188 @@
+//! Fetching one generation's missing entries from its other holders, in rounds: ask, gather, store.
+//!
+//! A pull does what it can and ends. It proves nothing: only the survey after it says what is here.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ledger::protocol::{Read, ReadId, ReadResult, Span};
+use ledger::reconcile::{Gap, Roster};
+use ledger::{ClosedGeneration, Entry, EntryId, Key, LedgerId, NodeName, Replication, Time};
+
+const ROUND_BYTES: u64 = 2 << 20;
+const ROUND_READS: usize = 256;
+const READ_BYTES: u64 = 256 << 10;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+pub(super) struct Pull {
+    key: Key,
+    wanted: VecDeque<Want>,
+    asked: BTreeMap<ReadId, (NodeName, Want)>,
+    timeout_at: Time,
+    gathered: Vec<Entry>,
+    awaits_disk: bool,
+    /// Sources that have failed to answer. This pull asks them no more.
+    mute: BTreeSet<NodeName>,
+    rounds: usize,
+    pub was_answered: bool,
+    /// The first entry that nobody gave.
+    pub missed: Option<(LedgerId, EntryId)>,
+}
+
+#[derive(Debug)]
+struct Want {
+    gap: Gap,
+    /// Who lacks the gap's first entry.
+    denied: Vec<NodeName>,
+    /// How far to skip if everyone does. It doubles, so that a long loss costs few reads; a later pull
+    /// finds what was jumped over.
+    stride: u64,
+}
+
+pub(super) enum Step<'a> {
+    Wait(Time),
+    Store(Vec<Entry>),
+    Ask(&'a ClosedGeneration),
+    Done,
+}
+
+impl Want {
+    fn new(gap: Gap) -> Self {
+        Self { gap, denied: Vec::new(), stride: 1 }
+    }
+}
+
+impl Pull {
+    /// It waits for a survey.
+    pub fn new(key: Key) -> Self {
+        Self {
+            key,
+            wanted: VecDeque::new(),
+            asked: BTreeMap::new(),
+            timeout_at: Time::NEVER,
+            gathered: Vec::new(),
+            awaits_disk: true,
+            mute: BTreeSet::new(),
+            rounds: key.generation.0 as usize + key.shard.0 as usize,
+            was_answered: false,
+            missed: None,
+        }
+    }
+
+    pub fn start(&mut self, gaps: Vec<Gap>) {
+        self.wanted = gaps.into_iter().map(Want::new).collect();
+        self.awaits_disk = false;
+    }
+
+    pub fn on_stored(&mut self) {
+        self.awaits_disk = false;
+    }
+
+    /// `closed` is `None` once this node has no share in the generation.
+    pub fn step<'a>(&mut self, now: Time, closed: Option<&'a ClosedGeneration>) -> Step<'a> {
+        while let Some((_, (source, _))) = self.asked.first_key_value().filter(|_| self.timeout_at <= now) {
+            probe::reached("reconcile: a source timed out");
+            self.give_up_on(&source.clone());
+        }
+        match closed {
+            _ if self.awaits_disk => Step::Wait(Time::NEVER),
+            None => Step::Done,
+            Some(_) if !self.asked.is_empty() => Step::Wait(self.timeout_at),
+            Some(_) if !self.gathered.is_empty() => {
+                self.awaits_disk = true;
+                self.gathered.sort_by_key(|entry| (entry.ledger, entry.id));
+                Step::Store(std::mem::take(&mut self.gathered))
+            }
+            Some(closed) if !self.wanted.is_empty() => Step::Ask(closed),
+            Some(_) => Step::Done,
+        }
+    }
+
+    /// A round's reads for each source, and the bytes that they should bring.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        closed: &ClosedGeneration,
+        replication: Replication,
+        me: &NodeName,
+        roster: &Roster,
+        mut next_id: impl FnMut() -> ReadId,
+    ) -> (BTreeMap<NodeName, Vec<Read>>, u64) {
+        let (mut reads, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        (self.timeout_at, self.rounds) = (now + TIMEOUT, self.rounds + 1);
+        while bytes < ROUND_BYTES
+            && self.asked.len() < ROUND_READS
+            && let Some(mut want) = self.wanted.pop_front()
+        {
+            let Gap { ledger, entries } = want.gap.clone();
+            let Some(extent) = closed.ledgers.get(&ledger) else { continue };
+            let holders = closed.holders_of(replication, ledger, entries.start);
+            let unasked = |node| node != me && !self.mute.contains(node) && !want.denied.contains(node);
+            let mut sources: Vec<_> = holders.filter(|holder| unasked(&holder.node)).collect();
+            if sources.iter().any(|holder| roster.is_readable(holder)) {
+                sources.retain(|holder| roster.is_readable(holder));
+            }
+            let Some(source) = sources.get(self.rounds % sources.len().max(1)) else {
+                self.skip(want);
+                continue;
+            };
+
+            let entry_bytes = extent.bytes.div_ceil(extent.entries).max(1);
+            let end = entries.end.min(entries.start + READ_BYTES.div_ceil(entry_bytes));
+            if end < entries.end {
+                self.wanted.push_front(Want::new(Gap { ledger, entries: end..entries.end }));
+                want.gap.entries.end = end;
+            }
+            let expected = (end - entries.start) * entry_bytes;
+            let bytes_max = (2 * expected).clamp(READ_BYTES / 8, 2 * READ_BYTES) as u32;
+            let span =
+                Span { generation: self.key.generation, ledger, entries: entries.start..end, bytes_max };
+            let id = next_id();
+            reads.entry(source.node.clone()).or_default().push(Read { id, shard: self.key.shard, span });
+            // A retry has been paid for.
+            bytes += if want.denied.is_empty() && want.stride == 1 { expected } else { entry_bytes };
+            self.asked.insert(id, (source.node.clone(), want));
+        }
+        (reads, bytes)
+    }
+
+    fn skip(&mut self, Want { mut gap, denied, stride }: Want) {
+        probe::reached("reconcile: no source had an entry");
+        self.missed.get_or_insert((gap.ledger, gap.entries.start));
+        let last = gap.entries.end - 1;
+        if !denied.is_empty() && gap.entries.start < last {
+            gap.entries.start = last.min(gap.entries.start + stride);
+            self.wanted.push_front(Want { stride: stride * 2, ..Want::new(gap) });
+        }
+    }
+
+    pub fn awaits(&self, id: ReadId) -> bool {
+        self.asked.contains_key(&id)
+    }
+
+    pub fn on_read(&mut self, result: ReadResult) {
+        let Some((source, mut want)) = self.asked.remove(&result.id) else { return };
+        self.was_answered = true;
+        let Gap { ledger, entries } = want.gap.clone();
+        let intact = result.payloads.into_iter().take_while(|payload| payload.is_intact());
+        let before = self.gathered.len();
+        self.gathered.extend(entries.clone().zip(intact).map(|(id, payload)| Entry { ledger, id, payload }));
+        let next = entries.start + (self.gathered.len() - before) as u64;
+        if next == entries.start {
+            want.denied.push(source);
+            self.wanted.push_front(want);
+        } else if next < entries.end {
+            self.wanted.push_front(Want::new(Gap { ledger, entries: next..entries.end }));
+        }
+    }
+
+    pub fn give_up_on(&mut self, node: &NodeName) {
+        let ids: Vec<_> =
+            self.asked.iter().filter(|(_, (source, _))| source == node).map(|(&id, _)| id).collect();
+        for (source, want) in ids.into_iter().filter_map(|id| self.asked.remove(&id)) {
+            self.mute.insert(source);
+            self.wanted.push_front(want);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Reading and rewriting the records. After any rewrite, whatever became of it, the record is read afresh.
+
+use std::time::Duration;
+
+use ledger::reconcile::{self, Answer, Fate, Question, Standing};
+use ledger::{Key, Time};
+
+use super::{Backwards, Output, Reconciler};
+
+const QUESTIONS_MAX: usize = 256;
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+impl Reconciler {
+    pub(super) fn ask(&mut self, now: Time) -> Time {
+        if now < self.ask_at {
+            return self.ask_at;
+        }
+        while self.questions < QUESTIONS_MAX
+            && let Some(key) = self.to_ask.pop_first()
+        {
+            if let Some(question) = self.next_question(key) {
+                let duty = self.duties.get_mut(&key).expect("it has a question");
+                (duty.is_asking, duty.is_stale) = (true, !matches!(question, Question::Read(_)));
+                self.questions += 1;
+                self.outputs.push_back(Output::Ask(question));
+            }
+        }
+        Time::NEVER
+    }
+
+    fn next_question(&mut self, key: Key) -> Option<Question> {
+        let duty = self.duties.get_mut(&key).filter(|duty| !duty.is_asking)?;
+        if duty.is_stale {
+            return Some(Question::Read(key));
+        }
+        let (resigns, me) = (std::mem::take(&mut duty.resigns), self.me.holder());
+        let before = duty.record.as_ref()?;
+        let closed = &before.value;
+        let plan = || reconcile::plan(closed, &me.node, &self.roster, self.replication, &mut self.rng);
+        let after = reconcile::settle(closed, &me, duty.complete_seats())
+            .or_else(|| resigns.then(|| reconcile::resign(closed, &me))?)
+            .or_else(|| self.following.then(plan)?)?;
+        Some(Question::Rewrite { shard: key.shard, before: before.clone(), after })
+    }
+
+    pub(super) fn on_answer(&mut self, now: Time, answer: Answer) {
+        let (key, standing) = match answer {
+            Answer::Census(census) => return self.on_census(now, Some(census)),
+            Answer::Unknown(None) => return self.on_census(now, None),
+            Answer::Read(key, standing) => (key, Some(standing)),
+            Answer::Tried(key) => (key, None),
+            Answer::Unknown(Some(key)) => {
+                self.ask_at = now + RETRY_AFTER;
+                (key, None)
+            }
+        };
+        self.questions -= 1;
+        let duty = self.duties.get_mut(&key).expect("a duty outlives its question");
+        duty.is_asking = false;
+        duty.is_stale |= standing.is_none();
+        if let Some(standing) = standing {
+            self.on_standing(key, standing);
+        }
+        self.revisit(key);
+    }
+
+    fn on_standing(&mut self, key: Key, standing: Standing) {
+        let fate = standing.fate(key.generation, &self.me.node);
+        if fate == Fate::Unborn {
+            return self.outputs.push_back(Output::Fatal(Backwards(key)));
+        }
+        let is_vetted = self.sweeper.vet(key);
+        let duty = self.duties.get_mut(&key).expect("a duty outlives its question");
+        duty.may_drop = fate == Fate::Drop && is_vetted;
+        duty.record = if let Fate::Reconcile(record) = fate { Some(record) } else { None };
+    }
+
+    /// Looks again at a generation whose question or work has ended.
+    pub(super) fn revisit(&mut self, key: Key) {
+        if self.duties[&key].is_void() {
+            self.duties.remove(&key);
+        } else {
+            self.to_ask.insert(key);
+            self.to_work.insert(key);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The three things that go by the clock: sweeping for strays, scrubbing, and finding out whether the node
+//! has caught up. Each returns when it next wants to run.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledger::reconcile::{Census, Question};
+use ledger::{Key, Time};
+use rand::seq::SliceRandom;
+
+use super::{Output, Reconciler};
+use crate::{Chore, ChoreResult};
+
+const CENSUS_FIRST: Duration = Duration::from_millis(250);
+const CENSUS_MAX: Duration = Duration::from_secs(4);
+
+#[derive(Debug, Default)]
+pub(super) struct Sweeper {
+    due: Time,
+    /// What the disk held at the start, until the metadata has been seen to know of each. Before then
+    /// nothing is dropped: metadata that has gone backwards could disown what repair has since moved here.
+    unvetted: Option<BTreeSet<Key>>,
+    unreclaimed: BTreeSet<Key>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Scrubber {
+    next_pass: Time,
+    /// The rest of the pass under way. The last is being scrubbed.
+    pass: Option<Vec<Key>>,
+    rests_until: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct CatchUp {
+    due: Time,
+    pause: Duration,
+    /// The closed generations still to reconcile, once no open one names an earlier incarnation.
+    backlog: Option<Vec<Key>>,
+}
+
+impl Sweeper {
+    /// Notes that the metadata knows of `key`, and returns whether it has now known of all.
+    pub fn vet(&mut self, key: Key) -> bool {
+        let Some(unvetted) = &mut self.unvetted else { return false };
+        if unvetted.remove(&key) && unvetted.is_empty() && self.due != Time::NEVER {
+            // Strays that were spared meanwhile need not wait for a whole period.
+            self.due = Time::default();
+        }
+        unvetted.is_empty()
+    }
+
+    pub fn reclaim_again(&mut self, key: Key) {
+        self.unreclaimed.insert(key);
+    }
+}
+
+impl Scrubber {
+    pub fn rest(&mut self, until: Time) {
+        self.rests_until = Some(until);
+    }
+}
+
+impl Reconciler {
+    pub(super) fn sweep(&mut self, now: Time) -> Time {
+        if self.sweeper.due <= now {
+            self.sweeper.due = Time::NEVER;
+            self.outputs.push_back(Output::Chore(Chore::List));
+        }
+        self.sweeper.due
+    }
+
+    pub(super) fn on_listed(&mut self, now: Time, result: ChoreResult) {
+        let ChoreResult::Listed(held) = result else { unreachable!("only a list has no key") };
+        self.sweeper.due = now + Duration::from_secs(self.tuning.sweep_every_seconds.max(1));
+        let is_first = self.sweeper.unvetted.is_none();
+        self.sweeper.unvetted.get_or_insert_with(|| held.iter().copied().collect());
+        for key in held {
+            if is_first || !self.duties.contains_key(&key) {
+                self.on_written(key, None);
+            }
+        }
+        for key in std::mem::take(&mut self.sweeper.unreclaimed) {
+            if let Some(duty) = self.duties.get_mut(&key) {
+                duty.ledgers_kept = None;
+                self.to_work.insert(key);
+            }
+        }
+    }
+
+    /// The first pass starts as soon as the node has caught up, and each is in a random order, so that a
+    /// node that restarts often still gets round to everything.
+    pub(super) fn scrub(&mut self, now: Time) -> Time {
+        let scrubber = &mut self.scrubber;
+        loop {
+            let Some(pass) = &mut scrubber.pass else {
+                if !self.counts.caught_up || now < scrubber.next_pass {
+                    return if self.counts.caught_up { scrubber.next_pass } else { Time::NEVER };
+                }
+                scrubber.next_pass = now + Duration::from_secs(self.tuning.scrub_every_seconds.max(1));
+                let mut pass: Vec<_> = self.duties.keys().copied().collect();
+                pass.shuffle(&mut self.rng);
+                scrubber.pass = Some(pass);
+                continue;
+            };
+            let Some(&key) = pass.last() else {
+                scrubber.pass = None;
+                self.counts.scrub_passes += 1;
+                continue;
+            };
+            match (scrubber.rests_until, self.duties.get_mut(&key).filter(|duty| duty.record.is_some())) {
+                (Some(until), _) if now < until => return until,
+                (None, Some(duty)) => {
+                    duty.wants_scrub = true;
+                    self.to_work.insert(key);
+                    return Time::NEVER;
+                }
+                _ => (_, scrubber.rests_until) = (pass.pop(), None),
+            }
+        }
+    }
+
+    pub(super) fn take_census(&mut self, now: Time) -> Time {
+        let me = self.me.holder();
+        if let Some(backlog) = &mut self.catch_up.backlog {
+            let is_reconciled = |key: &mut Key| {
+                self.duties.get(key).is_none_or(|duty| {
+                    let mut holders = duty.closed().into_iter().flat_map(|closed| closed.holders());
+                    let names_earlier_disk =
+                        holders.any(|holder| holder.node == me.node && holder.disk != me.disk);
+                    !duty.is_stale && !duty.is_asking && duty.is_complete(&me) && !names_earlier_disk
+                })
+            };
+            while backlog.pop_if(is_reconciled).is_some() {}
+            if backlog.is_empty() && !std::mem::replace(&mut self.counts.caught_up, true) {
+                tracing::info!("caught up: every generation from before this start is closed and reconciled");
+            }
+        } else if self.catch_up.due <= now {
+            self.catch_up.due = Time::NEVER;
+            self.outputs.push_back(Output::Ask(Question::Census));
+        }
+        self.catch_up.due
+    }
+
+    pub(super) fn on_census(&mut self, now: Time, census: Option<Census>) {
+        match census.filter(|census| census.open.iter().all(|seat| *seat == self.me)) {
+            Some(Census { closed, .. }) => {
+                closed.iter().for_each(|&(key, revision)| self.on_written(key, Some(revision)));
+                self.catch_up.backlog = Some(closed.into_iter().map(|(key, _)| key).collect());
+            }
+            None => {
+                self.catch_up.pause = (self.catch_up.pause * 2).clamp(CENSUS_FIRST, CENSUS_MAX);
+                self.catch_up.due = now + self.catch_up.pause;
+            }
+        }
+    }
+}
