@@ -9,4 +9,5 @@ mod scenarios {
     mod client_features;
     mod commands;
     mod node_faults;
+    mod repair;
 }

@@ -1,5 +1,6 @@
 //! The command line: one module for each subcommand, each with its `Args` and a `run`.
 
+mod admin;
 mod broker;
 pub mod cluster;
 mod meta;
@@ -33,6 +34,9 @@ enum Command {
     Storage(storage::Args),
     /// Run a member of the metadata store: etcd, let vote only when its disk can do no harm.
     Meta(meta::Args),
+    /// Show or set how long a namespace keeps its messages.
+    #[command(subcommand)]
+    Retention(admin::retention::Command),
 }
 
 /// Runs the subcommand that the process's arguments name.
@@ -47,6 +51,7 @@ pub fn main() -> ExitCode {
         Command::Broker(args) => broker::run(&args),
         Command::Storage(args) => storage::run(&args),
         Command::Meta(args) => meta::run(&args),
+        Command::Retention(command) => admin::retention::run(&command),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -6,10 +6,15 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Serialize;
 
+use crate::admin::{drain, forget};
 use crate::settings::Sources;
 
 #[derive(clap::Args, Serialize)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    #[serde(skip)]
+    command: Option<Command>,
     #[command(flatten)]
     #[serde(skip)]
     sources: Sources,
@@ -36,6 +41,18 @@ pub struct Args {
     rack: Option<String>,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Move everything off a node, so that it can be switched off.
+    Drain(drain::Args),
+    /// Declare a dead node's disk lost for good.
+    Forget(forget::Args),
+}
+
 pub fn run(args: &Args) -> Result<()> {
-    Ok(::storage::run(args.sources.load(args)?)?)
+    match &args.command {
+        Some(Command::Drain(args)) => drain::run(args),
+        Some(Command::Forget(args)) => forget::run(args),
+        None => Ok(::storage::run(args.sources.load(args)?)?),
+    }
 }

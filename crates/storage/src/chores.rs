@@ -1,9 +1,10 @@
 //! The handle through which reconciling works on its own node's disk.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Condvar, Mutex};
 
-use store::{Chore, ChoreId, ChoreResult};
+use store::{Chore, ChoreId, ChoreResult, Key};
 
 use crate::hub::Hub;
 
@@ -11,15 +12,27 @@ use crate::hub::Hub;
 pub struct Chores {
     hub: Arc<Hub>,
     next_id: Arc<AtomicU64>,
+    busy: Arc<(Mutex<BTreeSet<Option<Key>>>, Condvar)>,
 }
 
 impl Chores {
     pub(crate) fn new(hub: Arc<Hub>) -> Self {
-        Self { hub, next_id: Arc::default() }
+        Self { hub, next_id: Arc::default(), busy: Arc::default() }
     }
 
-    /// Blocks until the chore is done, which takes longer while the journal is slow.
+    /// Blocks until the chore is done, which takes longer while the journal is slow. Chores on the same
+    /// generation take turns.
     pub fn run(&self, chore: Chore) -> ChoreResult {
+        let (key, (busy, freed)) = (chore.key(), &*self.busy);
+        let lock = || busy.lock().expect("a panic ends the process");
+        drop(freed.wait_while(lock(), |busy| !busy.insert(key)));
+        let result = self.run_alone(chore);
+        lock().remove(&key);
+        freed.notify_all();
+        result
+    }
+
+    fn run_alone(&self, chore: Chore) -> ChoreResult {
         let id = ChoreId(self.next_id.fetch_add(1, Ordering::Relaxed));
         let (sender, result) = crossbeam_channel::bounded(1);
         self.hub.call(|core, _| {

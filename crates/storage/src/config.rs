@@ -21,4 +21,6 @@ pub struct Config {
     pub rack: Option<String>,
     #[serde(default)]
     pub tuning: store::Settings,
+    #[serde(default)]
+    pub reconcile: store::reconciler::Tuning,
 }

@@ -14,6 +14,8 @@ pub enum Error {
     Refused { path: PathBuf, source: store::OpenError },
     #[error("the node with the data directory {} cannot go on", path.display())]
     Metadata { path: PathBuf, source: metadata::Fatal },
+    #[error("the node with the data directory {} cannot go on", path.display())]
+    Backwards { path: PathBuf, source: store::reconciler::Backwards },
     #[error("cannot listen on {address}; free that port, or choose another")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

@@ -5,6 +5,7 @@
 //! | `write` (two, taking turns) | the sockets of appends and recovery, and the journal |
 //! | `tail`, `backlog` | the sockets of the two classes of reads |
 //! | `flush`, `upkeep`, `read`, `catch-up`, `chores` | one [`store::Queue`] of disk jobs each |
+//! | `reconcile` | comparing what is held with the records, and pulling from other nodes |
 //! | main | etcd, HTTP and signals |
 //!
 //! They meet at the node's lock, which is never held across a system call.
@@ -16,6 +17,7 @@ mod error;
 mod hub;
 mod latency;
 mod port;
+mod reconcile;
 mod relay;
 mod server;
 mod status;
@@ -47,7 +49,7 @@ pub fn run(config: Config) -> Result<(), Error> {
         let http_port = http.local_addr()?.port();
         tokio::select! {
             outcome = serve(&config, directory, listener, http_port, &status) => outcome,
-            outcome = net::status::serve(http, net::status::router(status.clone())) => Ok(outcome?),
+            outcome = net::status::serve(http, status.router()) => Ok(outcome?),
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         }
@@ -92,7 +94,11 @@ async fn serve(
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;
-    status.serving(&server);
+    let reconciling = reconcile::start(&server, &etcd, config)?;
+    let (first, current) = (reconciling.presence(), reconciling.clone());
+    let current = move || current.is_healthy().then(|| current.presence());
+    etcd.announce(&config.name, first, current).await.map_err(metadata_failed)?;
+    status.serving(&server, reconciling);
     tracing::info!(name = %seat.node, disk = %seat.disk, incarnation = %seat.incarnation, state = ?record.state, "serving");
 
     tokio::select! {

@@ -92,7 +92,7 @@ impl Server {
         self.failures.1.recv().await.expect("the server keeps a sender")
     }
 
-    fn spawn(
+    pub(crate) fn spawn(
         &self,
         name: &str,
         run: impl FnOnce() -> Result<(), Error> + Send + 'static,

@@ -1,15 +1,23 @@
-//! `/ready` and `/metrics`.
+//! `/ready`, `/metrics`, `/caught-up`, and `/holdings` for `cluster verify`.
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use net::status::{Metrics, Status};
+use ledger::{GenerationId, Key, ShardId};
+use net::status::axum::Json;
+use net::status::axum::extract::{Path, State};
+use net::status::axum::http::StatusCode;
+use net::status::axum::response::IntoResponse;
+use net::status::axum::routing::get;
+use net::status::{Metrics, Router, Status};
+use store::{Chore, ChoreResult};
 
 use crate::hub::Hub;
+use crate::reconcile::Reconciling;
 use crate::{Directory, Server};
 
 pub struct NodeStatus {
     waiting_for: Mutex<&'static str>,
-    serving: OnceLock<(Arc<Hub>, Arc<Directory>)>,
+    serving: OnceLock<(Arc<Hub>, Arc<Directory>, Arc<Reconciling>)>,
 }
 
 impl Default for NodeStatus {
@@ -23,8 +31,42 @@ impl NodeStatus {
         *self.waiting_for.lock().expect("a panic ends the process") = what;
     }
 
-    pub fn serving(&self, server: &Server) {
-        self.serving.get_or_init(|| (server.hub.clone(), server.directory.clone()));
+    pub fn serving(&self, server: &Server, reconciling: Arc<Reconciling>) {
+        self.serving.get_or_init(|| (server.hub.clone(), server.directory.clone(), reconciling));
+    }
+
+    pub fn router(self: &Arc<Self>) -> Router {
+        let own = Router::new()
+            .route("/caught-up", get(caught_up))
+            .route("/holdings/{shard}/{generation}", get(holdings));
+        net::status::router(self.clone()).merge(own.with_state(self.clone()))
+    }
+}
+
+/// Rolling maintenance waits for this before it takes the next node down.
+async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
+    match status.serving.get().map(|(.., reconciling)| reconciling.progress()) {
+        Some(progress) if progress.caught_up => (StatusCode::OK, "caught up\n".to_owned()),
+        progress => {
+            let behind = progress.unwrap_or_default().behind;
+            let reason = "or some still name an earlier disk or incarnation of this node";
+            (
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("not caught up: {behind} generations are behind, {reason}\n"),
+            )
+        }
+    }
+}
+
+/// Reads a whole generation from the disk, and lists each ledger's intact entries.
+async fn holdings(
+    State(status): State<Arc<NodeStatus>>,
+    Path((shard, generation)): Path<(ShardId, GenerationId)>,
+) -> Result<impl IntoResponse, StatusCode> {
+    let (.., reconciling) = status.serving.get().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    match reconciling.chore(Chore::Scrub(Key { shard, generation })).await {
+        ChoreResult::Held(holdings) => Ok(Json(holdings.ledgers)),
+        other => unreachable!("a scrub was answered with {other:?}"),
     }
 }
 
@@ -37,7 +79,8 @@ impl Status for NodeStatus {
     }
 
     fn metrics(&self, metrics: &mut Metrics) {
-        let Some((hub, directory)) = self.serving.get() else { return };
+        let Some((hub, directory, reconciling)) = self.serving.get() else { return };
+        reconciling.metrics(metrics);
         let stats = hub.call(|core, _| core.node.stats());
         for (name, help, value) in [
             ("entries_appended", "Entries taken from owners", stats.entries_appended),

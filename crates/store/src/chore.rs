@@ -18,6 +18,8 @@ pub struct ChoreId(pub u64);
 pub enum Chore {
     /// Answered with [`ChoreResult::Listed`].
     List,
+    /// Answered with [`ChoreResult::Damaged`].
+    ListDamaged,
     /// Answered with [`ChoreResult::Held`], from the index. Damage counts once a read or a scrub has met it.
     Survey(Key),
     /// Like a survey, after reading every entry.
@@ -34,6 +36,8 @@ pub enum Chore {
 pub enum ChoreResult {
     /// Sorted.
     Listed(Vec<Key>),
+    /// The generations in which damage has been met since this was last asked.
+    Damaged(Vec<Key>),
     Held(Holdings),
     Done,
     /// There was no room for it.
@@ -51,7 +55,7 @@ pub struct Holdings {
 impl Chore {
     pub fn key(&self) -> Option<Key> {
         match self {
-            Self::List => None,
+            Self::List | Self::ListDamaged => None,
             Self::Survey(key) | Self::Scrub(key) | Self::Drop(key) => Some(*key),
             Self::Store(key, _) | Self::Reclaim(key, _) => Some(*key),
         }
@@ -79,6 +83,7 @@ pub(crate) fn run(
             keys.dedup();
             ChoreResult::Listed(keys)
         }
+        Chore::ListDamaged => ChoreResult::Damaged(archive.take_damaged()),
         Chore::Survey(key) => survey(key, buffered.ranges, archive, disk)?,
         Chore::Scrub(key) => {
             archive.scrub(disk, key);

@@ -25,8 +25,8 @@ pub enum Question {
     /// Replaces a record, if it is still at the same revision.
     Rewrite {
         shard: ShardId,
-        before: Versioned<ClosedGeneration>,
-        after: ClosedGeneration,
+        before: Box<Versioned<ClosedGeneration>>,
+        after: Box<ClosedGeneration>,
     },
     Census,
 }

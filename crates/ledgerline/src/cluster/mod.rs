@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
+use crate::admin;
 use manifest::{Manifest, Node};
 
 #[derive(clap::Subcommand)]
@@ -24,6 +25,8 @@ pub enum Command {
     Status(Selection),
     /// Stop the nodes. Their data stays.
     Down(Selection),
+    /// Read every closed generation on every holder, and count the intact copies of each entry.
+    Verify(admin::Access),
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -32,6 +35,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Up(selection) => up::run(&selection),
         Command::Status(selection) => status::run(&selection),
         Command::Down(selection) => down::run(&selection),
+        Command::Verify(access) => admin::verify::run(&access),
     }
 }
 

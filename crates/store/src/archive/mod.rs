@@ -12,7 +12,7 @@ mod index;
 mod read;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -39,6 +39,8 @@ pub(crate) struct Archive {
     /// How many of them a sync of the directory has covered.
     names_synced: AtomicU64,
     counters: Counters,
+    /// Damage that reconciling has not been told of.
+    damaged: Mutex<BTreeSet<Key>>,
 }
 
 #[derive(Debug, Default)]
@@ -138,11 +140,16 @@ impl Archive {
             names: AtomicU64::new(0),
             names_synced: AtomicU64::new(0),
             counters,
+            damaged: Mutex::default(),
         })
     }
 
     pub fn holds(&self, key: Key) -> bool {
         lock(&self.files).contains_key(&key)
+    }
+
+    pub fn take_damaged(&self) -> Vec<Key> {
+        std::mem::take(&mut *lock(&self.damaged)).into_iter().collect()
     }
 
     pub fn keys(&self) -> Vec<Key> {

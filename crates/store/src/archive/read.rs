@@ -154,6 +154,7 @@ impl Archive {
             probe::reached("store: damaged run");
             tracing::warn!(file = file.name, offset = run.offset, "found entries that fail their checksum");
             self.counters.damaged_runs.fetch_add(1, Relaxed);
+            lock(&self.damaged).insert(file.key);
         }
         entries
     }

@@ -95,7 +95,7 @@ impl Node {
             }
             Chore::Store(key, _) => self.replica.observe(key.shard, key.generation),
             Chore::Drop(key) => self.buffers.remove(*key),
-            Chore::Reclaim(..) => {}
+            Chore::ListDamaged | Chore::Reclaim(..) => {}
         }
         let key = chore.key();
         let job = Output::Job(Job(Work::Chore { archive: self.archive.clone(), id, chore, buffered }));

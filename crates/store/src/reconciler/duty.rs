@@ -17,7 +17,9 @@ pub(super) struct Duty {
     pub surveyed: Option<Surveyed>,
     /// Damage was met after the survey under way began.
     pub is_doubted: bool,
-    pub wants_scrub: bool,
+    pub is_scrub_due: bool,
+    /// Whatever a target held before its repair began is scrubbed first, for it is to release a holder.
+    pub is_new_target: bool,
     /// How many ledgers the record had when space was last reclaimed.
     pub ledgers_kept: Option<usize>,
     /// Pulls in a row that left entries missing.
@@ -45,6 +47,19 @@ impl Duty {
         self.record.as_ref().map(|record| &record.value)
     }
 
+    pub fn set_record(&mut self, record: Option<Versioned<ClosedGeneration>>, me: &Holder) {
+        let was_target = self.is_target(me);
+        self.record = record;
+        if self.is_target(me) && !was_target {
+            self.is_new_target = true;
+            self.doubt();
+        }
+    }
+
+    fn is_target(&self, me: &Holder) -> bool {
+        self.closed().is_some_and(|closed| closed.repairs.iter().any(|repair| repair.target == *me))
+    }
+
     pub fn doubt(&mut self) {
         (self.surveyed, self.is_doubted) = (None, true);
     }
@@ -64,11 +79,8 @@ impl Duty {
     pub fn next_work(&self, me: &Holder) -> Option<Work> {
         let Some(closed) = self.closed() else { return self.may_drop.then_some(Work::Drop) };
         let surveyed = self.surveyed.filter(|surveyed| surveyed.share == closed.share_of(me));
-        let is_target = closed.repairs.iter().any(|repair| repair.target == *me);
         match surveyed {
-            _ if self.wants_scrub => Some(Work::Scrub),
-            // What is left from an earlier time as a holder has gone unchecked, and must not release anyone.
-            None if is_target && self.ledgers_kept.is_none() => Some(Work::Scrub),
+            _ if self.is_scrub_due || self.is_new_target => Some(Work::Scrub),
             None => Some(Work::Survey),
             Some(_) if self.ledgers_kept != Some(closed.ledgers.len()) => Some(Work::Reclaim),
             Some(Surveyed { is_complete: false, .. }) => Some(Work::Pull),

@@ -52,8 +52,6 @@ pub enum Input {
     Read(Vec<ReadResult>),
     /// The connection to this node has failed. Saying so only saves a timeout.
     Unreachable(NodeName),
-    /// A read has met damage in this generation.
-    Damaged(Key),
 }
 
 #[derive(Debug)]
@@ -164,7 +162,9 @@ impl Reconciler {
             Input::News(news) => self.on_news(now, news),
             Input::Answer(answer) => self.on_answer(now, answer),
             Input::Chore(Some(key), result) => self.on_chore(now, key, result),
-            Input::Chore(None, result) => self.on_listed(now, result),
+            Input::Chore(None, ChoreResult::Listed(held)) => self.on_listed(now, held),
+            Input::Chore(None, ChoreResult::Damaged(damaged)) => self.on_damaged(damaged),
+            Input::Chore(None, result) => unreachable!("{result:?} answers a chore with a key"),
             Input::Read(results) => {
                 for result in results {
                     if let Some(pull) = self.pulls.values_mut().find(|pull| pull.awaits(result.id)) {
@@ -173,12 +173,6 @@ impl Reconciler {
                 }
             }
             Input::Unreachable(node) => self.pulls.values_mut().for_each(|pull| pull.give_up_on(&node)),
-            Input::Damaged(key) => {
-                if let Some(duty) = self.duties.get_mut(&key) {
-                    duty.doubt();
-                    self.to_work.insert(key);
-                }
-            }
         }
     }
 
@@ -192,8 +186,8 @@ impl Reconciler {
             self.sweep(now),
             self.take_census(now),
             self.scrub(now),
-            self.ask(now),
             self.advance_pulls(now),
+            self.ask(now),
             self.start_work(now),
         ];
         self.deadline = wakes.into_iter().min().unwrap_or(Time::NEVER);

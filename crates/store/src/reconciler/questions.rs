@@ -40,7 +40,7 @@ impl Reconciler {
         let after = reconcile::settle(closed, &me, duty.complete_seats())
             .or_else(|| resigns.then(|| reconcile::resign(closed, &me))?)
             .or_else(|| self.following.then(plan)?)?;
-        Some(Question::Rewrite { shard: key.shard, before: before.clone(), after })
+        Some(Question::Rewrite { shard: key.shard, before: before.clone().into(), after: after.into() })
     }
 
     pub(super) fn on_answer(&mut self, now: Time, answer: Answer) {
@@ -72,7 +72,10 @@ impl Reconciler {
         let is_vetted = self.sweeper.vet(key);
         let duty = self.duties.get_mut(&key).expect("a duty outlives its question");
         duty.may_drop = fate == Fate::Drop && is_vetted;
-        duty.record = if let Fate::Reconcile(record) = fate { Some(record) } else { None };
+        duty.set_record(
+            if let Fate::Reconcile(record) = fate { Some(record) } else { None },
+            &self.me.holder(),
+        );
     }
 
     /// Looks again at a generation whose question or work has ended.

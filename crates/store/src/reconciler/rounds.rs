@@ -9,7 +9,7 @@ use ledger::{Key, Time};
 use rand::seq::SliceRandom;
 
 use super::{Output, Reconciler};
-use crate::{Chore, ChoreResult};
+use crate::Chore;
 
 const CENSUS_FIRST: Duration = Duration::from_millis(250);
 const CENSUS_MAX: Duration = Duration::from_secs(4);
@@ -65,13 +65,21 @@ impl Reconciler {
     pub(super) fn sweep(&mut self, now: Time) -> Time {
         if self.sweeper.due <= now {
             self.sweeper.due = Time::NEVER;
-            self.outputs.push_back(Output::Chore(Chore::List));
+            self.outputs.extend([Chore::List, Chore::ListDamaged].map(Output::Chore));
         }
         self.sweeper.due
     }
 
-    pub(super) fn on_listed(&mut self, now: Time, result: ChoreResult) {
-        let ChoreResult::Listed(held) = result else { unreachable!("only a list has no key") };
+    pub(super) fn on_damaged(&mut self, damaged: Vec<Key>) {
+        for key in damaged {
+            if let Some(duty) = self.duties.get_mut(&key) {
+                duty.doubt();
+                self.to_work.insert(key);
+            }
+        }
+    }
+
+    pub(super) fn on_listed(&mut self, now: Time, held: Vec<Key>) {
         self.sweeper.due = now + Duration::from_secs(self.tuning.sweep_every_seconds.max(1));
         let is_first = self.sweeper.unvetted.is_none();
         self.sweeper.unvetted.get_or_insert_with(|| held.iter().copied().collect());
@@ -111,7 +119,7 @@ impl Reconciler {
             match (scrubber.rests_until, self.duties.get_mut(&key).filter(|duty| duty.record.is_some())) {
                 (Some(until), _) if now < until => return until,
                 (None, Some(duty)) => {
-                    duty.wants_scrub = true;
+                    duty.is_scrub_due = true;
                     self.to_work.insert(key);
                     return Time::NEVER;
                 }

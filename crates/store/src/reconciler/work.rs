@@ -58,7 +58,7 @@ impl Reconciler {
 
     fn begin(&mut self, key: Key, work: Work) {
         let duty = self.duties.get_mut(&key).expect("it has work");
-        (duty.work, duty.is_doubted) = (Some(work), false);
+        (duty.work, duty.is_doubted, duty.is_new_target) = (Some(work), false, false);
         let chore = match work {
             Work::Survey | Work::Pull => Chore::Survey(key),
             Work::Scrub => Chore::Scrub(key),
@@ -81,7 +81,7 @@ impl Reconciler {
         match (duty.work.expect("a chore is some work"), result) {
             (Work::Pull, result) => return self.on_pull_chore(now, key, result),
             (work, ChoreResult::Held(holdings)) => {
-                if work == Work::Scrub && std::mem::take(&mut duty.wants_scrub) {
+                if work == Work::Scrub && std::mem::take(&mut duty.is_scrub_due) {
                     self.scrubber
                         .rest(now + time_for(holdings.file_bytes, self.tuning.scrub_bytes_per_second));
                 }

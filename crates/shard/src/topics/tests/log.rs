@@ -72,6 +72,8 @@ impl MemoryLog {
                 closed_at,
                 seats: vec![],
                 extra_holders: vec![],
+                repairs: Vec::new(),
+                vouched: Default::default(),
                 ledgers,
             });
         }
