@@ -99,7 +99,7 @@ fn draw_retention(dice: &mut Dice) -> Retention {
         ttl_seconds: None,
         age_seconds: by_age.then(|| dice.within(0..=3)),
         bytes: (!by_age).then(|| dice.scale(1..=2_000)),
-        backlog_bytes: None,
+        ..Retention::default()
     }
 }
 
