@@ -122,7 +122,7 @@ impl Rules {
                 entry: entry(&self.shape, index),
                 held_by: verdict.held_by[index].iter().collect(),
             };
-            let recovered: Vec<_> = verdict.to_copy().iter().map(unpack).collect();
+            let recovered: Vec<_> = verdict.lacking_copies().iter().map(unpack).collect();
             let orders = done_by.iter().map(|disk| self.holder(disk)).permutations(done_by.len());
             orders
                 .filter_map(|order| extra_holders(self.shape.generation(), &seats, &recovered, &order))

@@ -70,7 +70,7 @@ impl State {
 }
 
 impl Verdict {
-    pub fn to_copy(&self) -> Entries {
+    pub fn lacking_copies(&self) -> Entries {
         (0..ENTRIES_MAX).filter(|&entry| self.held_by[entry] != Nodes::NONE).collect()
     }
 }

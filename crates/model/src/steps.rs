@@ -243,7 +243,7 @@ impl World {
     }
 
     fn copy_and_close(&self, now: &State, verdict: Verdict, done_by: Nodes, visit: &mut impl Visit) {
-        let (end, entries) = (verdict.end, verdict.to_copy());
+        let (end, entries) = (verdict.end, verdict.lacking_copies());
         let copied_to = |state: State, disk: usize| {
             let mut done_by = done_by;
             done_by.add(disk);
