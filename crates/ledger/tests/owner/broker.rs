@@ -1,0 +1,81 @@
+//! One broker's hold on the one shard, without topics above it.
+
+use ledger::Seat;
+use ledger::log::LogEvent;
+use ledger::meta::{MetaId, MetaReply};
+use ledger::owner::{Env, Loss, Progress, ShardLog, Takeover};
+use ledger::protocol::Reply;
+
+pub enum Phase {
+    TakingOver(Box<Takeover>),
+    Serving(Box<ShardLog>),
+    Lost(Loss),
+}
+
+pub struct Broker {
+    pub env: Env,
+    pub phase: Phase,
+    pub events: Vec<LogEvent>,
+    /// Its metadata requests that have had no answer.
+    pub unanswered: Vec<MetaId>,
+}
+
+impl Broker {
+    pub fn flush(&mut self) {
+        let health_changed = self.env.nodes.take_changed();
+        match &mut self.phase {
+            Phase::TakingOver(takeover) => takeover.flush(&mut self.env),
+            Phase::Serving(log) => {
+                if health_changed {
+                    log.on_health_changed(&self.env);
+                }
+                log.flush(&mut self.env, &mut self.events);
+            }
+            Phase::Lost(_) => {}
+        }
+    }
+
+    pub fn tick(&mut self) {
+        if let Phase::Serving(log) = &mut self.phase {
+            log.tick(&mut self.env);
+        }
+    }
+
+    pub fn on_storage(&mut self, from: &Seat, reply: Reply) {
+        let events = &mut self.events;
+        match (&mut self.phase, reply) {
+            (Phase::TakingOver(takeover), Reply::Fenced(reply)) => takeover.on_fenced(from, reply),
+            (Phase::TakingOver(takeover), Reply::Copied(reply)) => takeover.on_copied(from, reply),
+            (Phase::Serving(log), Reply::Read(results)) => {
+                results.into_iter().for_each(|result| log.on_read(&from.node, result, events));
+            }
+            (Phase::Serving(log), Reply::Appended(replies)) => {
+                let outcome =
+                    replies.into_iter().try_for_each(|reply| log.on_appended(&from.node, reply, events));
+                if let Err(loss) = outcome {
+                    self.phase = Phase::Lost(loss);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Each request is answered once, so a reply that comes after a timeout is dropped.
+    pub fn on_meta(&mut self, id: MetaId, reply: MetaReply) {
+        if self.unanswered.extract_if(.., |asked| *asked == id).count() == 0 {
+            return;
+        }
+        let progress = match &mut self.phase {
+            Phase::TakingOver(takeover) => takeover.on_meta(id, reply, &mut self.env),
+            Phase::Serving(log) => {
+                log.on_meta(id, reply, &mut self.env, &mut self.events).map(|()| Progress::Pending)
+            }
+            Phase::Lost(_) => return,
+        };
+        match progress {
+            Ok(Progress::Pending | Progress::Claimed(_)) => {}
+            Ok(Progress::Opened(log)) => self.phase = Phase::Serving(log),
+            Err(loss) => self.phase = Phase::Lost(loss),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! The owner's side of the protocol, in scripts: real takeovers and logs against real storage nodes and
+//! metadata requests, over a network that holds back exactly what a script says.
+//!
+//! A test named `failure_NN_…` replays a known failure of this family of protocols, as numbered in
+//! `docs/promises.md`.
+
+mod broker;
+mod cluster;
+mod decision;
+mod placement;
+mod reading;
+mod recovery;
+mod writing;
