@@ -1,0 +1,78 @@
+//! The two protocols' decoders. Whatever one accepts must survive being encoded and decoded again.
+
+use std::fmt::Debug;
+
+use ledger::protocol::{self, Request};
+use pulsar_wire::{BatchEntries, Command, DEFAULT_MAX_FRAME, Frame, TopicName};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::choices::Choices;
+use crate::commands;
+use crate::node::{self, Storage};
+
+pub fn client_frames(choices: &mut Choices) {
+    while choices.are_left() {
+        let Some(frame) = over_the_wire(&commands::frame(choices), Some(choices)) else { continue };
+        if let Command::Producer(request) = &frame.command
+            && let Ok(name) = TopicName::parse(&request.topic)
+        {
+            assert_eq!(TopicName::parse(name.as_str()).ok(), Some(name));
+        }
+        if let Some(body) = &frame.body {
+            drop(body.metadata());
+            BatchEntries::new(body.payload().unwrap_or(&body.bytes)).for_each(drop);
+            assert_eq!(over_the_wire(&frame, None), Some(frame));
+        }
+    }
+}
+
+/// What a broker would make of the frame, after `mangler` has had its way with the bytes.
+pub fn over_the_wire(frame: &Frame, mangler: Option<&mut Choices>) -> Option<Frame> {
+    let mut bytes = Vec::new();
+    pulsar_wire::encode(&frame.command, frame.body.as_ref(), &mut bytes);
+    if let Some(choices) = mangler {
+        // Mostly the command alone is changed, and the two sizes before it are made good.
+        if choices.one_in(4) {
+            choices.mangle(&mut bytes);
+        } else {
+            let size = u32::from_be_bytes([bytes[4], bytes[5], bytes[6], bytes[7]]) as usize;
+            let (mut command, body) = (bytes[8..8 + size].to_vec(), &bytes[8 + size..]);
+            choices.mangle(&mut command);
+            let sizes =
+                [4 + command.len() + body.len(), command.len()].map(|size| (size as u32).to_be_bytes());
+            bytes = [sizes.as_flattened(), &command, body].concat();
+        }
+    }
+    let (frame, length) = pulsar_wire::decode(&bytes, DEFAULT_MAX_FRAME).ok()??;
+    assert!(length <= bytes.len());
+    Some(frame)
+}
+
+pub fn storage_frames(choices: &mut Choices) {
+    let mut storage = Storage::welcoming();
+    for _ in 0..16 {
+        let request: Request = node::request(choices, storage.incarnation());
+        mangled(&request, choices);
+        for reply in storage.ask(request) {
+            mangled(&reply, choices);
+        }
+    }
+}
+
+/// The message that is left, if any, once its frame has been mangled and given a good checksum.
+pub fn mangled<M>(message: &M, choices: &mut Choices) -> Option<M>
+where
+    M: Serialize + DeserializeOwned + PartialEq + Debug,
+{
+    let mut body = postcard::to_stdvec(message).expect("writing to memory cannot fail");
+    choices.mangle(&mut body);
+    let length = choices.maybe(16, Choices::edge).unwrap_or(body.len() as u64) as u32;
+    let frame = [&length.to_le_bytes(), &crc32c::crc32c(&body).to_le_bytes(), &body[..]].concat();
+    let (message, _) = protocol::decode::<M>(&frame).ok()??;
+
+    let mut again = Vec::new();
+    protocol::encode(&message, &mut again);
+    assert_eq!(protocol::decode(&again).ok().flatten().map(|(message, _)| message).as_ref(), Some(&message));
+    Some(message)
+}

@@ -1,0 +1,65 @@
+//! Hostile input for the client protocol, the storage protocol, the disk and the state ledger.
+//!
+//! A [`Target`] turns any bytes into a run of the shipping code. The bytes are not fed to it raw: they
+//! choose among well-formed messages, edge values and mutations, and checksums are made good again
+//! afterwards, so that even random bytes get behind the decoders. No run may panic, spin, or hold
+//! more memory than its target's cap.
+
+mod choices;
+mod commands;
+mod decoders;
+mod disk;
+mod lane;
+mod node;
+mod rig;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+use strum::{Display, EnumIter, EnumString};
+
+use self::choices::Choices;
+
+/// Longer inputs are cut, so that the caps on memory can be constants.
+const INPUT_BYTES_MAX: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Display, EnumIter, EnumString)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Target {
+    /// Mangled frames, into the client protocol's decoder.
+    ClientFrames,
+    /// Well-formed commands with hostile values, into a broker's lane.
+    ClientCommands,
+    /// Mangled frames, into the storage protocol's decoder.
+    StorageFrames,
+    /// Well-formed requests with hostile values, into a storage node.
+    StorageRequests,
+    /// A damaged or forged journal and generation files, into a starting storage node.
+    Disk,
+    /// Forged entries of the state ledger, into a broker that takes a shard over.
+    StateLedger,
+}
+
+impl Target {
+    /// Panics if the code under test does, or if it holds too much memory.
+    pub fn run(self, input: &[u8]) {
+        let choices = &mut Choices::new(&input[..input.len().min(INPUT_BYTES_MAX)]);
+        let (run, bytes_max): (fn(&mut Choices), u64) = match self {
+            Self::ClientFrames => (decoders::client_frames, 256 << 10),
+            Self::ClientCommands => (lane::client_commands, 2 << 20),
+            Self::StorageFrames => (decoders::storage_frames, 256 << 10),
+            Self::StorageRequests => (node::storage_requests, 2 << 20),
+            Self::Disk => (disk::replay, 2 << 20),
+            Self::StateLedger => (lane::state_ledger, 2 << 20),
+        };
+        let peak = allocation_counter::measure(|| run(choices)).bytes_max;
+        assert!(peak <= bytes_max, "{self} held {peak} bytes at once, over its cap of {bytes_max}");
+    }
+
+    /// Runs on the input that `seed` stands for, and says whether all went well.
+    pub fn survives(self, seed: u64) -> bool {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut input = vec![0; rng.random_range(0..=INPUT_BYTES_MAX)];
+        rng.fill_bytes(&mut input);
+        std::panic::catch_unwind(|| self.run(&input)).is_ok()
+    }
+}
