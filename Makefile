@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs.
 
-.PHONY: build test soak replay demo lint tools
+.PHONY: build test soak replay model fuzz fuzz-guided demo lint tools
 
 ## Build target/release/ledgerline.
 build: tools
@@ -19,6 +19,22 @@ soak: tools
 ## Print the whole trace of one seed: make replay SEED=7.
 replay: tools
 	cargo run --quiet --profile soak --locked -p sim -- --replay $(SEED)
+
+## Check the protocol's model at the sizes that are too large for `make test`.
+model: tools
+	cargo run --profile soak --locked -p model
+
+## Fuzz every target with fresh seeds, on one core each.
+FUZZ_SECONDS ?= 300
+fuzz: tools
+	cargo run --profile soak --locked -p fuzz -- --seconds $(FUZZ_SECONDS)
+
+## Fuzz one target, guided by coverage: make fuzz-guided TARGET=disk.
+fuzz-guided: tools
+	cargo install --locked --root target/tools cargo-fuzz
+	mkdir -p target/corpus/$(TARGET)
+	FUZZ_TARGET=$(TARGET) target/tools/bin/cargo-fuzz run --fuzz-dir crates/fuzz/guided --target-dir target/guided \
+		--sanitizer none --debug-assertions guided target/corpus/$(TARGET) -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20
 
 ## Run a small Harbormesh on this machine, and kill a broker half-way.
 demo: build

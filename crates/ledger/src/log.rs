@@ -28,6 +28,9 @@ pub trait Log {
     /// Gives up a read. No more events come for it.
     fn cancel_read(&mut self, read: ReadId);
 
+    /// The generation that is being written.
+    fn open_generation(&self) -> GenerationId;
+
     /// The generations that are closed, oldest first.
     fn closed(&self) -> &[ClosedGeneration];
 

@@ -189,6 +189,10 @@ impl Log for ShardLog {
         self.reader.cancel(read);
     }
 
+    fn open_generation(&self) -> GenerationId {
+        self.open().id
+    }
+
     fn closed(&self) -> &[ClosedGeneration] {
         &self.closed
     }

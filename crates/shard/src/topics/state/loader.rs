@@ -128,7 +128,9 @@ fn link_chains(table: &mut Table, log: &mut impl Log) -> Result<(), StateError> 
     for topic in table.iter_mut() {
         let held = topic.chain.start().offset..=topic.chain.end();
         let cursors_fit = topic.subscriptions.iter().all(|subscription| subscription.cursor.lies_in(&held));
-        if !cursors_fit || !held.contains(&topic.checkpoint) {
+        let can_grow =
+            topic.chain.start().generation <= log.open_generation() && *held.end() < Offset::MAX / 2;
+        if !cursors_fit || !can_grow || !held.contains(&topic.checkpoint) {
             return Err(StateError::Mismatch(topic.ledger));
         }
     }

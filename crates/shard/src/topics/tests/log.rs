@@ -122,6 +122,10 @@ impl Log for MemoryLog {
         self.reads.remove(&read);
     }
 
+    fn open_generation(&self) -> GenerationId {
+        self.open()
+    }
+
     fn closed(&self) -> &[ClosedGeneration] {
         &self.closed
     }

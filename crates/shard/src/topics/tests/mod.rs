@@ -3,6 +3,7 @@
 mod attaching;
 mod consuming;
 mod failures;
+mod forged;
 mod log;
 mod publishing;
 mod random;

@@ -1,0 +1,90 @@
+//! A lane's flush must come to an end.
+
+use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
+use ledger::protocol::{Reply, Request, Status, Welcome};
+use ledger::{
+    BrokerRecord, ClusterId, ClusterSettings, DiskId, Incarnation, Now, Owner, Replication, Seat,
+    StorageRecord, StorageState,
+};
+use pulsar_wire::{Body, Command, Connect, Producer};
+use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers, Tuning};
+
+#[derive(Default)]
+struct Port {
+    link: Option<LinkId>,
+    claims: Vec<MetaId>,
+}
+
+impl Clients for Port {
+    fn send(&mut self, _: ClientId, _: &Command, _: Option<&Body>) {}
+
+    fn is_congested(&mut self, _: ClientId) -> bool {
+        false
+    }
+
+    fn close(&mut self, _: ClientId) {}
+}
+
+impl Peers for Port {
+    fn connect(&mut self, link: LinkId, _: &str) {
+        self.link = Some(link);
+    }
+
+    fn request(&mut self, _: LinkId, _: Request) {}
+
+    fn disconnect(&mut self, _: LinkId) {}
+
+    fn meta(&mut self, id: MetaId, request: MetaRequest) {
+        if let MetaRequest::Swap(_) = request {
+            self.claims.push(id);
+        }
+    }
+}
+
+fn batch(lane: &mut Lane, port: &mut Port, inputs: impl IntoIterator<Item = Input>) {
+    inputs.into_iter().for_each(|input| lane.handle(Now::default(), input, port));
+    lane.flush(Now::default(), port);
+}
+
+/// A lane that is in a position to claim the cluster's only shard.
+fn lane(port: &mut Port) -> Lane {
+    let (incarnation, disk) = (Incarnation(1), DiskId(1));
+    let settings =
+        ClusterSettings { id: ClusterId(1), shards: 1, replication: Replication::new(1, 1, 1).unwrap() };
+    let me = Owner { name: "me".into(), incarnation };
+    let mut lane =
+        Lane::new(LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0 }, Now::default());
+
+    let broker =
+        BrokerRecord { incarnation, host: "me".into(), port: 1, lanes: 1, http_port: 0, leaving: false };
+    let state = StorageState::Active;
+    let storage = StorageRecord { address: "a".into(), http_port: 0, disk, incarnation, rack: None, state };
+    let changes = [
+        Change::Broker("me".into(), Some(broker)),
+        Change::Storage("a".into(), Some(storage)),
+        Change::Following(true),
+    ];
+    batch(&mut lane, port, changes.map(Input::Change));
+
+    let welcome = Welcome { seat: Seat { node: "a".into(), disk, incarnation }, status: Status::default() };
+    let link = port.link.expect("a lane connects to every storage node");
+    batch(&mut lane, port, [Input::Storage(link, Reply::Welcome(welcome))]);
+    lane
+}
+
+#[test]
+fn a_shard_that_is_lost_and_claimed_again_in_one_batch_is_flushed_once() {
+    let port = &mut Port::default();
+    let lane = &mut lane(port);
+    let client = ClientId(1);
+    let attach = || Input::Client(client, Producer { topic: "t".into(), ..Default::default() }.into());
+    batch(
+        lane,
+        port,
+        [Input::ClientOpened(client), Input::Client(client, Connect::default().into()), attach()],
+    );
+
+    let claim = port.claims[0];
+    batch(lane, port, [Input::Meta(claim, MetaReply::Unknown), attach()]);
+    assert_eq!(port.claims.len(), 2);
+}
