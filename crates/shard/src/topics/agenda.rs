@@ -22,7 +22,7 @@ pub struct Agenda {
     /// Topics that may have something to deliver.
     awake: Vec<LedgerId>,
     alarms: BTreeSet<(Time, LedgerId)>,
-    /// Topics whose windows hold memory.
+    /// Topics whose windows hold entries.
     sweepable: Vec<LedgerId>,
     sweep_at: Time,
     retry_held_at: Time,
@@ -65,7 +65,7 @@ impl Agenda {
     }
 
     fn watch_memory(&mut self, topic: &mut Topic, now: Time) {
-        if !topic.sweepable && holds_memory(topic) {
+        if !topic.sweepable && holds_entries(topic) {
             topic.sweepable = true;
             self.sweepable.push(topic.ledger);
             self.sweep_at = self.sweep_at.min(now + SWEEP_INTERVAL);
@@ -157,7 +157,7 @@ impl Topics {
             for subscription in &mut topic.subscriptions {
                 subscription.fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
             }
-            topic.sweepable = holds_memory(topic);
+            topic.sweepable = holds_entries(topic);
             topic.sweepable
         });
         self.agenda.sweep_at =
@@ -175,7 +175,7 @@ fn trim_tail(topic: &mut Topic, wanted: Offset, shared: &mut Shared) {
     }
 }
 
-fn holds_memory(topic: &Topic) -> bool {
-    topic.tail.holds_memory()
-        || topic.subscriptions.iter().any(|subscription| subscription.fetcher.window.holds_memory())
+fn holds_entries(topic: &Topic) -> bool {
+    !topic.tail.is_empty()
+        || topic.subscriptions.iter().any(|subscription| !subscription.fetcher.window.is_empty())
 }

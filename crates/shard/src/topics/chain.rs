@@ -10,6 +10,8 @@ use ledger::{Extent, GenerationId, LedgerId, Position, WallTime};
 use pulsar_wire::MessageId;
 use serde::{Deserialize, Serialize};
 
+use super::topic::reserve_sparingly;
+
 pub type Offset = u64;
 
 /// Where a chain begins. Deleting its older ledgers takes a while, so this has the last word.
@@ -52,6 +54,7 @@ impl Chain {
     pub fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
         if generation >= self.start.generation && extent.entries > 0 {
             let end = self.end().saturating_add(extent.entries);
+            reserve_sparingly(&mut self.links);
             self.links.push(Link { generation, end, bytes: extent.bytes, newest });
         }
     }

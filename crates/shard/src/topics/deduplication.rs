@@ -5,14 +5,13 @@
 //! *accepted* one, which includes appends in flight. Only the *stored* one, of confirmed entries, is
 //! ever written down or reported, since a takeover may drop what was merely accepted.
 
-use std::collections::BTreeMap;
-
 use ledger::Time;
 use pulsar_wire::{Body, Metadata};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::Route;
+use super::topic::reserve_sparingly;
 
 /// An entry's place among its producer's messages. It is taken from the stored metadata rather than
 /// from the command, so that a replay comes to the same marks.
@@ -101,7 +100,8 @@ pub struct Name {
 pub struct Names {
     /// Ordered by id.
     all: Vec<Name>,
-    by_text: BTreeMap<SmolStr, NameId>,
+    /// Ordered by their text. Most topics have a few names, for which a map would be mostly air.
+    by_text: Vec<NameId>,
     /// Those whose stored mark is ahead of the state ledger.
     changed: Vec<NameId>,
     next: NameId,
@@ -117,25 +117,30 @@ impl Names {
     }
 
     pub fn find(&self, text: &str) -> Option<&Name> {
-        Some(&self.all[self.index_of(*self.by_text.get(text)?)?])
+        self.get(self.by_text[self.rank_of(text).ok()?])
+    }
+
+    pub fn get(&self, id: NameId) -> Option<&Name> {
+        self.index_of(id).map(|index| &self.all[index])
     }
 
     pub fn get_mut(&mut self, id: NameId) -> Option<&mut Name> {
         self.index_of(id).map(|index| &mut self.all[index])
     }
 
-    /// Adds a name. Its id must be at least [`Self::next_id`].
+    /// Adds a name that is not there yet. Its id must be at least [`Self::next_id`].
     pub fn add(&mut self, id: NameId, text: SmolStr, seen: Time) {
         let (accepted, stored) = Default::default();
         self.next = NameId(id.0.saturating_add(1));
-        self.by_text.insert(text.clone(), id);
+        self.by_text.insert(self.rank_of(&text).expect_err("names are unique"), id);
+        reserve_sparingly(&mut self.all);
         self.all.push(Name { id, text, accepted, stored, holder: None, seen, changed: false });
     }
 
     pub fn remove(&mut self, id: NameId) -> Option<Name> {
-        let name = self.all.remove(self.index_of(id)?);
-        self.by_text.remove(&name.text);
-        Some(name)
+        let index = self.index_of(id)?;
+        self.by_text.remove(self.rank_of(&self.all[index].text).ok()?);
+        Some(self.all.remove(index))
     }
 
     /// Counts a confirmed entry.
@@ -168,6 +173,10 @@ impl Names {
             }));
         }
         marks
+    }
+
+    fn rank_of(&self, text: &str) -> Result<usize, usize> {
+        self.by_text.binary_search_by_key(&Some(text), |&id| self.get(id).map(|name| name.text.as_str()))
     }
 
     fn index_of(&self, id: NameId) -> Option<usize> {

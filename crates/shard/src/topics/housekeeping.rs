@@ -26,6 +26,7 @@ impl Topics {
         self.turns.shrink();
         let mut wants_roll = false;
         for ledger in self.table.ledgers() {
+            self.table[ledger].shrink();
             self.drop_lost_readers(ledger, cx);
             self.forget_producers(ledger, cx);
             let retention = cx.shared.retention.get(self.table[ledger].name.namespace()).copied();

@@ -41,7 +41,7 @@ impl Topics {
         let route = Route { client, id: request.producer_id };
         // A repeated request replaces the attachment, behind the receipts that are still to come.
         let previous = self.producers.get(&route).and_then(|producer| {
-            Some((producer.ledger, self.table[producer.ledger].names.get_mut(producer.name)?.text.clone()))
+            Some((producer.ledger, self.table[producer.ledger].names.get(producer.name)?.text.clone()))
         });
         self.remove_producer(route, cx);
         let names = [&request.producer_name, &request.initial_subscription];
@@ -183,8 +183,8 @@ impl Topics {
             return cx.clients.send(route.client, &overtaken(request_id), None);
         };
         producer.welcomed = true;
-        let topic = &mut self.table[producer.ledger];
-        let name = topic.names.get_mut(producer.name).expect("a held name is not forgotten");
+        let topic = &self.table[producer.ledger];
+        let name = topic.names.get(producer.name).expect("a held name is not forgotten");
         let success = ProducerSuccess {
             request_id,
             producer_name: name.text.to_string(),

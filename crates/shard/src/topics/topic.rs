@@ -49,6 +49,12 @@ impl Topic {
         WallTime(self.ttl_seconds.map_or(0, |ttl| now.0.saturating_sub(ttl.saturating_mul(1000))))
     }
 
+    /// Gives back what traffic has left allocated and empty.
+    pub fn shrink(&mut self) {
+        self.tail.shrink();
+        self.subscriptions.iter_mut().for_each(Subscription::shrink);
+    }
+
     pub fn subscription(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
         let index = self.subscriptions.binary_search_by_key(&id, |subscription| subscription.id).ok()?;
         Some(&mut self.subscriptions[index])
@@ -61,13 +67,21 @@ impl Topic {
     /// Adds a subscription. Its id must be at least `next_subscription`.
     pub fn add_subscription(&mut self, subscription: Subscription) {
         self.next_subscription = subscription.id.next();
-        self.subscriptions.reserve_exact(self.subscriptions.len().div_ceil(8).max(1));
+        reserve_sparingly(&mut self.subscriptions);
         self.subscriptions.push(subscription);
     }
 
     pub fn remove_subscription(&mut self, id: SubscriptionId) -> Option<Subscription> {
         let index = self.subscriptions.binary_search_by_key(&id, |subscription| subscription.id).ok()?;
         Some(self.subscriptions.remove(index))
+    }
+}
+
+/// Makes room for one more. Tens of thousands of topics each have several short lists, which a
+/// vector's usual growth would leave mostly empty.
+pub fn reserve_sparingly<T>(list: &mut Vec<T>) {
+    if list.len() == list.capacity() {
+        list.reserve_exact(list.len() / 4 + 1);
     }
 }
 

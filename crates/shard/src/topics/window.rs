@@ -72,20 +72,16 @@ pub struct Window {
 }
 
 impl Window {
-    /// Few enough slots that an idle topic may keep them.
-    const IDLE_SLOTS: usize = 4;
-
     pub fn first(&self) -> Option<Offset> {
-        (!self.entries.is_empty()).then_some(self.start)
+        (!self.is_empty()).then_some(self.start)
     }
 
     pub fn get(&self, offset: Offset) -> Option<&Stored> {
         self.entries.get(usize::try_from(offset.checked_sub(self.start)?).ok()?)
     }
 
-    /// Whether a sweep would have anything to give back.
-    pub fn holds_memory(&self) -> bool {
-        !self.entries.is_empty() || self.entries.capacity() > Self::IDLE_SLOTS
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
     }
 
     /// Adds an entry. If it does not follow the last one, the window starts afresh.
@@ -111,12 +107,15 @@ impl Window {
         self.drop_before(Offset::MAX, total);
     }
 
-    /// Gives back spare slots and, if `expire`, the entries that were already here at the last sweep.
+    /// If `expire`, drops the entries that were already here at the last sweep.
     pub fn sweep(&mut self, expire: bool, total: &mut usize) {
         if expire {
             self.drop_before(self.swept, total);
         }
         self.swept = self.end();
+    }
+
+    pub fn shrink(&mut self) {
         self.entries.shrink_to(self.entries.len() * 2);
     }
 

@@ -91,7 +91,9 @@ impl Record {
         match self {
             Self::Trimmed(start) => topic.chain.trim(start),
             Self::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
-            Self::Named(id, text) if id >= topic.names.next_id() => topic.names.add(id, text, now),
+            Self::Named(id, text) if id >= topic.names.next_id() && topic.names.find(&text).is_none() => {
+                topic.names.add(id, text, now)
+            }
             Self::Forgotten(id) => drop(topic.names.remove(id)?),
             Self::Checkpoint { end, last_batch_size, marks } => {
                 (topic.checkpoint, topic.last_batch_size) = (end, last_batch_size);

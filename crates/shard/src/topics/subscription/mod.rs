@@ -19,6 +19,7 @@ use self::fetch::Fetcher;
 use self::sharing::Sharing;
 use super::chain::Offset;
 use super::seek::Search;
+use super::topic::reserve_sparingly;
 use super::turns::Turn;
 use super::{Route, Serial};
 
@@ -95,9 +96,7 @@ impl Subscription {
         let active = self.active();
         self.kind = kind;
         let index = self.consumers.partition_point(|other| other.priority <= consumer.priority);
-        if self.consumers.is_empty() {
-            self.consumers.reserve_exact(1);
-        }
+        reserve_sparingly(&mut self.consumers);
         self.consumers.insert(index, consumer);
         self.regroup(active, partition);
     }
@@ -173,6 +172,11 @@ impl Subscription {
     pub fn reset(&mut self, offset: Offset) {
         (self.cursor, self.sharing, self.next) = Default::default();
         self.cursor.ack_before(offset);
+    }
+
+    pub fn shrink(&mut self) {
+        self.sharing.shrink();
+        self.fetcher.window.shrink();
     }
 
     pub fn routes(&self) -> impl Iterator<Item = Route> {

@@ -42,6 +42,13 @@ impl Sharing {
         *self = Self { redeliveries: std::mem::take(&mut self.redeliveries), ..Self::default() };
     }
 
+    /// A map that has been emptied keeps its last node.
+    pub fn shrink(&mut self) {
+        if self.oldest().is_none() && self.delayed.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     pub fn parked(&self) -> usize {
         self.parked.len()
     }
