@@ -62,6 +62,10 @@ impl Server {
         self.hub.call(|core, _| core.node.seat().clone())
     }
 
+    pub fn stats(&self) -> store::Stats {
+        self.hub.call(|core, _| core.node.stats())
+    }
+
     pub fn chores(&self) -> Chores {
         self.chores.clone()
     }
