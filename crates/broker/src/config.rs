@@ -7,6 +7,8 @@ use std::thread;
 use ledger::NodeName;
 use serde::{Deserialize, Serialize};
 
+use crate::Pacing;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -25,6 +27,8 @@ pub struct Config {
     pub threads: NonZeroU16,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default)]
+    pub pacing: Pacing,
     #[serde(default)]
     pub tuning: shard::Tuning,
 }

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::event_loop::EventLoop;
 use crate::handle::LaneHandle;
+use crate::pace::Pace;
 use crate::ports::{Outside, Peer};
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
@@ -131,10 +132,10 @@ impl IdleLane {
         let Self { index, mut network, handle, inbox } = self;
         let lane =
             LaneConfig { me, lane: index, settings, tuning: config.tuning.clone(), seed: rand::random() };
-        let outside = Outside::new(config.limits, membership, handle);
+        let clock = Clock::start();
+        let outside = Outside::new(config.limits, Pace::new(config.pacing, clock.time()), membership, handle);
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
-            let clock = Clock::start();
             let Err(error) =
                 EventLoop::new(Lane::new(lane, clock.now()), outside, clock).run(&mut network, &inbox);
             // One reason to stop is enough, and another lane may have given it.

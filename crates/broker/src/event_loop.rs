@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::mpsc::Receiver;
+use std::thread;
 
 use ledger::{Now, Time, protocol};
 use net::{Clock, ConnectionId, Event, Network};
@@ -37,6 +38,7 @@ impl EventLoop {
         loop {
             network.wait(self.clock.until(self.lane.deadline().min(self.report_due)))?;
             self.now = self.clock.now();
+            let began = self.now.time;
             for input in inbox.try_iter().flatten() {
                 self.feed(network, input);
             }
@@ -46,6 +48,10 @@ impl EventLoop {
             self.end_turn(network);
             if let Some(fatal) = self.lane.fatal() {
                 return Err(fatal.clone().into());
+            }
+            self.outside.pace.judge(self.now.time);
+            if !network.has_work() {
+                thread::sleep(began + self.outside.pace.turn_interval() - self.clock.time());
             }
         }
     }
@@ -107,6 +113,7 @@ impl EventLoop {
                 }
                 Ok(Some((frame, length))) => {
                     consumed += length;
+                    self.outside.pace.count_frame();
                     self.feed(network, Input::Client(client, frame));
                 }
                 Err(error) => {

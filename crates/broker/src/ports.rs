@@ -12,6 +12,7 @@ use shard::{ClientId, Clients, Input, LinkId, Peers};
 
 use crate::Limits;
 use crate::handle::{LaneHandle, SocketStats};
+use crate::pace::Pace;
 
 /// Who is at the other end of a connection. A client's id is its connection's.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +25,7 @@ pub enum Peer {
 
 pub struct Outside {
     pub limits: Limits,
+    pub pace: Pace,
     pub links: FxHashMap<LinkId, ConnectionId>,
     /// Links that were closed here while the lane was running, and of which it has yet to hear.
     pub broken_links: VecDeque<Input>,
@@ -33,9 +35,9 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(limits: Limits, membership: Membership, lane: LaneHandle) -> Self {
+    pub fn new(limits: Limits, pace: Pace, membership: Membership, lane: LaneHandle) -> Self {
         let (links, broken_links, stats) = Default::default();
-        Self { limits, links, broken_links, stats, lane, membership }
+        Self { limits, pace, links, broken_links, stats, lane, membership }
     }
 }
 
@@ -55,7 +57,14 @@ impl Ports<'_> {
 
 impl Clients for Ports<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
-        self.network.write(ConnectionId(client.0), |output| pulsar_wire::encode(command, body, output));
+        let id = ConnectionId(client.0);
+        let encode = |output: &mut Vec<u8>| pulsar_wire::encode(command, body, output);
+        match command {
+            Command::Message(_) | Command::AckResponse(_) => {
+                self.network.write_unhurried(id, self.outside.pace.delivery_patience(), encode);
+            }
+            _ => self.network.write(id, encode),
+        }
     }
 
     fn is_congested(&mut self, client: ClientId) -> bool {

@@ -46,6 +46,8 @@ pub struct Network<T = ()> {
     pub(crate) readable: Vec<ConnectionId>,
     /// Those that get a write at the end of this one.
     pub(crate) dirty: Vec<ConnectionId>,
+    /// Those that get one at a later time, soonest first.
+    pub(crate) gathering: VecDeque<(Instant, ConnectionId)>,
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Spares,
     pub(crate) resolver: Resolver,
@@ -65,6 +67,7 @@ impl<T> Network<T> {
             events: VecDeque::new(),
             readable: Vec::new(),
             dirty: Vec::new(),
+            gathering: VecDeque::new(),
             scratch: vec![0; SCRATCH_BYTES],
             spares: Spares::default(),
             resolver: Resolver::new(),
@@ -182,12 +185,18 @@ impl<T> Network<T> {
         self.events.pop_front()
     }
 
+    /// Whether the last turn has left something for the next.
+    pub fn has_work(&self) -> bool {
+        !(self.events.is_empty() && self.readable.is_empty() && self.dirty.is_empty())
+    }
+
     fn shorten(&self, timeout: Option<Duration>) -> Option<Duration> {
-        if !(self.events.is_empty() && self.readable.is_empty() && self.dirty.is_empty()) {
+        if self.has_work() {
             return Some(Duration::ZERO);
         }
         let accept_due = self.listener.as_ref().and_then(|listener| listener.due);
-        accept_due.map(|due| due.saturating_duration_since(Instant::now())).into_iter().chain(timeout).min()
+        let due = accept_due.into_iter().chain(self.gathering.front().map(|&(due, _)| due));
+        due.map(|due| due.saturating_duration_since(Instant::now())).chain(timeout).min()
     }
 
     fn note(&mut self, id: ConnectionId, event: &mio::event::Event) {
@@ -201,9 +210,10 @@ impl<T> Network<T> {
         }
         connection.reading.ended |= event.is_read_closed() || event.is_error();
         connection.reading.arrived |= event.is_readable() || connection.reading.ended;
-        connection.output.blocked &= !event.is_writable();
+        if event.is_writable() && std::mem::take(&mut connection.output.blocked) {
+            self.queue_write(id);
+        }
         self.queue_read(id);
-        self.queue_write(id);
     }
 
     fn accept(&mut self) {

@@ -3,6 +3,7 @@
 //!
 //! The buffer has no bound of its own: its owner asks how full it is, and decides what to give up.
 
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use crate::connection::Connection;
@@ -10,6 +11,9 @@ use crate::{ConnectionId, Event, Network};
 
 /// Emptied buffers beyond this much are freed.
 const SPARE_BYTES_MAX: usize = 16 << 20;
+
+/// This much fills a packet, so waiting for more would save nothing.
+const GATHERED_BYTES_MAX: usize = 60 << 10;
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -19,6 +23,13 @@ pub(crate) struct Output {
     pub blocked: bool,
     /// Listed for the next flush.
     dirty: bool,
+    /// Listed for a later one.
+    gathering: bool,
+    /// The unhurried frames since the last write.
+    frames: u32,
+    /// The last write carried several. Otherwise the peer may well send one request at a time, and waiting
+    /// for company would only slow it down.
+    is_stream: bool,
     /// The owner awaits [`Event::Drained`] at this many queued bytes.
     drained_at: Option<usize>,
 }
@@ -54,12 +65,45 @@ impl Spares {
 impl<T> Network<T> {
     /// Lets `encode` append to the connection's output. Does nothing if the connection has closed.
     pub fn write(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) {
-        let Some(Connection { output, .. }) = self.connections.get_mut(id) else { return };
+        if self.append(id, encode).is_some() {
+            self.queue_write(id);
+        }
+    }
+
+    /// Like [`write`](Self::write), but on a connection that carries a stream of such frames this one may
+    /// wait for others to share its packet. A hurried frame takes all earlier ones with it.
+    pub fn write_unhurried(
+        &mut self,
+        id: ConnectionId,
+        patience: Duration,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let Some(output) = self.append(id, encode) else { return };
+        output.frames = output.frames.saturating_add(1);
+        if patience.is_zero() || !output.is_stream || output.queued() >= GATHERED_BYTES_MAX {
+            self.queue_write(id);
+        } else if !mem::replace(&mut output.gathering, true) {
+            self.gathering.push_back((Instant::now() + patience, id));
+        }
+    }
+
+    fn append(&mut self, id: ConnectionId, encode: impl FnOnce(&mut Vec<u8>)) -> Option<&mut Output> {
+        let output = &mut self.connections.get_mut(id)?.output;
         if output.buffer.capacity() == 0 {
             output.buffer = self.spares.take();
         }
         encode(&mut output.buffer);
-        self.queue_write(id);
+        Some(output)
+    }
+
+    fn queue_gathered(&mut self) {
+        while let Some(&(_, id)) = self.gathering.front().filter(|(due, _)| *due <= Instant::now()) {
+            self.gathering.pop_front();
+            if let Some(connection) = self.connections.get_mut(id) {
+                connection.output.gathering = false;
+                self.queue_write(id);
+            }
+        }
     }
 
     /// The bytes that the kernel has not taken yet.
@@ -80,10 +124,12 @@ impl<T> Network<T> {
 
     /// Ends a turn: one write for each connection that has something to send.
     pub fn flush(&mut self) {
+        self.queue_gathered();
         let mut dirty = mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
             let Some(connection) = self.connections.get_mut(id) else { continue };
             connection.output.dirty = false;
+            connection.output.is_stream = mem::take(&mut connection.output.frames) > 1;
             if let Err(error) = connection.transmit() {
                 self.fail(id, error);
                 continue;

@@ -85,3 +85,27 @@ fn a_refused_or_nonsensical_address_closes_the_connection() {
         run_until(&mut network, |_, event| matches!(event, Event::Closed { id, .. } if id == dialled));
     }
 }
+
+#[test]
+fn only_a_stream_of_unhurried_frames_waits_and_a_hurried_one_ends_the_wait() {
+    let (mut network, address) = listening();
+    let sender = network.connect(&address.to_string(), ());
+    network.write(sender, |output| output.push(0));
+    run_until(&mut network, |_, event| matches!(event, Event::Readable(_)));
+    let left_after = |network: &mut Network, frames: usize, patience: Duration| {
+        (0..frames).for_each(|_| network.write_unhurried(sender, patience, |output| output.push(0)));
+        network.flush();
+        network.queued_bytes(sender)
+    };
+    let (moment, hour) = (Duration::from_millis(1), Duration::from_secs(3600));
+    assert_eq!([1, 1, 2].map(|frames| left_after(&mut network, frames, hour)), [0, 0, 0]);
+
+    let mut left = left_after(&mut network, 2, moment);
+    while left > 0 {
+        network.wait(None).unwrap();
+        left = left_after(&mut network, 0, moment);
+    }
+    assert_eq!(left_after(&mut network, 1, hour), 1);
+    network.write(sender, |output| output.push(0));
+    assert_eq!(left_after(&mut network, 0, hour), 0);
+}
