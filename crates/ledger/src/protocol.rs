@@ -61,7 +61,7 @@ pub enum Reply {
     /// Every watched shard whose owner has closed its connection or been silent for a second. Sent as
     /// soon as a connection closes, then every 100 ms, and once more, empty, when none is left.
     Suspicions(Vec<Suspicion>),
-    /// Sent in answer to a ping, and unasked when `full` changes.
+    /// Sent in answer to a ping, and unasked when `room` changes.
     Status(Status),
 }
 
@@ -84,8 +84,19 @@ pub struct Welcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub free_bytes: u64,
-    /// The node refuses appends that carry entries. It still serves reads, fences and copies.
-    pub full: bool,
+    pub room: Room,
+}
+
+/// What a node still has room for. With less than ample room it is *full*.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    /// It refuses appends that carry entries, and still serves reads, fences and copies.
+    None,
+    /// It takes appends, so that consumers can go on acking and thereby free some space. Owners
+    /// publish nothing while they would need such a node for a quorum.
+    Reserve,
+    #[default]
+    Ample,
 }
 
 /// One seat's share of a stretch of a shard's writes. With no entries it is a barrier or a heartbeat,

@@ -110,7 +110,7 @@ impl Status for NodeStatus {
             ("buffered_bytes", "Entries in memory that await a flush", stats.buffered_bytes),
             ("journal_backlog_bytes", "Records that await the journal", stats.journal_backlog_bytes),
             ("free_bytes", "Room left on the disk or under the capacity", stats.free_bytes),
-            ("full", "1 while appends are refused for lack of room", stats.full.into()),
+            ("full", "1 while at most the reserve is free", stats.full.into()),
         ] {
             metrics.gauge(&format!("storage_{name}"), help, value);
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// The most that the node may store, journal included. Without it, the file system is the limit.
     pub capacity_bytes: Option<u64>,
-    /// With less free space than this the node is full. The rest is for flushes and recoveries.
+    /// With less free space than this the node is full. The rest is for acks, flushes and recoveries.
     pub reserve_bytes: u64,
     /// The journal grows to this size. A larger one means fewer syncs of generation files, and a longer start.
     pub journal_bytes: u64,

@@ -1,12 +1,13 @@
 //! Whether the node is full.
 //!
-//! It says so while a reserve is still free, since it must go on flushing and taking copies. If a write
-//! finds no room all the same, the node is full at once and tries the write again later.
+//! It says so while a reserve is still free. Half of that is for appends, by then mostly acks, and half
+//! for flushes and copies. If a write finds no room all the same, the node has none at once, and tries
+//! the write again later.
 
 use std::time::Duration;
 
 use ledger::Time;
-use ledger::protocol::Status;
+use ledger::protocol::{Room, Status};
 
 use crate::Settings;
 
@@ -53,21 +54,32 @@ impl Space {
         // By then a retry would have failed again.
         self.failed_at.take_if(|failed_at| now - *failed_at > 3 * INTERVAL);
         let free_bytes = free.min(self.capacity.saturating_sub(used));
+        let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
+        self.status = Status { free_bytes, room };
+    }
+
+    fn room_in(&self, free_bytes: u64) -> Room {
         // A margin keeps a node at the edge from making its shards roll again and again.
-        let needed = if self.status.full { self.reserve + self.reserve / 4 } else { self.reserve };
-        self.status = Status { free_bytes, full: self.is_exhausted() || free_bytes < needed };
+        let margin = |room| if self.status.room < room { self.reserve / 4 } else { 0 };
+        if free_bytes >= self.reserve + margin(Room::Ample) {
+            Room::Ample
+        } else if free_bytes >= self.reserve / 2 + margin(Room::Reserve) {
+            Room::Reserve
+        } else {
+            Room::None
+        }
     }
 
     /// Counts new entries against the last measurement, so that a burst cannot outrun the next.
     pub fn consume(&mut self, bytes: u64) {
         self.status.free_bytes = self.status.free_bytes.saturating_sub(bytes);
-        self.status.full |= self.status.free_bytes < self.reserve;
+        self.status.room = self.status.room.min(self.room_in(self.status.free_bytes));
     }
 
     pub fn write_failed(&mut self, now: Time) {
         probe::reached("store: a write found no room");
         self.failed_at = Some(now);
-        self.status.full = true;
+        self.status.room = Room::None;
     }
 
     /// Not even the reserve is left.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use probe::Bug;
 
-use crate::protocol::{Append, Copy, Fence, Read, Status, Welcome};
+use crate::protocol::{Append, Copy, Fence, Read, Room, Status, Welcome};
 use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time};
 
 /// How long a node is avoided after it was last seen to be slow, so that a sick one cannot cause flapping.
@@ -17,9 +17,11 @@ const SLOW_FOR: Duration = Duration::from_secs(10);
 pub enum Health {
     /// It cannot take entries.
     Down = 0,
-    /// Better than an empty seat, and no more.
-    Poor = 1,
-    Good = 2,
+    /// It lives on its reserve, which is for acks and takeovers.
+    Full = 1,
+    /// Slow or draining, but fit to make up a quorum.
+    Poor = 2,
+    Good = 3,
 }
 
 /// Requests that leave with the next frames.
@@ -76,8 +78,10 @@ impl Node {
     pub fn health(&self, now: Time) -> Health {
         let Some(occupant) = &self.occupant else { return Health::Down };
         let lost = self.record.state == StorageState::Lost && self.record.disk == occupant.disk;
-        if lost || self.status.full {
+        if lost || self.status.room == Room::None {
             Health::Down
+        } else if self.status.room == Room::Reserve {
+            Health::Full
         } else if self.record.state == StorageState::Draining || now < self.slow_until {
             Health::Poor
         } else {
@@ -171,7 +175,7 @@ impl Nodes {
 
     pub fn set_status(&mut self, name: &str, status: Status) {
         if let Some(node) = self.by_name.get_mut(name) {
-            self.changed |= node.status.full != status.full;
+            self.changed |= node.status.room != status.room;
             node.status = status;
         }
     }

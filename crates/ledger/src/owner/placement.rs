@@ -18,15 +18,27 @@ struct Candidate {
 impl Env {
     /// The health of the best write set to be had, or `None` if it would make no ack quorum.
     pub(super) fn best_health(&self) -> Option<usize> {
-        let count =
-            |health| self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == health).count();
-        let good = count(Health::Good).min(self.replication.write_quorum());
-        let poor = count(Health::Poor).min(self.replication.write_quorum() - good);
-        (good + poor >= self.replication.ack_quorum())
-            .then_some(good * Health::Good as usize + poor * Health::Poor as usize)
+        let (mut seats, mut sum) = (0, 0);
+        for health in [Health::Good, Health::Poor, Health::Full] {
+            let count = self.count(health).min(self.replication.write_quorum() - seats);
+            seats += count;
+            sum += count * health as usize;
+        }
+        (seats >= self.replication.ack_quorum()).then_some(sum)
     }
 
-    /// Up to E good seats. Poor and then empty ones serve only to make up a write set.
+    /// Whether a quorum needs a full node's reserve. Messages must then stay out of the log: they would
+    /// use the reserve up, and the first that no seat took would hold up every ack and barrier behind it.
+    pub fn is_out_of_room(&self) -> bool {
+        let with_room = self.count(Health::Good) + self.count(Health::Poor);
+        with_room < self.replication.ack_quorum() && self.count(Health::Full) > 0
+    }
+
+    fn count(&self, health: Health) -> usize {
+        self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == health).count()
+    }
+
+    /// Up to E good seats. Poor, full and then empty ones serve only to make up a write set.
     pub(super) fn choose_seats(&mut self) -> Option<Vec<Option<Seat>>> {
         self.best_health()?;
         let mut candidates = self.candidates();

@@ -9,6 +9,7 @@ use ledger::{ShardId, Time};
 use pulsar_wire::{AckResponse, Command, ConsumerStatsResponse, Frame, ServerError, Success, TopicName};
 
 use super::failover::Reason;
+use super::stats::OUT_OF_ROOM;
 use super::{HELD_MAX, HOLD_FOR, Lane};
 use crate::port::{ClientId, Clients};
 use crate::topics::Attachment;
@@ -47,6 +48,9 @@ impl Lane {
                 ServerError::NotAllowed,
                 "this id is in use for another topic; close it first".into(),
             );
+        }
+        if self.is_out_of_room && matches!(attachment, Attachment::Producer(_)) {
+            return refuse(ServerError::ServiceNotReady, OUT_OF_ROOM.into());
         }
         if self.directory.shard(shard).is_none() && self.can_claim(shard) {
             self.claim(shard, Reason::FirstUse);
@@ -119,6 +123,7 @@ impl Lane {
     ) {
         let (now, is_short) =
             (self.env.now.time, self.unconfirmed_bytes > self.config.tuning.unconfirmed_bytes / 2);
+        let is_out_of_room = self.is_out_of_room;
         let Some(holding) = self.sessions.route(client, attachment).and_then(|shard| self.touch(shard))
         else {
             return answer_unattached(client, &frame.command, clients);
@@ -134,7 +139,8 @@ impl Lane {
             return answer_unattached(client, &frame.command, clients);
         }
         if let (Some(body), Attachment::Producer(producer)) = (&frame.body, attachment) {
-            if is_short && holding.open().is_some_and(|open| open.log.stalled_for(now) >= STUCK_AFTER) {
+            let is_stuck = || holding.open().is_some_and(|open| open.log.stalled_for(now) >= STUCK_AFTER);
+            if is_out_of_room || (is_short && is_stuck()) {
                 probe::reached("lane: refused a send to a stuck shard");
                 return self
                     .with_topics(shard, clients, |topics, cx| topics.refuse_send(client, producer, cx));

@@ -72,6 +72,8 @@ pub struct Lane {
     /// Who waits for each metadata reply: a shard, or else the balancer.
     meta_waiters: FxHashMap<MetaId, Option<ShardId>>,
     unconfirmed_bytes: usize,
+    /// Producers are turned away, so that consumers can still be served.
+    is_out_of_room: bool,
     alerts: BTreeMap<ShardId, String>,
     counters: Counters,
     fatal: Option<Fatal>,
@@ -98,6 +100,7 @@ impl Lane {
             events: Vec::new(),
             meta_waiters: FxHashMap::default(),
             unconfirmed_bytes: 0,
+            is_out_of_room: false,
             alerts: BTreeMap::new(),
             counters: Counters::default(),
             fatal: None,
@@ -129,6 +132,7 @@ impl Lane {
             self.tick(out);
         }
         if self.env.nodes.take_changed() {
+            self.check_room();
             self.for_each_holding(|holding, env| holding.on_health_changed(env));
         }
         while let Some(&(_, shard)) = self.timers.first().filter(|&&(due, _)| due <= now) {

@@ -9,6 +9,8 @@ use crate::topics::TopicStats;
 
 /// A takeover or a write that has been stuck for this long needs an operator's eye.
 const ALERT_AFTER: Duration = Duration::from_secs(5);
+pub(super) const OUT_OF_ROOM: &str =
+    "the storage nodes are full, so nothing can be published; add nodes or space, or shorten the retention";
 
 #[derive(Clone, Debug, Default)]
 pub struct LaneStats {
@@ -65,7 +67,15 @@ impl Lane {
                 .alerts
                 .iter()
                 .map(|(shard, alert)| format!("shard {shard} is stuck: {alert}"))
+                .chain(self.is_out_of_room.then(|| OUT_OF_ROOM.to_owned()))
                 .collect(),
+        }
+    }
+
+    pub(super) fn check_room(&mut self) {
+        let was_out_of_room = std::mem::replace(&mut self.is_out_of_room, self.env.is_out_of_room());
+        if self.is_out_of_room && !was_out_of_room {
+            tracing::error!("{OUT_OF_ROOM}");
         }
     }
 

@@ -10,7 +10,7 @@ mod requests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use ledger::protocol::{Class, Reply, Status};
+use ledger::protocol::{Class, Reply, Room, Status};
 use ledger::replica::Replica;
 use ledger::witness::Witness;
 use ledger::{ClusterId, Seat, Time};
@@ -50,7 +50,7 @@ pub struct Node {
     /// Each with the batch that it waits for, in order.
     held: VecDeque<(BatchNumber, Output)>,
     outputs: VecDeque<Output>,
-    announced_full: bool,
+    announced_room: Room,
     /// The last commit found no room.
     journal_is_blocked: bool,
     now: Time,
@@ -67,10 +67,12 @@ impl Node {
     }
 
     /// While this is false, leave the requests of [`Class::Write`] connections unread: the disk is
-    /// behind. A full node reads on, since it refuses appends and must still answer fences.
+    /// behind. A node with no room reads on, since it refuses appends and must still answer fences.
     pub fn accepts_appends(&self) -> bool {
         let has_room = self.journal.has_spare() && !self.buffers.is_overfull();
-        !self.journal.is_backlogged() && self.held.len() < HELD_MAX && (has_room || self.status().full)
+        !self.journal.is_backlogged()
+            && self.held.len() < HELD_MAX
+            && (has_room || self.status().room == Room::None)
     }
 
     pub fn disconnected(&mut self, now: Time, connection: ConnectionId) {
@@ -90,7 +92,7 @@ impl Node {
                     buffered.ranges.entry(entry.ledger).or_default().insert(entry.id..entry.id + 1);
                 }
             }
-            Chore::Store(..) if self.status().full => {
+            Chore::Store(..) if self.status().room < Room::Ample => {
                 return self.outputs.push_back(Output::Chore(id, ChoreResult::Full));
             }
             Chore::Store(key, _) => self.replica.observe(key.shard, key.generation),
@@ -165,7 +167,7 @@ impl Node {
             buffered_bytes: self.buffers.bytes(),
             journal_backlog_bytes: self.journal.backlog_bytes(),
             free_bytes: self.status().free_bytes,
-            full: self.status().full,
+            full: self.status().room < Room::Ample,
             ..self.stats
         };
         self.archive.report(&mut stats);
@@ -221,13 +223,13 @@ impl Node {
 
     fn announce_fullness(&mut self) {
         let status = self.status();
-        if std::mem::replace(&mut self.announced_full, status.full) == status.full {
+        if std::mem::replace(&mut self.announced_room, status.room) == status.room {
             return;
         }
-        if status.full {
-            tracing::warn!(status.free_bytes, "the disk is full; refusing appends until there is room");
-        } else {
-            tracing::info!(status.free_bytes, "the disk has room again");
+        match status.room {
+            Room::Ample => tracing::info!(status.free_bytes, "the disk has room again"),
+            Room::Reserve => tracing::warn!(status.free_bytes, "the disk is full, and lives on its reserve"),
+            Room::None => tracing::warn!(status.free_bytes, "the disk is full; refusing appends"),
         }
         self.outputs.extend(self.connections.keys().map(|&to| Output::Reply(to, Reply::Status(status))));
     }

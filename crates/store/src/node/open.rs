@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use ledger::protocol::Room;
 use ledger::replica::Replica;
 use ledger::witness::Witness;
 use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
@@ -63,7 +64,7 @@ impl Node {
             connections: BTreeMap::new(),
             held: VecDeque::new(),
             outputs: VecDeque::new(),
-            announced_full: false,
+            announced_room: Room::Ample,
             journal_is_blocked: false,
             now,
             stats: Stats { journal_gaps: segments.gaps, ..Stats::default() },

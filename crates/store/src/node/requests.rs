@@ -2,7 +2,7 @@
 
 use ledger::protocol::{
     self, Append, Appended, Class, Copied, Copy, Fence, Hello, Read, ReadResult, Refusal, Reply, Request,
-    Welcome,
+    Room, Welcome,
 };
 use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
@@ -70,7 +70,7 @@ impl Node {
     }
 
     fn check(&self, entries: &[Entry]) -> Result<(), Refusal> {
-        if !entries.is_empty() && self.status().full {
+        if !entries.is_empty() && self.status().room == Room::None {
             probe::reached("store: append refused by a full node");
             return Err(Refusal::Full);
         }

@@ -1,6 +1,6 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
-use ledger::protocol::{Refusal, Reply};
+use ledger::protocol::{Refusal, Reply, Room};
 use store::{Chore, ChoreResult, Settings, Setup};
 
 use crate::disk::FaultyDisk;
@@ -19,9 +19,9 @@ fn fill_up(rig: &mut Rig) -> u64 {
     refused.expect("the node never became full")
 }
 
-fn announcements(rig: &mut Rig) -> Vec<bool> {
-    let full = |reply| if let Reply::Status(status) = reply { Some(status.full) } else { None };
-    rig.replies.drain(..).filter_map(full).collect()
+fn announcements(rig: &mut Rig) -> Vec<Room> {
+    let room = |reply| if let Reply::Status(status) = reply { Some(status.room) } else { None };
+    rig.replies.drain(..).filter_map(room).collect()
 }
 
 fn assert_serves_all_but_appends(rig: &mut Rig, taken: u64) {
@@ -41,11 +41,11 @@ fn a_node_at_its_capacity_resumes_once_a_generation_is_dropped() {
     let taken = fill_up(&mut rig);
     assert!(rig.disk.used_bytes() <= 200 << 10, "{} bytes", rig.disk.used_bytes());
     assert_serves_all_but_appends(&mut rig, taken);
-    assert_eq!(announcements(&mut rig).pop(), Some(true));
+    assert_eq!(announcements(&mut rig).pop(), Some(Room::None));
 
     rig.chore(Chore::Drop(KEY));
     rig.pass_seconds(1);
-    assert_eq!(announcements(&mut rig), [false]);
+    assert_eq!(announcements(&mut rig), [Room::Ample]);
     rig.fill(key(2, 1), 1, 0..100);
 }
 
@@ -57,7 +57,7 @@ fn a_disk_that_somebody_else_fills_loses_nothing_and_resumes() {
         rig.disk.capacity.set(Some(rig.disk.used_bytes() + 100));
         let taken = fill_up(&mut rig);
         assert_serves_all_but_appends(&mut rig, taken);
-        assert_eq!(announcements(&mut rig), [true]);
+        assert_eq!(announcements(&mut rig), [Room::None]);
 
         let mut restarted = rig.after_kill();
         assert_serves_all_but_appends(&mut restarted, taken);
