@@ -8,6 +8,8 @@ mod scenarios {
     mod bad_input;
     mod client_features;
     mod commands;
+    mod disk_faults;
+    mod metadata_faults;
     mod node_faults;
     mod repair;
 }

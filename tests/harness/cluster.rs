@@ -89,6 +89,11 @@ impl Cluster {
     /// SIGKILL, to all of them at the same moment.
     pub fn kill(&mut self, nodes: &str) {
         self.assert_no_node_ended();
+        self.discard(nodes);
+    }
+
+    /// Kills nodes that may have stopped by themselves.
+    pub fn discard(&mut self, nodes: &str) {
         self.signal(nodes, Signal::KILL);
         self.nodes(nodes).iter().for_each(|node| drop(self.running.remove(&node.name)));
     }
@@ -122,13 +127,36 @@ impl Cluster {
         let log = self.dir.join("refused.log");
         let _ = fs::remove_file(&log);
         let mut process = Process::spawn(command_of(&self.node(name)).args(flags), &log);
-        eventually(&format!("{name} refuses {flags:?}"), || process.exit_status().is_some());
-        assert_eq!(
-            process.exit_status().unwrap().code(),
-            Some(1),
-            "a refusal is neither a crash nor a success"
-        );
+        await_orderly_failure(name, &mut process);
         fs::read_to_string(log).unwrap()
+    }
+
+    /// Waits until nodes have stopped by themselves, and returns each one's last line.
+    pub fn await_refusal(&mut self, nodes: &str) -> Vec<String> {
+        let nodes = self.nodes(nodes);
+        let last_line = |node: &Node| {
+            await_orderly_failure(&node.name, &mut self.running.remove(&node.name).unwrap());
+            self.log(&node.name).lines().last().unwrap_or_default().to_owned()
+        };
+        nodes.iter().map(last_line).collect()
+    }
+
+    /// Changes a key in the nodes' configuration, from their next start on.
+    pub fn configure(&mut self, nodes: &str, setting: &str) {
+        for node in self.manifest.nodes.iter_mut().filter(|node| node.answers_to(nodes)) {
+            node.command.extend(["--set".to_owned(), setting.to_owned()]);
+        }
+    }
+
+    /// The sum of a metric over the nodes that answer.
+    pub fn metric(&self, nodes: &str, name: &str) -> f64 {
+        let pages: String = self.nodes(nodes).iter().filter_map(|node| node.metrics().ok()).collect();
+        let samples = pages.lines().filter(|line| line.split(['{', ' ']).next() == Some(name));
+        samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
+    }
+
+    pub fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.log_file(name)).unwrap_or_default()
     }
 
     fn log_file(&self, name: &str) -> PathBuf {
@@ -143,7 +171,7 @@ impl Cluster {
 
     fn show_logs(&self) {
         for name in self.manifest.nodes.iter().map(|node| node.name.as_str()).chain(["java"]) {
-            let log = fs::read_to_string(self.log_file(name)).unwrap_or_default();
+            let log = self.log(name);
             let lines: Vec<_> = log.lines().collect();
             let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
             println!("──── the end of {}\n{tail}", self.log_file(name).display());
@@ -172,4 +200,9 @@ fn command_of(node: &Node) -> Command {
     let mut command = Command::new(&node.command[0]);
     command.args(&node.command[1..]);
     command
+}
+
+fn await_orderly_failure(name: &str, process: &mut Process) {
+    eventually(&format!("{name} stops"), || process.exit_status().is_some());
+    assert_eq!(process.exit_status().unwrap().code(), Some(1), "{name} must neither crash nor succeed");
 }

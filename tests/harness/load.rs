@@ -26,6 +26,12 @@ impl Load {
         self.0.call("owners").split_whitespace().filter(|port| ports.contains(&port.parse().unwrap())).count()
     }
 
+    /// Reads all that has been acknowledged so far, without needing anything more to be.
+    #[track_caller]
+    pub fn read_acknowledged(&mut self) {
+        self.0.call("readAcknowledged");
+    }
+
     /// Stops publishing, and waits until everything is acknowledged and delivered.
     #[track_caller]
     pub fn stop(&mut self) {

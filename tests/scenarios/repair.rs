@@ -69,6 +69,39 @@ fn every_disk_is_emptied_in_turn() {
 }
 
 #[test]
+fn every_disk_is_rolled_back_in_turn() {
+    let mut cluster = Cluster::up(&format!("{EAGER} --storage 3"));
+    let nodes = ["storage-0", "storage-1", "storage-2"];
+    let snapshots = nodes.map(|node| cluster.snapshot(node));
+    let mut load = load_on(&cluster, "storage-0");
+    for (node, snapshot) in nodes.into_iter().zip(&snapshots) {
+        cluster.kill(node);
+        cluster.roll_back(snapshot);
+        load.advance();
+        cluster.start(node);
+        await_caught_up(&cluster, node);
+        await_three_copies(&cluster);
+    }
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn every_disk_is_corrupted_in_turn() {
+    let mut cluster = Cluster::up(&format!("{EAGER} --storage 3"));
+    let mut load = load_on(&cluster, "storage-0");
+    for node in ["storage-0", "storage-1", "storage-2"] {
+        cluster.kill(node);
+        cluster.corrupt(node);
+        load.advance();
+        cluster.start(node);
+        await_caught_up(&cluster, node);
+        eventually("it has scrubbed its disk", || metric(&cluster, node, "scrub_passes_total") > 0);
+        await_three_copies(&cluster);
+    }
+    load.finish(&mut cluster);
+}
+
+#[test]
 fn striped_nodes_are_drained_and_give_their_space_back() {
     let mut cluster = Cluster::up(&format!("{EAGER} --storage 7 --seats 5"));
     let load = load_on(&cluster, "storage-0");

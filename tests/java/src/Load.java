@@ -45,6 +45,14 @@ final class Load {
         awaitEvery(topic -> topic.completed() >= goals.get(topic));
     }
 
+    /** Reads all that has been acknowledged so far, without needing anything more to be. */
+    void readAcknowledged() throws Exception {
+        for (var topic : topics) {
+            topic.readLog(topic.published()).close();
+        }
+        rethrowBreach();
+    }
+
     /** Stops publishing, and waits until all that was sent is acknowledged and delivered. */
     void stop() throws Exception {
         clock.submit(() -> stopping = true).get();
@@ -64,10 +72,6 @@ final class Load {
             topic.checkAcks();
         }
         rethrowBreach();
-        return published();
-    }
-
-    int published() {
         return topics.stream().mapToInt(LoadedTopic::published).sum();
     }
 

@@ -112,14 +112,20 @@ final class LoadedTopic extends Scenarios {
 
     /** The topic must hold each event once, in order, where clients were told it is, and nothing else. */
     void checkLog() throws Exception {
-        try (var reader = reader(name, MessageId.earliest).create()) {
-            var log = history.new View();
-            for (var message : read(reader, sent())) {
-                Event event = Event.of(index, message);
-                Check.that(log.addInOrder(event, message.getMessageId()), event + " was read twice");
-            }
+        try (var reader = readLog(sent())) {
             Check.that(!reader.hasMessageAvailable(), name + " holds more than was sent");
         }
+    }
+
+    /** Checks the topic's first events, and returns the reader that stands after them. */
+    Reader<byte[]> readLog(int count) throws Exception {
+        var reader = reader(name, MessageId.earliest).create();
+        var log = history.new View();
+        for (var message : read(reader, count)) {
+            Event event = Event.of(index, message);
+            Check.that(log.addInOrder(event, message.getMessageId()), event + " was read twice");
+        }
+        return reader;
     }
 
     /** A new {@code billing} consumer must get all that was never acked, and nothing whose ack was confirmed. */

@@ -1,0 +1,113 @@
+//! etcd is not on a message's path, and is not believed when it has forgotten something.
+
+use std::time::{Duration, Instant};
+
+use crate::harness::{Cluster, Load, assert_mentions, eventually};
+
+#[test]
+fn losing_each_member_in_turn_and_so_the_leader_interrupts_nothing() {
+    let mut cluster = Cluster::up("--meta 3 --storage 3 --brokers 2");
+    let mut load = Load::start(&cluster);
+    for member in ["meta-0", "meta-1", "meta-2"] {
+        cluster.kill(member);
+        load.advance();
+        // A takeover needs the other two members, and watches that have moved to them.
+        cluster.restart("broker-0");
+        load.advance();
+        cluster.start(member);
+    }
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn a_minute_without_quorum_interrupts_nothing() {
+    // The second broker comes later: a shard that was moving to it would rightly wait for etcd.
+    let mut cluster = Cluster::init("--meta 3 --storage 3 --brokers 2");
+    for nodes in ["meta", "storage", "broker-0"] {
+        cluster.start(nodes);
+    }
+    let mut load = Load::start(&cluster);
+    cluster.kill("meta-0");
+    cluster.kill("meta-1");
+    let outage = Instant::now();
+    while outage.elapsed() < Duration::from_secs(60) {
+        load.advance();
+    }
+
+    for nodes in ["meta-0", "meta-1", "broker-1"] {
+        cluster.launch(nodes);
+    }
+    cluster.await_ready("broker");
+    eventually("the new broker serves a topic", || load.topics_on(&cluster, "broker-1") > 0);
+    load.finish(&mut cluster);
+}
+
+/// Swaps the metadata for `wrong` under running nodes. They must all stop and name the `reason`, and
+/// the right metadata must then find every message where it was.
+fn running_nodes_stop_and_harm_nothing(
+    mut cluster: Cluster,
+    load: Load,
+    wrong: impl Fn(&Cluster),
+    reason: &str,
+) {
+    cluster.kill("meta");
+    let right = cluster.snapshot("meta-0");
+    wrong(&cluster);
+    cluster.launch("meta");
+    for last_line in [cluster.await_refusal("broker"), cluster.await_refusal("storage")].concat() {
+        assert_mentions(&last_line, &[reason]);
+    }
+
+    cluster.kill("meta");
+    cluster.roll_back(&right);
+    cluster.start_all();
+    load.finish(&mut cluster);
+}
+
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
+
+#[test]
+fn metadata_that_was_emptied_stops_the_nodes() {
+    let cluster = Cluster::up(SHAPE);
+    let load = Load::start(&cluster);
+    // The member founds a new cluster, so a node finds the store either still empty or foreign.
+    running_nodes_stop_and_harm_nothing(cluster, load, |it| it.wipe("meta-0"), "but this node belongs to");
+}
+
+#[test]
+fn metadata_that_was_rolled_back_stops_the_nodes() {
+    let mut cluster = Cluster::up(SHAPE);
+    let mut load = Load::start(&cluster);
+    let old = cluster.snapshot("meta-0");
+    cluster.restart("broker");
+    cluster.restart("storage");
+    load.advance();
+    running_nodes_stop_and_harm_nothing(cluster, load, |it| it.roll_back(&old), "gone backwards");
+}
+
+/// No running node remembers a newer revision. Only the storage nodes' disks can tell.
+#[test]
+fn metadata_that_was_rolled_back_while_all_was_down_stops_the_storage_nodes() {
+    let mut cluster = Cluster::up(SHAPE);
+    let mut load = Load::start(&cluster);
+    let old = cluster.snapshot("meta-0");
+    cluster.restart("broker");
+    load.advance();
+    cluster.kill_all();
+    let right = cluster.snapshot("meta-0");
+
+    cluster.roll_back(&old);
+    cluster.start("meta");
+    // The broker gets its chance to do harm. It may stop too, if a storage node lives to answer its fence.
+    cluster.launch("broker");
+    cluster.launch("storage");
+    for last_line in cluster.await_refusal("storage") {
+        assert_mentions(&last_line, &["gone backwards"]);
+    }
+
+    cluster.discard("broker");
+    cluster.kill("meta");
+    cluster.roll_back(&right);
+    cluster.start_all();
+    load.finish(&mut cluster);
+}
