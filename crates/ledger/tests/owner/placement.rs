@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledger::StorageState;
-use ledger::protocol::Status;
+use ledger::protocol::{Room, Status};
 
 use crate::cluster::{Cluster, Name};
 
@@ -54,8 +54,8 @@ fn a_live_node_in_the_same_rack_is_better_than_an_empty_seat() {
 fn a_node_that_is_short_of_room_gets_fewer_seats_and_a_full_one_none() {
     let mut cluster = claimed(3, &["a", "b", "c", "d", "short", "full"]);
     let nodes = &mut cluster.broker("old").env.nodes;
-    nodes.set_status("short", Status { free_bytes: 1 << 20, full: false });
-    nodes.set_status("full", Status { free_bytes: 0, full: true });
+    nodes.set_status("short", Status { free_bytes: 1 << 20, room: Room::Ample });
+    nodes.set_status("full", Status { free_bytes: 0, room: Room::None });
     let seatings = seatings(&mut cluster);
     assert_eq!(share(&seatings, "full"), 0);
     assert!((1..share(&seatings, "a") / 2).contains(&share(&seatings, "short")), "{seatings:?}");
