@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `write` (two, taking turns) | the sockets of appends and recovery, and the journal |
 //! | `tail`, `backlog` | the sockets of the two classes of reads |
-//! | `flush`, `upkeep`, `read`, `catch-up`, `chores` | one [`store::Queue`] of disk jobs each |
+//! | `flush`, `checkpoint`, `upkeep`, `read`, `catch-up`, `chores` | one [`store::Queue`] of disk jobs each |
 //! | `reconcile` | comparing what is held with the records, and pulling from other nodes |
 //! | main | etcd, HTTP and signals |
 //!
@@ -12,6 +12,7 @@
 
 mod chores;
 mod config;
+mod crowd;
 mod directory;
 mod error;
 mod hub;

@@ -14,6 +14,7 @@ use ledger::protocol::{self, Class, Read, Reply, Request};
 use net::{ConnectionId, Event, Network};
 use store::{Done, Job};
 
+use crate::crowd::Crowd;
 use crate::hub::{Hub, Mail, node_id};
 
 /// For each connection. Each read may bring a few megabytes.
@@ -52,6 +53,14 @@ pub struct Port {
     accepts_appends: bool,
     deadline: Time,
     commit: Option<Job>,
+    crowd: Crowd,
+}
+
+/// A commit that is due.
+pub struct Commit {
+    pub job: Job,
+    /// See [`Crowd::is_worth_pacing`].
+    pub is_paced: bool,
 }
 
 impl Port {
@@ -67,11 +76,12 @@ impl Port {
             accepts_appends: true,
             deadline: Time(0),
             commit: None,
+            crowd: Crowd::default(),
         }
     }
 
     /// Returns the journal's next commit, if one is due; the caller must run it.
-    pub fn turn(&mut self) -> io::Result<Option<Job>> {
+    pub fn turn(&mut self) -> io::Result<Option<Commit>> {
         let sleep =
             if self.inputs.is_empty() { self.deadline - self.hub.clock().time() } else { Duration::ZERO };
         self.network.wait(Some(sleep.min(SLEEP_MAX)))?;
@@ -83,18 +93,30 @@ impl Port {
                 Event::Closed { id, .. } => self.inputs.push(Input::Closed(id)),
             }
         }
-        self.call_node();
-        Ok(self.commit.take())
+        let commit = self.call_node();
+        // On a busy node the replies to heartbeats and barriers share a packet with those of the commit.
+        if !commit.as_ref().is_some_and(|commit| commit.is_paced) {
+            self.network.flush();
+        }
+        self.resume();
+        Ok(commit)
     }
 
     /// Sends the replies that a commit has released before anything more is read.
-    pub fn committed(&mut self, done: Done) -> Option<Job> {
+    pub fn committed(&mut self, done: Done) -> Option<Commit> {
         self.inputs.push(Input::Done(done));
-        self.call_node();
-        self.commit.take()
+        let commit = self.call_node();
+        self.network.flush();
+        self.resume();
+        commit
     }
 
-    fn call_node(&mut self) {
+    fn call_node(&mut self) -> Option<Commit> {
+        for input in &self.inputs {
+            if let Input::Request(_, request) = input {
+                self.crowd.count(request);
+            }
+        }
         let class = self.class;
         let act = |core: &mut crate::hub::Core, now| {
             for input in self.inputs.drain(..) {
@@ -128,8 +150,9 @@ impl Port {
             }
         }
         self.mail = mail;
-        self.network.flush();
-        self.resume();
+        self.commit
+            .take()
+            .map(|job| Commit { job, is_paced: std::mem::take(&mut self.crowd).is_worth_pacing() })
     }
 
     fn read(&mut self, id: ConnectionId) {

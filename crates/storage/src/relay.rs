@@ -7,9 +7,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::Duration;
-
-use store::Job;
+use std::time::{Duration, Instant};
 
 use crate::hub::Hub;
 use crate::port::Port;
@@ -28,6 +26,7 @@ pub struct Relay {
     port: Mutex<Port>,
     hub: Arc<Hub>,
     directory: Arc<Directory>,
+    sync_interval: Duration,
     commits: AtomicU64,
     /// An idle node's standby sleeps until the next commit.
     is_dozing: Mutex<bool>,
@@ -35,9 +34,9 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>) -> Self {
+    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>, sync_interval: Duration) -> Self {
         let (commits, is_dozing, alarm) = Default::default();
-        Self { port: Mutex::new(port), hub, directory, commits, is_dozing, alarm }
+        Self { port: Mutex::new(port), hub, directory, sync_interval, commits, is_dozing, alarm }
     }
 
     /// Each of the two threads runs this.
@@ -49,7 +48,7 @@ impl Relay {
 
     /// Serves until the other thread has taken the port.
     fn lead<'a>(&'a self, mut port: MutexGuard<'a, Port>) -> Result<(), Error> {
-        let mut next: Option<Job> = None;
+        let mut next = None;
         loop {
             let commit = match next.take() {
                 Some(commit) => commit,
@@ -60,13 +59,18 @@ impl Relay {
             };
             self.announce_commit();
             drop(port);
-            let done = commit.run(&*self.directory)?;
+            let started = Instant::now();
+            let done = commit.job.run(&*self.directory)?;
             let Ok(regained) = self.port.try_lock() else {
                 self.hub.call(|core, now| core.node.complete(now, done));
                 return Ok(());
             };
             port = regained;
             next = port.committed(done);
+            if commit.is_paced && next.is_none() {
+                // Asleep, not polling: no frame wakes the thread, and all of them share the next sync.
+                std::thread::sleep(self.sync_interval.saturating_sub(started.elapsed()));
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossbeam_channel::Receiver;
 use ledger::Seat;
@@ -17,9 +18,10 @@ use crate::relay::Relay;
 use crate::{Chores, Directory, Error};
 
 /// Reads block, so a class needs several threads to keep a disk busy.
-const WORKERS: [(Queue, &str, usize); 6] = [
+const WORKERS: [(Queue, &str, usize); 7] = [
     (Queue::Journal, "journal", 1),
     (Queue::Flush, "flush", 1),
+    (Queue::Checkpoint, "checkpoint", 4),
     (Queue::Upkeep, "upkeep", 1),
     (Queue::Prompt, "read", 4),
     (Queue::Backlog, "catch-up", 4),
@@ -31,6 +33,7 @@ pub struct Server {
     pub(crate) hub: Arc<Hub>,
     pub(crate) directory: Arc<Directory>,
     chores: Chores,
+    sync_interval: Duration,
     /// Until the start.
     networks: Vec<Network<Peer>>,
     failures: (mpsc::Sender<Error>, mpsc::Receiver<Error>),
@@ -40,6 +43,7 @@ impl Server {
     /// Replays the journal, and answers nobody yet.
     pub fn open(directory: Arc<Directory>, setup: Setup) -> Result<Self, Error> {
         let clock = Clock::start();
+        let sync_interval = Duration::from_micros(setup.settings.sync_interval_micros);
         let node = Node::open(&*directory, setup, clock.time())
             .map_err(|source| Error::Refused { path: directory.path().into(), source })?;
         let networks = [Network::new()?, Network::new()?, Network::new()?];
@@ -48,7 +52,14 @@ impl Server {
             channels.iter().map(|(queue, (sender, _))| (*queue, sender.clone())).collect();
         let hub = Arc::new(Hub::new(node, clock, networks.each_ref().map(Network::waker), queues));
         let chores = Chores::new(hub.clone());
-        let server = Self { hub, directory, chores, networks: networks.into(), failures: mpsc::channel(1) };
+        let server = Self {
+            hub,
+            directory,
+            chores,
+            sync_interval,
+            networks: networks.into(),
+            failures: mpsc::channel(1),
+        };
         for ((_, name, threads), (_, (_, jobs))) in WORKERS.into_iter().zip(channels) {
             for _ in 0..threads {
                 let (hub, directory, jobs) = (server.hub.clone(), server.directory.clone(), jobs.clone());
@@ -76,7 +87,8 @@ impl Server {
         for (class, network) in CLASSES.into_iter().zip(std::mem::take(&mut self.networks)) {
             let mut port = Port::new(class, self.hub.clone(), network);
             if class == Class::Write {
-                let relay = Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone()));
+                let relay =
+                    Arc::new(Relay::new(port, self.hub.clone(), self.directory.clone(), self.sync_interval));
                 for relay in [relay.clone(), relay] {
                     self.spawn("write", move || relay.run())?;
                 }

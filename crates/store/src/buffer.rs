@@ -11,19 +11,20 @@ use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
 
 use crate::archive::{Answer, Chunk, Tail};
 use crate::journal::{BatchNumber, SegmentId};
+use crate::pile::{Pile, Slot};
 
-/// What an entry costs in memory beside its payload.
-const ENTRY_OVERHEAD: u64 = 64;
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Buffer {
-    ledgers: BTreeMap<LedgerId, Ledger>,
+    pile: Pile,
     /// The chunk that is being written.
     frozen: Option<Arc<Chunk>>,
-    /// The generation had no file when the buffer was made, so the buffer knows all that the file holds.
-    knows_file: bool,
+    ledgers: BTreeMap<LedgerId, Ledger>,
+    /// The generation had a file before it had this buffer.
+    is_partial: bool,
     /// The cost of the entries that are not frozen.
     pub bytes: u64,
+    /// The cost of the entries taken since the buffer was pinned.
+    pub pinned_bytes: u64,
     /// The first segment with an entry that no sync of the file covers or is about to cover.
     pub pin: Option<SegmentId>,
     /// The batch that makes the latest entry durable.
@@ -32,41 +33,28 @@ pub(crate) struct Buffer {
 
 #[derive(Debug, Default)]
 struct Ledger {
-    /// Sorted, without duplicates, and maybe with holes.
-    entries: Vec<Entry>,
     mark: Extent,
-    mark_is_written: bool,
-    /// No entry from this one on has left `entries`.
-    written_end: EntryId,
-}
-
-pub(crate) fn cost(entry: &Entry) -> u64 {
-    entry.payload.bytes.len() as u64 + ENTRY_OVERHEAD
+    mark_is_news: bool,
+    /// No entry from this one on has been frozen.
+    frozen_end: EntryId,
 }
 
 impl Buffer {
-    pub fn new(knows_file: bool) -> Self {
-        let last_batch = BatchNumber::default();
-        Self { ledgers: BTreeMap::new(), frozen: None, knows_file, bytes: 0, pin: None, last_batch }
+    pub fn new(has_file: bool) -> Self {
+        Self { is_partial: has_file, ..Self::default() }
     }
 
     pub fn insert(&mut self, entry: Entry) {
-        let entries = &mut self.ledgers.entry(entry.ledger).or_default().entries;
-        let place = match entries.last() {
-            Some(last) if last.id >= entry.id => entries.binary_search_by_key(&entry.id, |held| held.id),
-            _ => Err(entries.len()),
-        };
-        if let Err(index) = place {
-            self.bytes += cost(&entry);
-            entries.insert(index, entry);
-        }
+        self.bytes += Pile::cost(&entry);
+        self.pinned_bytes += Pile::cost(&entry);
+        self.pile.push(entry);
     }
 
     pub fn raise_mark(&mut self, ledger: LedgerId, mark: Extent) {
         let ledger = self.ledgers.entry(ledger).or_default();
         if mark > ledger.mark {
             ledger.mark = mark;
-            ledger.mark_is_written = false;
+            ledger.mark_is_news = true;
         }
     }
 
@@ -78,18 +66,16 @@ impl Buffer {
     /// Moves the entries into a chunk, to be written.
     pub fn freeze(&mut self) -> Arc<Chunk> {
         assert!(self.frozen.is_none(), "one flush at a time");
-        let mut chunk = Chunk::default();
-        for (&id, ledger) in &mut self.ledgers {
-            if let Some(last) = ledger.entries.last() {
-                ledger.written_end = ledger.written_end.max(last.id.saturating_add(1));
-                chunk.ledgers.insert(id, std::mem::take(&mut ledger.entries));
-            }
-            if !std::mem::replace(&mut ledger.mark_is_written, true) {
-                chunk.marks.push((id, ledger.mark));
-            }
+        for slot in self.pile.slots() {
+            let ledger = self.ledgers.entry(slot.ledger).or_default();
+            ledger.frozen_end = ledger.frozen_end.max(slot.id.saturating_add(1));
         }
+        let news = |(&id, ledger): (&LedgerId, &mut Ledger)| {
+            std::mem::take(&mut ledger.mark_is_news).then_some((id, ledger.mark))
+        };
+        let marks = self.ledgers.iter_mut().filter_map(news).collect();
         self.bytes = 0;
-        self.frozen.insert(Arc::new(chunk)).clone()
+        self.frozen.insert(Arc::new(Chunk { pile: std::mem::take(&mut self.pile), marks })).clone()
     }
 
     /// Lets go of `chunk`, or takes its entries back if it was not written. Returns false if it is a
@@ -99,11 +85,10 @@ impl Buffer {
             return false;
         }
         if !is_written {
-            let newer: Vec<_> =
-                self.ledgers.values_mut().flat_map(|ledger| ledger.entries.drain(..)).collect();
-            self.bytes = 0;
-            chunk.ledgers.values().flatten().cloned().chain(newer).for_each(|entry| self.insert(entry));
-            self.ledgers.values_mut().for_each(|ledger| ledger.mark_is_written = false);
+            chunk.pile.slots().iter().for_each(|slot| self.insert(chunk.pile.entry(slot)));
+            for (ledger, _) in &chunk.marks {
+                self.ledgers.entry(*ledger).or_default().mark_is_news = true;
+            }
         }
         true
     }
@@ -111,12 +96,14 @@ impl Buffer {
     /// The start of the span, as far as it is in memory.
     pub fn read(&self, span: &Span) -> Vec<Payload> {
         let mut answer = Answer::new(span);
-        while let Some(next) = answer.next() {
-            let from_next = self.lists(span.ledger).into_iter().find_map(|entries| {
-                entries.binary_search_by_key(&next, |entry| entry.id).ok().map(|index| &entries[index..])
-            });
-            let Some(entries) = from_next else { break };
-            answer.extend(entries.iter().cloned());
+        for pile in self.piles() {
+            let Some(next) = answer.next() else { break };
+            let has_next = pile.slots().iter().any(|slot| slot.id == next && slot.ledger == span.ledger);
+            if has_next {
+                let wanted =
+                    |slot: &Slot| slot.ledger == span.ledger && (next..span.entries.end).contains(&slot.id);
+                answer.extend(pile.sorted(wanted).iter().map(|slot| pile.entry(slot)));
+            }
         }
         answer.payloads
     }
@@ -124,28 +111,26 @@ impl Buffer {
     /// The marks, and the entries at or above them, that are in memory.
     pub fn tail(&self) -> Tail {
         let mut tail = Tail::default();
-        for (&id, ledger) in &self.ledgers {
-            tail.raise_mark(id, ledger.mark);
-            for entries in self.lists(id) {
-                let first = entries.partition_point(|entry| entry.id < ledger.mark.entries);
-                tail.extend(entries[first..].iter().cloned());
-            }
+        self.ledgers.iter().for_each(|(&id, ledger)| tail.raise_mark(id, ledger.mark));
+        let mark = |slot: &Slot| self.ledgers.get(&slot.ledger).map_or(0, |ledger| ledger.mark.entries);
+        for pile in self.piles() {
+            tail.extend(
+                pile.slots().iter().filter(|slot| slot.id >= mark(slot)).map(|slot| pile.entry(slot)),
+            );
         }
         tail
     }
 
     /// Whether the file can add nothing to [`Buffer::tail`].
     pub fn has_whole_tail(&self) -> bool {
-        self.knows_file && self.ledgers.values().all(|ledger| ledger.written_end <= ledger.mark.entries)
+        !self.is_partial && self.ledgers.values().all(|ledger| ledger.frozen_end <= ledger.mark.entries)
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.ledgers.keys().flat_map(|&ledger| self.lists(ledger)).flatten()
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> {
+        self.piles().flat_map(Pile::slots)
     }
 
-    fn lists(&self, ledger: LedgerId) -> [&[Entry]; 2] {
-        let frozen = self.frozen.as_ref().and_then(|chunk| chunk.ledgers.get(&ledger));
-        let newer = self.ledgers.get(&ledger).map(|ledger| &ledger.entries);
-        [frozen, newer].map(|entries| entries.map_or(&[][..], Vec::as_slice))
+    fn piles(&self) -> impl Iterator<Item = &Pile> {
+        self.frozen.iter().map(|chunk| &chunk.pile).chain([&self.pile])
     }
 }

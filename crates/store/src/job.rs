@@ -9,7 +9,7 @@ use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
 use crate::archive::{Archive, Tail};
 use crate::chore::{self, Buffered};
 use crate::error::{DIRECTORY, DiskResult, fitted};
-use crate::flush::Flush;
+use crate::flush::{Checkpoint, Flush};
 use crate::journal::{Commit, Preparation};
 use crate::{Access, Chore, ChoreId, ConnectionId, Disk, Fatal, Key, Output};
 
@@ -20,6 +20,7 @@ pub enum Queue {
     Journal,
     /// One at a time.
     Flush,
+    Checkpoint,
     /// Preparing segments and measuring free space.
     Upkeep,
     /// Fences that need the disk, and tail reads.
@@ -36,6 +37,7 @@ pub(crate) enum Work {
     Commit(Commit),
     Prepare(Preparation),
     Flush(Arc<Archive>, Flush),
+    Checkpoint(Arc<Archive>, Checkpoint),
     Measure,
     Fence { archive: Arc<Archive>, to: ConnectionId, fence: Fence, newest: GenerationId, tail: Tail },
     Read { archive: Arc<Archive>, to: ConnectionId, class: Class, reads: Vec<Read> },
@@ -51,6 +53,7 @@ pub(crate) enum Outcome {
     Committed { commit: Commit, fitted: bool },
     Prepared { preparation: Preparation, fitted: bool },
     Flushed { flush: Flush, fitted: bool },
+    Checkpointed(Checkpoint),
     Measured { free_bytes: u64 },
     Answered(Box<Output>),
 }
@@ -60,6 +63,7 @@ impl Job {
         match self.0 {
             Work::Commit(_) => Queue::Journal,
             Work::Flush(..) => Queue::Flush,
+            Work::Checkpoint(..) => Queue::Checkpoint,
             Work::Prepare(_) | Work::Measure => Queue::Upkeep,
             Work::Read { class: Class::Backlog, .. } => Queue::Backlog,
             Work::Read { .. } | Work::Fence { .. } => Queue::Prompt,
@@ -77,6 +81,10 @@ impl Job {
             }
             Work::Flush(archive, mut flush) => {
                 Outcome::Flushed { fitted: fitted(flush.run(&archive, disk))?, flush }
+            }
+            Work::Checkpoint(archive, checkpoint) => {
+                checkpoint.run(&archive, disk)?;
+                Outcome::Checkpointed(checkpoint)
             }
             Work::Measure => Outcome::Measured { free_bytes: disk.free_bytes().or_fatal(DIRECTORY)? },
             Work::Fence { archive, to, fence, newest, mut tail } => {

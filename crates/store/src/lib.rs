@@ -9,6 +9,7 @@
 
 mod archive;
 mod buffer;
+mod buffers;
 mod chore;
 mod disk;
 mod error;
@@ -18,6 +19,7 @@ mod job;
 mod journal;
 mod memory;
 mod node;
+mod pile;
 pub mod reconciler;
 mod settings;
 mod space;

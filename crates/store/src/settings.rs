@@ -1,4 +1,4 @@
-//! The sizes that bound a node's memory and its journal. All may change between starts.
+//! A node's tuning: mostly the sizes that bound its memory and its journal. All may change between starts.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,9 @@ pub struct Settings {
     /// The unit of reading: a run ends once it has this size.
     pub run_bytes: u64,
     pub index_cache_bytes: u64,
+    /// On a busy node, the journal's syncs start at least this far apart. Each costs far more processor
+    /// time than an entry does. An append that has no company never waits for this.
+    pub sync_interval_micros: u64,
 }
 
 impl Default for Settings {
@@ -35,6 +38,7 @@ impl Default for Settings {
             chunk_bytes: 2 << 20,
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
+            sync_interval_micros: 1000,
         }
     }
 }
@@ -56,6 +60,7 @@ impl Settings {
             chunk_bytes: 1 << 10,
             run_bytes: 256,
             index_cache_bytes: 1 << 10,
+            sync_interval_micros: 0,
         }
     }
 
@@ -69,6 +74,7 @@ impl Settings {
         self.segment_bytes = segment_bytes.max(8 * self.block_bytes).next_multiple_of(self.block_bytes);
         self.journal_bytes = self.journal_bytes.max(Self::SEGMENTS_MIN * self.segment_bytes);
         self.buffer_bytes = self.buffer_bytes.max(1);
+        self.chunk_bytes = self.chunk_bytes.max(1);
         self
     }
 }

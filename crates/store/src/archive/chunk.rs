@@ -12,7 +12,6 @@
 //! An entry keeps the checksum that its producer gave it, and passes only under its own name. So a
 //! stale or misdirected index can make a read miss, but never make it return another entry.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -20,17 +19,17 @@ use ledger::{ClusterId, Entry, EntryId, Extent, LedgerId, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
+use crate::pile::{Pile, Slot};
 
 pub(super) const MAGIC: &[u8; 4] = b"LLC1";
 pub(super) const PREFIX_BYTES: usize = 12;
-const ENTRY_PREFIX_BYTES: usize = 8;
+const ENTRY_PREFIX_BYTES: u32 = 8;
 /// Bounds the search for the runs that cover an entry.
 pub(super) const RUN_ENTRIES_MAX: u32 = 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct Chunk {
-    /// Each list is sorted by id.
-    pub ledgers: BTreeMap<LedgerId, Vec<Entry>>,
+    pub pile: Pile,
     pub marks: Vec<(LedgerId, Extent)>,
 }
 
@@ -89,43 +88,42 @@ fn mix(word: u64) -> u64 {
 
 impl FromIterator<Entry> for Chunk {
     fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
-        let mut chunk = Self::default();
-        entries.into_iter().for_each(|entry| chunk.ledgers.entry(entry.ledger).or_default().push(entry));
-        chunk.ledgers.values_mut().for_each(|entries| entries.sort_by_key(|entry| entry.id));
-        chunk
+        Self { pile: entries.into_iter().collect(), marks: Vec::new() }
     }
 }
 
 impl Chunk {
     /// The chunk as it must lie at `offset`, header first.
     pub(super) fn encode(&self, binding: Binding, offset: u64, run_bytes: u64) -> (Header, Vec<u8>) {
-        let mut header = Header { offset, marks: self.marks.clone(), runs: self.runs(run_bytes), length: 0 };
+        let slots = self.pile.sorted(|_| true);
+        let mut header =
+            Header { offset, marks: self.marks.clone(), runs: list_runs(&slots, run_bytes), length: 0 };
         let mut bytes = header.encode(binding);
         header.length = bytes.len();
         bytes.reserve_exact((header.end() - offset) as usize - header.length);
-        for Entry { ledger, id, payload } in self.ledgers.values().flatten() {
-            bytes.put_u32_le(payload.bytes.len() as u32);
-            bytes.put_u32_le(payload.crc ^ binding.of_entry(*ledger, *id));
-            bytes.put_slice(&payload.bytes);
+        for slot in &slots {
+            bytes.put_u32_le(slot.length);
+            bytes.put_u32_le(slot.crc ^ binding.of_entry(slot.ledger, slot.id));
+            bytes.put_slice(self.pile.bytes(slot));
         }
         (header, bytes)
     }
+}
 
-    fn runs(&self, run_bytes: u64) -> Vec<ListedRun> {
-        let mut runs: Vec<ListedRun> = Vec::with_capacity(self.ledgers.len());
-        for entry in self.ledgers.values().flatten() {
-            let bytes = (ENTRY_PREFIX_BYTES + entry.payload.bytes.len()) as u32;
-            let continues = |run: &&mut ListedRun| {
-                let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
-                has_room && run.ledger == entry.ledger && entry.id - run.first == u64::from(run.entries)
-            };
-            match runs.last_mut().filter(continues) {
-                Some(run) => (run.entries, run.bytes) = (run.entries + 1, run.bytes + bytes),
-                None => runs.push(ListedRun { ledger: entry.ledger, first: entry.id, entries: 1, bytes }),
-            }
+fn list_runs(sorted: &[Slot], run_bytes: u64) -> Vec<ListedRun> {
+    let mut runs: Vec<ListedRun> = Vec::new();
+    for slot in sorted {
+        let bytes = ENTRY_PREFIX_BYTES + slot.length;
+        let continues = |run: &&mut ListedRun| {
+            let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
+            has_room && run.ledger == slot.ledger && slot.id - run.first == u64::from(run.entries)
+        };
+        match runs.last_mut().filter(continues) {
+            Some(run) => (run.entries, run.bytes) = (run.entries + 1, run.bytes + bytes),
+            None => runs.push(ListedRun { ledger: slot.ledger, first: slot.id, entries: 1, bytes }),
         }
-        runs
     }
+    runs
 }
 
 impl Header {

@@ -171,7 +171,7 @@ impl Archive {
 
     /// Makes the chunk readable, but not yet durable.
     pub fn append(&self, disk: &dyn Disk, key: Key, chunk: &Chunk, access: Access) -> Result<(), WriteError> {
-        if chunk.ledgers.is_empty() && chunk.marks.is_empty() {
+        if chunk.pile.is_empty() && chunk.marks.is_empty() {
             return Ok(());
         }
         let fresh = || File::new(self.cluster, key, State { end: Some(0), ..State::default() });

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
-use ledger::{Entry, EntryId, LedgerId};
+use ledger::{EntryId, LedgerId};
 use rangemap::RangeSet;
 
 use super::chunk::{Chunk, Run};
@@ -54,7 +54,7 @@ impl Archive {
         let mut runs: Vec<_> = index.runs().collect();
         runs.sort_unstable_by_key(|(_, run)| run.offset);
         // Runs can be tiny, so neighbours share one read.
-        let window = |run: &Run| run.offset / self.settings.chunk_bytes.max(1);
+        let window = |run: &Run| run.offset / self.settings.chunk_bytes;
         for group in runs.chunk_by(|(_, a), (_, b)| window(a) == window(b)) {
             let start = group[0].1.offset;
             let end = group.iter().map(|(_, run)| run.offset + u64::from(run.bytes)).max().unwrap_or(start);
@@ -127,7 +127,7 @@ impl Archive {
             }
         }
         let marks = index.marks.iter().map(|(&ledger, &mark)| (ledger, mark)).collect();
-        self.extend_draft(disk, file, draft, Chunk { marks, ..Chunk::from_iter::<Vec<Entry>>(entries) })?;
+        self.extend_draft(disk, file, draft, Chunk { pile: entries.into_iter().collect(), marks })?;
         disk.sync(&draft.name).or_fatal(&draft.name)?;
         Ok(true)
     }

@@ -205,11 +205,12 @@ impl Journal {
     }
 
     /// Recycles the oldest segment if it lies before `oldest_pin`, or else makes a new one if need be.
-    pub fn start_preparing(&mut self, oldest_pin: SegmentId) -> Option<Preparation> {
+    pub fn start_preparing(&mut self, oldest_pin: Option<SegmentId>) -> Option<Preparation> {
         if self.is_preparing {
             return None;
         }
-        let recycled = self.finished.front().copied().filter(|&oldest| oldest < oldest_pin);
+        let recycled =
+            self.finished.front().copied().filter(|&oldest| oldest_pin.is_none_or(|pin| oldest < pin));
         // The flush that would free a segment may itself wait for a batch, so a stuck batch lifts the limit.
         let is_stuck = self.spares.is_empty() && !self.closed.is_empty();
         let may_grow = self.segments() < self.segments_max() || is_stuck;

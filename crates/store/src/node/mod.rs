@@ -17,8 +17,8 @@ use ledger::{ClusterId, Seat, Time};
 
 pub use self::open::Setup;
 use crate::archive::Archive;
+use crate::buffers::Buffers;
 use crate::chore::Buffered;
-use crate::flush::Buffers;
 use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal};
 use crate::space::Space;
@@ -88,8 +88,8 @@ impl Node {
         match &chore {
             Chore::List => buffered.keys = self.buffers.unsynced().collect(),
             Chore::Survey(key) | Chore::Scrub(key) => {
-                for entry in self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.entries()) {
-                    buffered.ranges.entry(entry.ledger).or_default().insert(entry.id..entry.id + 1);
+                for slot in self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.slots()) {
+                    buffered.ranges.entry(slot.ledger).or_default().insert(slot.id..slot.id + 1);
                 }
             }
             Chore::Store(..) if self.status().room < Room::Ample => {
@@ -141,9 +141,13 @@ impl Node {
                 fitted
             }
             Outcome::Flushed { flush, fitted } => {
-                self.buffers.finish_flush(flush);
+                for checkpoint in self.buffers.finish_flush(&flush) {
+                    self.outputs
+                        .push_back(Output::Job(Job(Work::Checkpoint(self.archive.clone(), checkpoint))));
+                }
                 fitted
             }
+            Outcome::Checkpointed(checkpoint) => return self.buffers.finish_checkpoint(checkpoint),
             Outcome::Measured { free_bytes } => return self.measured(free_bytes),
             Outcome::Answered(output) => return self.outputs.push_back(*output),
         };

@@ -10,8 +10,8 @@ use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
 
 use super::Node;
 use crate::archive::Archive;
+use crate::buffers::Buffers;
 use crate::error::{DIRECTORY, DiskResult, fitted};
-use crate::flush::Buffers;
 use crate::identity::Identity;
 use crate::journal::{Journal, Replay, SegmentId};
 use crate::space::Space;
@@ -111,7 +111,10 @@ fn replay(
         // On a full disk the buffers keep it all, which the journal's size bounds.
         while has_room && let Some(mut flush) = buffers.start_flush(None) {
             has_room = fitted(flush.run(archive, disk))?;
-            buffers.finish_flush(flush);
+            for checkpoint in buffers.finish_flush(&flush) {
+                checkpoint.run(archive, disk)?;
+                buffers.finish_checkpoint(checkpoint);
+            }
         }
     }
     Ok(Segments { gaps: replay.gaps, ..segments })

@@ -9,7 +9,8 @@ use probe::Bug;
 
 use super::{Node, Output};
 use crate::job::Work;
-use crate::{ConnectionId, Job, Key, buffer};
+use crate::pile::Pile;
+use crate::{ConnectionId, Job, Key};
 
 /// Few enough that the reads of one request spread over several threads.
 const READS_PER_JOB: usize = 4;
@@ -88,7 +89,7 @@ impl Node {
             self.journal.record(key, &entries, marks);
         }
         let bytes = entries.iter().map(|entry| entry.payload.bytes.len() as u64).sum();
-        self.space.consume(entries.iter().map(buffer::cost).sum());
+        self.space.consume(entries.iter().map(Pile::cost).sum());
         let buffer = self.buffers.insert(&self.archive, key, entries, marks, self.journal.pin());
         if has_entries {
             buffer.last_batch = self.journal.wanted();
@@ -119,7 +120,7 @@ impl Node {
     fn copy(&mut self, from: ConnectionId, Copy { fence, entries }: Copy) {
         self.witness.heard(from, fence.shard, fence.epoch);
         let has_room =
-            !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(buffer::cost).sum());
+            !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(Pile::cost).sum());
         if !has_room || !entries.iter().all(is_sound) {
             return probe::reached("store: copy dropped");
         }
