@@ -107,8 +107,11 @@ impl Worker<'_> {
 
     /// Attaching afresh also gives the broker a chance to deliver again what it said was durably acked.
     fn read_back(&mut self) -> Result<bool> {
+        let detachments = self.recorder.report.counts.detachments;
         self.client.drop_all_sockets();
         self.turn()?;
+        // These say nothing about the cluster.
+        self.recorder.report.counts.detachments = detachments;
         if !self.wait_until(|worker| worker.client.unattached() == 0)? {
             return Ok(false);
         }
