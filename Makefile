@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs.
 
-.PHONY: build test soak replay model fuzz fuzz-guided demo lint tools
+.PHONY: build test soak replay model fuzz fuzz-guided demo drills lint tools
 
 ## Build target/release/ledgerline.
 build: tools
@@ -39,6 +39,10 @@ fuzz-guided: tools
 ## Run a small Harbormesh on this machine, and kill a broker half-way.
 demo: build
 	@scripts/demo
+
+## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
+drills: build
+	target/release/ledgerline drill $(DRILLS)
 
 ## Check the formatting, and deny every clippy warning.
 lint: tools

@@ -131,6 +131,9 @@ pub struct Workload {
     /// Unanswered messages to allow. Further ones wait, and are still timed from when they were due
     #[arg(long, default_value = "2000000", help_heading = "Clients")]
     pub max_pending: NonZeroUsize,
+    /// Drop the messages that fall due beyond --max-pending, as a producer with a full queue does
+    #[arg(long, help_heading = "Clients")]
+    pub shed: bool,
     /// Give up after this long without progress
     #[arg(long, default_value_t = 60, value_name = "SECONDS", help_heading = "Clients")]
     pub patience: u64,

@@ -26,5 +26,6 @@ mod terminal;
 mod worker;
 
 pub use args::Args;
+pub use report::Report;
 pub use run::run;
 pub use terminal::{consume, produce};

@@ -17,6 +17,7 @@ const COUNTERS: &[Row<u64>] = &[
     ("delivered_bytes",       "Bytes of messages sent to consumers",       |r| r.lane.topics.delivered_bytes),
     ("tail_cache_hits",       "Entries delivered from memory",             |r| r.lane.topics.cache_hits),
     ("tail_cache_misses",     "Entries delivered from a storage node",     |r| r.lane.topics.cache_misses),
+    ("tail_cache_fresh_misses", "Those of them under a second old",        |r| r.lane.topics.fresh_misses),
     ("acks",                  "Acks from consumers",                       |r| r.lane.topics.acks),
     ("state_bytes",           "Bytes written to state ledgers",            |r| r.lane.topics.state_bytes),
     ("snapshots",             "Snapshots written to state ledgers",        |r| r.lane.topics.snapshots),
@@ -52,4 +53,7 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     for (name, help, value) in GAUGES {
         metrics.gauge(&format!("broker_{name}"), help, reports.iter().map(value).sum::<usize>() as u64);
     }
+    let last_takeover = reports.iter().map(|report| report.lane.counters.last_takeover.0).max();
+    let help = "When a claimed shard was last ready to serve, since 1970";
+    metrics.gauge("broker_last_takeover_milliseconds", help, last_takeover.unwrap_or(0));
 }

@@ -3,6 +3,7 @@
 mod admin;
 mod broker;
 pub mod cluster;
+mod drill;
 mod meta;
 mod process;
 mod settings;
@@ -28,6 +29,8 @@ enum Command {
     Consume(bench::consume::Args),
     /// Put a cluster under load, check every message, and report latency, stalls and CPU.
     Bench(Box<bench::Args>),
+    /// Rehearse a failure on a local cluster under checked load, and hold it to its limits.
+    Drill(drill::Args),
     /// Run a broker: it serves Pulsar clients, and keeps nothing on disk.
     Broker(broker::Args),
     /// Run a storage node: it keeps ledgers' entries on one disk.
@@ -48,6 +51,7 @@ pub fn main() -> ExitCode {
         Command::Produce(args) => bench::produce::run(args),
         Command::Consume(args) => bench::consume::run(args),
         Command::Bench(args) => bench::run(*args),
+        Command::Drill(args) => drill::run(&args),
         Command::Broker(args) => broker::run(&args),
         Command::Storage(args) => storage::run(&args),
         Command::Meta(args) => meta::run(&args),

@@ -16,17 +16,20 @@ pub use servers::{Servers, Usage};
 pub struct Tally {
     /// Until the receipt.
     pub publish: Latencies,
+    /// The same, only of producers that have kept their broker since the warm-up.
+    pub undisturbed_publish: Latencies,
     /// Until the first delivery to each subscription that follows the tail.
     pub delivery: Latencies,
     /// From sending an ack until its receipt.
     pub ack: Latencies,
-    /// Until this program had handed the message on. It is part of the first two.
+    /// Until this program had handed the message on. It is part of publish and delivery.
     pub send_lag: Latencies,
 }
 
 impl Tally {
     pub fn merge(&mut self, other: &Self) {
         self.publish.merge(&other.publish);
+        self.undisturbed_publish.merge(&other.undisturbed_publish);
         self.delivery.merge(&other.delivery);
         self.ack.merge(&other.ack);
         self.send_lag.merge(&other.send_lag);
@@ -86,13 +89,20 @@ pub struct CatchUp {
     /// The second of the run at which it came back.
     pub from: u64,
     pub seconds: f64,
+    pub messages: u64,
     pub payload_bytes: u64,
 }
 
 impl CatchUp {
+    /// The seconds of the run that it touched.
+    pub fn span(&self) -> std::ops::Range<u64> {
+        self.from..self.from + self.seconds.ceil() as u64
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.from = other.from;
         self.seconds = self.seconds.max(other.seconds);
+        self.messages += other.messages;
         self.payload_bytes += other.payload_bytes;
     }
 }

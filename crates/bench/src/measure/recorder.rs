@@ -77,6 +77,13 @@ impl<'a> Recorder<'a> {
         self.note_stall(topic, previous.max(due), now, |report| &mut report.publish_stall);
     }
 
+    /// The same message again, with when its producer last attached.
+    pub fn published_through(&mut self, attached: Nanos, due: Nanos, now: Nanos) {
+        if attached < self.timed_from() {
+            self.record(due, now, |tally| &mut tally.undisturbed_publish);
+        }
+    }
+
     /// `previous` is when this subscription last had a first delivery on the topic.
     pub fn delivered(&mut self, topic: &TopicName, previous: Nanos, due: Nanos, now: Nanos) {
         self.record(due, now, |tally| &mut tally.delivery);
@@ -87,14 +94,19 @@ impl<'a> Recorder<'a> {
         self.record(sent, now, |tally| &mut tally.ack);
     }
 
-    pub fn caught_up_on(&mut self, subscription: &Subscription, bytes: u64, due: Nanos, now: Nanos) {
+    pub fn caught_up_on(&mut self, subscription: &Subscription, bytes: u64, dues: &[Nanos], now: Nanos) {
         let Some(absence) = subscription.absence else { return };
         let back = self.start.saturating_add(absence.until * SECOND);
-        if !(due < back && back <= now) {
+        if !(dues[0] < back && back <= now) {
             return;
         }
         self.second.catch_up_bytes += bytes;
-        let progress = CatchUp { from: absence.until, seconds: seconds(now - back), payload_bytes: bytes };
+        let progress = CatchUp {
+            from: absence.until,
+            seconds: seconds(now - back),
+            messages: dues.len() as u64,
+            payload_bytes: bytes,
+        };
         match self.report.catch_ups.get_mut(&subscription.name) {
             Some(catch_up) => catch_up.merge(&progress),
             None => drop(self.report.catch_ups.insert(subscription.name.clone(), progress)),
@@ -113,6 +125,10 @@ impl<'a> Recorder<'a> {
     pub fn finish(mut self, pending: usize) -> Report {
         self.end_second(pending);
         self.report
+    }
+
+    fn timed_from(&self) -> Nanos {
+        self.start.saturating_add(self.report.steps[0].step.from * SECOND)
     }
 
     fn end_second(&mut self, pending: usize) {
@@ -145,7 +161,7 @@ impl<'a> Recorder<'a> {
         now: Nanos,
         which: impl Fn(&mut Report) -> &mut Stall,
     ) {
-        let timed_from = self.start.saturating_add(self.report.steps[0].step.from * SECOND);
+        let timed_from = self.timed_from();
         let (worst, length) = (which(&mut self.report), seconds(now.saturating_sub(from)));
         if now >= timed_from && length > worst.seconds {
             let from = seconds(from.saturating_sub(self.start));

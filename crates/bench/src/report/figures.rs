@@ -80,8 +80,8 @@ impl Figures {
             until,
             offered_per_second: publish.count as f64 / length,
             acknowledged_per_second,
-            // A message that never completed is in no histogram, so an unverified run cannot pass.
-            gate_held: fast && report.verify().is_ok(),
+            // A message that never completed is in no histogram, so a run with any cannot pass.
+            gate_held: fast && report.counts.shed == 0 && report.verify().is_ok(),
             servers: costs(seconds, length, acknowledged_per_second),
             own_cores: per_second(|second| second.own_cpu_us) / 1e6,
             busiest_thread,

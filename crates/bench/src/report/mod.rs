@@ -2,6 +2,7 @@
 //! threads of a process and the processes of a fleet.
 
 mod figures;
+mod queries;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -49,6 +50,8 @@ pub struct Counts {
     /// First deliveries, over all subscriptions.
     pub delivered: u64,
     pub read_back: u64,
+    /// Never sent, because too many were pending.
+    pub shed: u64,
     pub resent: u64,
     pub redelivered: u64,
     /// How often a producer or a consumer lost its broker.
@@ -123,7 +126,8 @@ impl Report {
         Ok(())
     }
 
-    fn verify(&self) -> Result<()> {
+    /// Fails if a promise was broken, or if the run was not finished.
+    pub fn verify(&self) -> Result<()> {
         match (self.violations.count(), &self.gave_up) {
             (0, None) if self.counts.acknowledged == 0 => {
                 bail!("nothing was published, so nothing was checked")
@@ -145,6 +149,7 @@ impl Counts {
         self.acknowledged += other.acknowledged;
         self.delivered += other.delivered;
         self.read_back += other.read_back;
+        self.shed += other.shed;
         self.resent += other.resent;
         self.redelivered += other.redelivered;
         self.detachments += other.detachments;

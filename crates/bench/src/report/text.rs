@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::Report;
 use super::figures::{Figures, Percentiles};
-use crate::measure::{Latencies, Second, Stall};
+use crate::measure::{Second, Stall};
 
 pub fn progress(index: usize, second: &Second) -> String {
     let (publish, delivery) = (&second.tally.publish, &second.tally.delivery);
@@ -92,18 +92,18 @@ impl Summary<'_> {
             }
         }
         for (name, catch_up) in &report.catch_ups {
-            let mut publish = Latencies::default();
-            let during = report.seconds(catch_up.from, catch_up.from + catch_up.seconds.ceil() as u64);
-            during.iter().for_each(|second| publish.merge(&second.tally.publish));
             let (megabytes, seconds) = (catch_up.payload_bytes as f64 / 1e6, catch_up.seconds);
             writeln!(
                 out,
                 "Catch-up     {name} read {megabytes:.1} MB in {seconds:.1} s, {:.1} MB/s; publish p99 meanwhile {:.2} ms",
                 megabytes / seconds,
-                publish.percentile_ms(99.0)
+                report.publish_p99_ms(catch_up.span())
             )?;
         }
         let counts = &report.counts;
+        if counts.shed > 0 {
+            writeln!(out, "Shed         {} messages were never sent", Count(counts.shed))?;
+        }
         if counts.detachments > 0 {
             let [detachments, resent, redelivered] =
                 [counts.detachments, counts.resent, counts.redelivered].map(Count);

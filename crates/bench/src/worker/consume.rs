@@ -163,7 +163,7 @@ impl Worker<'_> {
                 .iter()
                 .for_each(|&due| self.recorder.delivered(topic.check.name(), previous, due, self.now));
         } else {
-            self.recorder.caught_up_on(spec, sound.payload_bytes, sound.dues[0], self.now);
+            self.recorder.caught_up_on(spec, sound.payload_bytes, &sound.dues, self.now);
         }
     }
 

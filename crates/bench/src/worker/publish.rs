@@ -34,6 +34,7 @@ pub struct Producer {
     pending: VecDeque<Pending>,
     /// Every lower sequence number has been written to a socket.
     written: u64,
+    attached_at: Nanos,
 }
 
 /// Enough to make the entry again.
@@ -71,6 +72,7 @@ impl Worker<'_> {
                     open: None,
                     pending,
                     written: 0,
+                    attached_at: 0,
                 });
             }
         }
@@ -82,16 +84,23 @@ impl Worker<'_> {
     }
 
     fn next_due(&self) -> Option<Nanos> {
-        let has_room = self.pending < self.shared.per_thread(self.shared.workload.max_pending.get());
-        has_room.then_some(self.start? + self.schedule.peek()?)
+        (self.has_room() || self.shared.workload.shed).then_some(self.start? + self.schedule.peek()?)
+    }
+
+    fn has_room(&self) -> bool {
+        self.pending < self.shared.per_thread(self.shared.workload.max_pending.get())
     }
 
     pub(super) fn publish_due(&mut self) {
         let now = self.shared.clock.now();
         while let Some(due) = self.next_due().filter(|&due| due <= now && self.taken.len() < SENDS_PER_TURN) {
             let producer = self.schedule.pop();
-            self.publish(producer, due, self.shared.workload.message_bytes);
-            self.taken.push(due);
+            if self.has_room() {
+                self.publish(producer, due, self.shared.workload.message_bytes);
+                self.taken.push(due);
+            } else {
+                self.recorder.report.counts.shed += 1;
+            }
         }
         while let Some(&(_, handle, sequence)) =
             self.open_batches.front().filter(|(deadline, ..)| *deadline <= now)
@@ -176,7 +185,8 @@ impl Worker<'_> {
         handle: Handle,
         last_sequence_id: Option<u64>,
     ) -> Result<()> {
-        let producer = &self.producers[handle];
+        let producer = &mut self.producers[handle];
+        producer.attached_at = self.now;
         ensure!(
             last_sequence_id.is_none() || self.start.is_some() || producer.written > 0,
             "{} holds messages of an earlier run; choose another --topic-prefix",
@@ -211,6 +221,7 @@ impl Worker<'_> {
         report.counts.acknowledged += dues.len() as u64;
         for &due in &dues {
             self.recorder.published(topic.check.name(), topic.last_receipt, due, self.now);
+            self.recorder.published_through(producer.attached_at, due, self.now);
         }
         self.pending -= dues.len();
         (topic.last_receipt, self.last_progress) = (self.now, self.now);

@@ -1,6 +1,6 @@
 //! `ledgerline cluster`: a whole cluster, described by the manifest in one directory.
 
-mod daemon;
+pub(crate) mod daemon;
 mod down;
 mod init;
 mod layout;

@@ -162,6 +162,7 @@ impl Lane {
         tracing::info!(%shard, %epoch, %generation, reason = ?holding.reason, ?took, "serving a shard");
         self.counters.takeovers += 1;
         self.counters.takeover_time += took;
+        self.counters.last_takeover = self.env.now.wall;
         holding.phase = Phase::Serving(open);
         let held = std::mem::take(&mut holding.held);
         self.holdings[shard.0 as usize] = Some(holding);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::{GenerationId, ShardId};
+use ledger::{GenerationId, ShardId, WallTime};
 
 use super::Lane;
 use crate::topics::TopicStats;
@@ -34,6 +34,8 @@ pub struct Counters {
     pub takeovers: u64,
     /// From the claim until the shard was ready, summed.
     pub takeover_time: Duration,
+    /// When the latest of them became ready.
+    pub last_takeover: WallTime,
     pub shards_lost: u64,
     pub rolls: u64,
 }

@@ -87,6 +87,8 @@ pub struct TopicStats {
     pub cache_hits: u64,
     /// Entries delivered after a read from storage.
     pub cache_misses: u64,
+    /// Those of them that were published less than a second before: the cache is too small.
+    pub fresh_misses: u64,
     pub acks: u64,
     pub state_bytes: u64,
     pub snapshots: u64,

@@ -219,7 +219,14 @@ impl Subscription {
         let stats = &mut round.cx.shared.stats;
         stats.delivered_messages += u64::from(messages);
         stats.delivered_bytes += entry.body.bytes.len() as u64;
-        *if round.tail.get(offset).is_some() { &mut stats.cache_hits } else { &mut stats.cache_misses } += 1;
+        if round.tail.get(offset).is_some() {
+            stats.cache_hits += 1;
+        } else {
+            let is_fresh =
+                |metadata: pulsar_wire::Metadata| round.cx.now.wall.0.abs_diff(metadata.publish_time) < 1000;
+            stats.cache_misses += 1;
+            stats.fresh_misses += u64::from(entry.body.metadata().is_ok_and(is_fresh));
+        }
     }
 
     /// Asks to be woken when permits that are needed become usable.

@@ -1,0 +1,148 @@
+//! A storage node fails, or its disk has more to do than take writes.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+
+use super::{BRIEF_STALL_SECONDS, broker_memory, stall, with_basics};
+use crate::cluster::manifest::Role;
+use crate::drill::Stage;
+use crate::drill::cluster::Cluster;
+use crate::drill::load::{Load, MESSAGE_BYTES, Traffic};
+use crate::drill::score::Figure;
+
+const VICTIM: &str = "storage-1";
+const TROUBLE_SECONDS: f64 = 10.0;
+/// Backlogs are written in larger messages, only so that they are written sooner.
+const BACKLOG_MESSAGE_BYTES: u64 = 4000;
+
+const REPAIR_BACKLOG_MB: u64 = 2000;
+/// Ledgerline's counter, and BookKeeper's.
+const REPAIRED_BYTES: [&str; 2] = ["ledgerline_storage_pulled_bytes_total", "NUM_BYTES_WRITTEN_sum"];
+
+pub fn trouble(stage: &Stage<'_>, cause: fn(&mut Cluster, &Load) -> Result<()>) -> Result<Vec<Figure>> {
+    let (mut cluster, traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, 20));
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(0.0);
+    cause(&mut cluster, &load)?;
+    let report = load.finish()?;
+    let meanwhile = Figure::shown("publish p99 meanwhile, ms", report.publish_p99_ms(traffic.after(0..10)));
+    let figures = [stall(&report, BRIEF_STALL_SECONDS), meanwhile, broker_memory(&report)];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+pub fn crash(cluster: &mut Cluster, load: &Load) -> Result<()> {
+    cluster.kill(VICTIM)?;
+    load.await_event(TROUBLE_SECONDS);
+    cluster.start(VICTIM)
+}
+
+pub fn freeze(cluster: &mut Cluster, load: &Load) -> Result<()> {
+    cluster.freeze(VICTIM)?;
+    load.await_event(TROUBLE_SECONDS);
+    cluster.thaw(VICTIM)
+}
+
+/// Slow enough to break the limit if anyone waits for it, yet never silent for long.
+pub fn slow(cluster: &mut Cluster, load: &Load) -> Result<()> {
+    while load.since_event() < TROUBLE_SECONDS {
+        cluster.freeze(VICTIM)?;
+        sleep(Duration::from_millis(380));
+        cluster.thaw(VICTIM)?;
+        sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+pub fn catch_up(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    let (mut cluster, mut traffic) = (Cluster::lay_out(stage, 3, 5)?, Traffic::lasting(stage, 40));
+    let (nodes, memory_mb) = (cluster.names(Role::Storage), stage.args.storage_memory);
+    if !stage.args.unconfined {
+        nodes.iter().try_for_each(|name| cluster.limit_memory(name, memory_mb * 1_000_000))?;
+    }
+    cluster.start_all_but(&[])?;
+    traffic.options = format!(
+        "--backlog-mb {} --backlog-message-bytes {BACKLOG_MESSAGE_BYTES} --subscription routing:key-shared \
+         --subscription alerting:shared --subscription billing:failover:receipts:start={}",
+        3 * nodes.len() as u64 * memory_mb,
+        traffic.event
+    );
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(-0.3);
+    let before = cluster.metrics(Role::Broker);
+    let report = load.finish()?;
+
+    let catch_up = report.catch_ups.get("billing").context("nothing was read")?;
+    let span = catch_up.span().start..catch_up.span().end.min(traffic.end);
+    let live_bytes = (stage.args.rate * MESSAGE_BYTES) as f64;
+    let misses =
+        cluster.metrics(Role::Broker).growth(&before, "ledgerline_broker_tail_cache_fresh_misses_total");
+    let live_deliveries = 2.0 * report.receipts_per_second(span.clone()) * span.clone().count() as f64;
+    let quiet = report.publish_p99_ms(traffic.quiet());
+    let figures = [
+        // So every delivery to a live subscription is of a fresh message.
+        stall(&report, 1.0),
+        Figure::shown("backlog read, MB", catch_up.payload_bytes as f64 / 1e6),
+        Figure::at_least(
+            "at MB/s",
+            catch_up.payload_bytes as f64 / 1e6 / catch_up.seconds,
+            2.0 * live_bytes / 1e6,
+        ),
+        Figure::near_quiet("publish p99 meanwhile, ms", report.publish_p99_ms(span), quiet, 1.2),
+        Figure::at_least(
+            "live deliveries from the cache, %",
+            misses.map(|misses| 100.0 * (1.0 - misses / live_deliveries)),
+            99.0,
+        ),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+/// The run ends with a second node and every broker killed, and then reads everything back from disk.
+pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    const WATCHED_SECONDS: u64 = 110;
+    let (mut cluster, mut traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, WATCHED_SECONDS + 15));
+    traffic.options = format!(
+        "--backlog-mb {REPAIR_BACKLOG_MB} --backlog-message-bytes {BACKLOG_MESSAGE_BYTES} --read-back"
+    );
+    let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(0.0);
+    cluster.kill(VICTIM)?;
+    let repair = watch_repair(&cluster, &load, WATCHED_SECONDS);
+    let whole = cluster.has_all_copies()?;
+    cluster.kill("storage-2")?;
+    for broker in cluster.names(Role::Broker) {
+        cluster.kill(&broker)?;
+        cluster.start(&broker)?;
+    }
+    let report = load.finish()?;
+
+    let (from, until, bytes) = repair.unwrap_or((0, WATCHED_SECONDS, 0.0));
+    let survivors = cluster.names(Role::Storage).len() as f64 - 1.0;
+    let (meanwhile, quiet) =
+        (report.publish_p99_ms(traffic.after(from..until)), report.publish_p99_ms(traffic.quiet()));
+    let figures = [
+        Figure::shown("repair began after, s", from as f64),
+        Figure::shown("and copied, MB", bytes / 1e6),
+        Figure::at_least("at MB/s for each survivor", bytes / 1e6 / (until - from) as f64 / survivors, 21.0),
+        Figure::near_quiet("publish p99 meanwhile, ms", meanwhile, quiet, 1.5),
+        Figure::at_least("three intact copies of all afterwards", whole.map(f64::from), 1.0),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+/// The seconds after the event in which all but the first and last hundredth was copied, and how many bytes that is.
+fn watch_repair(cluster: &Cluster, load: &Load, seconds: u64) -> Option<(u64, u64, f64)> {
+    let before = cluster.metrics(Role::Storage);
+    let copied_by = |second| {
+        load.await_event(second as f64);
+        let now = cluster.metrics(Role::Storage);
+        REPAIRED_BYTES.iter().find_map(|series| now.growth(&before, series)).unwrap_or(0.0)
+    };
+    let copied: Vec<f64> = (0..=seconds).map(copied_by).collect();
+    let total = copied.iter().copied().reduce(f64::max).filter(|&total| total > 0.0)?;
+    let from = copied.iter().position(|&bytes| bytes > 0.01 * total)?.saturating_sub(1);
+    let until = copied.iter().position(|&bytes| bytes >= 0.99 * total)?.max(from + 1);
+    Some((from as u64, until as u64, copied[until] - copied[from]))
+}
