@@ -49,15 +49,23 @@ pub fn over_the_wire(frame: &Frame, mangler: Option<&mut Choices>) -> Option<Fra
     Some(frame)
 }
 
+/// The node that supplies real replies is not under test here, so its memory is not counted.
 pub fn storage_frames(choices: &mut Choices) {
-    let mut storage = Storage::welcoming();
-    for _ in 0..16 {
-        let request: Request = node::request(choices, storage.incarnation());
-        mangled(&request, choices);
-        for reply in storage.ask(request) {
-            mangled(&reply, choices);
-        }
-    }
+    let (mut requests, mut replies): (Vec<Request>, Vec<_>) = Default::default();
+    allocation_counter::opt_out(|| {
+        let mut storage = Storage::welcoming();
+        requests = choices.list(16, |choices| node::request(choices, storage.incarnation()));
+        replies = requests.iter().flat_map(|request| storage.ask(request.clone())).collect();
+        requests.retain(is_small);
+        replies.retain(is_small);
+    });
+    requests.iter().for_each(|request| drop(mangled(request, choices)));
+    replies.iter().for_each(|reply| drop(mangled(reply, choices)));
+}
+
+/// Whether a few honest copies of the message are well within the decoders' cap.
+fn is_small(message: &impl Serialize) -> bool {
+    postcard::to_stdvec(message).is_ok_and(|bytes| bytes.len() <= 16 << 10)
 }
 
 /// The message that is left, if any, once its frame has been mangled and given a good checksum.

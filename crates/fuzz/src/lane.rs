@@ -11,12 +11,17 @@ use crate::decoders::over_the_wire;
 use crate::rig::Rig;
 
 const CLIENTS: usize = 2;
+/// Each owner leaves a generation on the disk, which is in memory and so counts towards the cap.
+const OWNERS_MAX: usize = 12;
 
 /// Whatever clients have done, a bystander on another topic is served, and so it is by the next owner,
 /// which has to load what they left in the state ledger.
 pub fn client_commands(choices: &mut Choices) {
     let mut rig = Rig::new(tuning(choices));
-    while choices.are_left() {
+    for _ in 0..OWNERS_MAX {
+        if !choices.are_left() {
+            return;
+        }
         harass(&mut rig, choices);
         serve_a_bystander(&mut rig);
         rig.restart_broker();
@@ -28,7 +33,10 @@ pub fn client_commands(choices: &mut Choices) {
 /// The shard may stay closed. If it opens, it must stand up to clients.
 pub fn state_ledger(choices: &mut Choices) {
     let mut rig = Rig::new(tuning(choices));
-    while choices.are_left() {
+    for _ in 0..OWNERS_MAX {
+        if !choices.are_left() {
+            return;
+        }
         harass(&mut rig, choices);
         rig.tick(None);
         // A load that fails writes nothing, so the next one starts from the same entries.

@@ -14,6 +14,8 @@ pub const CLUSTER: ClusterId = ClusterId(1);
 pub const NAME: &str = "storage";
 const CALLER: ConnectionId = ConnectionId(0);
 const BYSTANDER: ShardId = ShardId(0x5eed_5eed);
+/// The disk is in memory, and so counts towards the cap.
+const DISK_BYTES_MAX: usize = 512 << 10;
 /// More outputs than this after one request mean that the node is spinning.
 const OUTPUTS_MAX: usize = 100_000;
 
@@ -114,7 +116,7 @@ pub fn storage_requests(choices: &mut Choices) {
     let (key, ledger) = (Key { shard: BYSTANDER, generation: GenerationId(1) }, LedgerId(1));
     let entry = |id| Entry { ledger, id, payload: Payload::new(format!("bystander {id}")) };
     storage.append(key, vec![entry(0)], Vec::new());
-    while choices.are_left() {
+    while choices.are_left() && storage.disk.files().values().map(Vec::len).sum::<usize>() < DISK_BYTES_MAX {
         storage.stir(choices);
         if choices.one_in(64) {
             storage = storage.restart().expect("a node starts on what it wrote");

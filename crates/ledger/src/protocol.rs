@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -246,5 +247,33 @@ pub fn decode<M: DeserializeOwned>(buffer: &[u8]) -> Result<Option<(M, usize)>, 
     if crc32c::crc32c(body) != u32::from_le_bytes([c0, c1, c2, c3]) {
         return Err(FrameError::Checksum);
     }
-    Ok(Some((postcard::from_bytes(body)?, HEADER_BYTES + length)))
+    let message = M::deserialize(&mut postcard::Deserializer::from_flavor(Wary(Slice::new(body))))?;
+    Ok(Some((message, HEADER_BYTES + length)))
+}
+
+/// A frame's body, whose word is not taken for a long list's length: room is made as the items arrive.
+struct Wary<'a>(Slice<'a>);
+
+impl<'a> Flavor<'a> for Wary<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.0.pop()
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.0.try_take_n(count)
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        self.0.size_hint().map(|bytes_left| bytes_left.min(512))
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.0.finalize()
+    }
 }

@@ -48,7 +48,6 @@ impl Shape {
         shape("five-copies", [5, 5, 3], "#####", &[(1, 0)]),
         shape("four-seats", [4, 3, 2], "####", &[(1, EDGE), (1, EDGE + 1)]),
         shape("four-of-five-seats-two-ledgers", [5, 3, 2], "####", &[(1, 0), (3, 0)]),
-        shape("three-entries", [3, 3, 2], "###", &[(1, 0), (2, 0), (1, 1)]),
     ];
 
     pub fn named(name: &str) -> Option<Self> {

@@ -6,6 +6,9 @@ use std::io;
 
 use crate::{Access, Disk};
 
+/// A gap in a file costs a real disk nothing, but here it would take memory.
+const GAP_BYTES_MAX: u64 = 256 << 10;
+
 /// A clone is a backup, to which a test can later roll the node back.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk(RefCell<BTreeMap<String, Vec<u8>>>);
@@ -31,6 +34,9 @@ impl Disk for MemoryDisk {
     fn write(&self, name: &str, offset: u64, bytes: &[u8], _: Access) -> io::Result<()> {
         let mut files = self.files();
         let file = files.entry(name.into()).or_default();
+        if offset > file.len() as u64 + GAP_BYTES_MAX {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let place = offset as usize..offset as usize + bytes.len();
         file.resize(file.len().max(place.end), 0);
         file[place].copy_from_slice(bytes);

@@ -83,6 +83,11 @@ fn payload_checksum(body: &Body) -> u32 {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameId(u64);
 
+impl NameId {
+    /// Ids count up from zero and never get this far, so they never run out.
+    pub const LIMIT: Self = Self(1 << 63);
+}
+
 /// A producer name that has attached to the topic at some time.
 #[derive(Debug)]
 pub struct Name {

@@ -91,7 +91,10 @@ impl Record {
         match self {
             Self::Trimmed(start) => topic.chain.trim(start),
             Self::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
-            Self::Named(id, text) if id >= topic.names.next_id() && topic.names.find(&text).is_none() => {
+            Self::Named(id, text)
+                if (topic.names.next_id()..NameId::LIMIT).contains(&id)
+                    && topic.names.find(&text).is_none() =>
+            {
                 topic.names.add(id, text, now)
             }
             Self::Forgotten(id) => drop(topic.names.remove(id)?),
@@ -101,7 +104,7 @@ impl Record {
                     topic.names.get_mut(id)?.stored = mark;
                 }
             }
-            Self::Subscribed(id, name) if id >= topic.next_subscription => {
+            Self::Subscribed(id, name) if (topic.next_subscription..SubscriptionId::LIMIT).contains(&id) => {
                 topic.add_subscription(Subscription::new(id, name, true));
             }
             Self::Acked(id, acks) => topic.subscription(id)?.cursor.apply(acks),

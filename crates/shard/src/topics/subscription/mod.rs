@@ -28,6 +28,9 @@ use super::{Route, Serial};
 pub struct SubscriptionId(u64);
 
 impl SubscriptionId {
+    /// Ids count up from zero and never get this far, so they never run out.
+    pub const LIMIT: Self = Self(1 << 63);
+
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

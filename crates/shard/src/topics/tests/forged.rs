@@ -7,17 +7,27 @@ use pulsar_wire::TopicName;
 use super::rig::Rig;
 use crate::topics::chain::Start;
 use crate::topics::state::Record;
+use crate::topics::subscription::SubscriptionId;
 
-#[test]
-fn a_topic_that_starts_after_the_open_generation_keeps_its_shard_closed() {
+fn keeps_its_shard_closed(record: Record) {
     // The version, and the header of a snapshot in one entry.
     let mut entry = vec![1, 1, 0, 1, 1];
     Record::Created(TopicName::parse("t").unwrap()).write(LedgerId(1), &mut entry);
-    Record::Trimmed(Start { generation: GenerationId(99), offset: 0 }).write(LedgerId(1), &mut entry);
+    record.write(LedgerId(1), &mut entry);
 
     let mut rig = Rig::new();
     rig.log.append(LedgerId::STATE, Payload::new(entry));
     rig.claim(|_| true);
     rig.settle();
     assert!(rig.topics.alerts().next().unwrap().contains("does not account for what ledger 1 holds"));
+}
+
+#[test]
+fn a_topic_that_starts_after_the_open_generation_keeps_its_shard_closed() {
+    keeps_its_shard_closed(Record::Trimmed(Start { generation: GenerationId(99), offset: 0 }));
+}
+
+#[test]
+fn a_subscription_id_that_could_run_out_keeps_its_shard_closed() {
+    keeps_its_shard_closed(Record::Subscribed(SubscriptionId::LIMIT, "s".into()));
 }
