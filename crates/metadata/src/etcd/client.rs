@@ -1,6 +1,7 @@
 //! A handle on one cluster's metadata in etcd.
 //!
-//! Nothing waits for a batch to fill: a batch is whatever queued up while earlier ones were in flight.
+//! A lone request leaves at once. Those that follow closely on it gather for a moment, so that a takeover
+//! of hundreds of shards, whose replies trickle in, costs a few transactions and not one for each reply.
 //! A write is sent once, because only its author knows what a second try would mean.
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use crate::{Error, Fatal, cluster, key, seats};
 /// Of reads, and again of writes. When it is full, callers wait.
 const QUEUE_MAX: usize = 4096;
 const BATCHES_IN_FLIGHT: usize = 2;
+const BATCH_SPACING: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 
@@ -148,6 +150,7 @@ async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answe
             drop(permit);
         });
         if next.is_none() {
+            tokio::time::sleep(BATCH_SPACING).await;
             next = queue.recv().await;
         }
     }

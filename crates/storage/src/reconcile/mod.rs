@@ -21,6 +21,8 @@ use crate::hub::Hub;
 use crate::{Chores, Config, Error, Server};
 
 const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// A takeover brings news of many generations, and none of it is urgent. Asked together, they share transactions.
+const GATHER_QUESTIONS: Duration = Duration::from_millis(50);
 /// A disk that finishes no chore for so long, beyond the time between two sweeps, has hung.
 const HUNG_AFTER: Duration = Duration::from_secs(120);
 
@@ -43,6 +45,8 @@ struct Driver {
     shared: Arc<Reconciling>,
     name: NodeName,
     etcd: metadata::Client,
+    /// When the questions that are gathering will leave.
+    next_questions: Instant,
     links: BTreeMap<NodeName, Link>,
     inputs: mpsc::UnboundedSender<Input>,
 }
@@ -66,6 +70,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconcile),
         shared: shared.clone(),
         etcd: etcd.clone(),
+        next_questions: Instant::now(),
         links: BTreeMap::new(),
         inputs,
     };
@@ -104,7 +109,15 @@ impl Driver {
         match output {
             Output::Ask(question) => {
                 let (etcd, name) = (self.etcd.clone(), self.name.clone());
-                self.feed_back(async move { Input::Answer(etcd.answer(&name, question).await) });
+                let now = Instant::now();
+                if self.next_questions < now {
+                    self.next_questions = now + GATHER_QUESTIONS;
+                }
+                let due = self.next_questions;
+                self.feed_back(async move {
+                    tokio::time::sleep_until(due.into()).await;
+                    Input::Answer(etcd.answer(&name, question).await)
+                });
             }
             Output::Chore(chore) => {
                 let shared = self.shared.clone();

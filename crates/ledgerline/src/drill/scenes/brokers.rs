@@ -19,8 +19,12 @@ pub fn crash(stage: &Stage<'_>, topics_per_broker: u64, takeover_limit: f64) -> 
     let mut cluster = Cluster::up(stage)?;
     let traffic = Traffic { topics: 3 * topics_per_broker, ..Traffic::lasting(stage, 25) };
     let load = Load::start(stage, &cluster, &traffic)?;
+    load.await_event(-2.5);
+    let earlier = cluster.metrics(Role::Meta);
     load.await_event(-0.3);
     let (brokers, etcd) = (cluster.metrics(Role::Broker), cluster.metrics(Role::Meta));
+    // Over as long as the takeover is watched: leases, probes of watches and reports of load.
+    let usual = etcd.growth(&earlier, ETCD_TRANSACTIONS).unwrap_or(0.0);
     load.await_event(0.0);
     let killed = cluster.kill(VICTIM)?;
     // Before the balancer can have added moves of its own.
@@ -45,7 +49,7 @@ pub fn crash(stage: &Stage<'_>, topics_per_broker: u64, takeover_limit: f64) -> 
         ),
         Figure::at_most(
             "etcd transactions for 10 topics",
-            transactions.zip(moved).map(|(count, moved)| 10.0 * count / moved),
+            transactions.zip(moved).map(|(count, moved)| 10.0 * (count - usual) / moved),
             1.0,
         ),
         Figure::at_most("others' p99 in the next 2 s, ms", others, 2.0 * quiet),
