@@ -1,0 +1,57 @@
+# etcd as the metadata store
+
+## The problem
+
+Shards need compare-and-swap, linearizable reads and watches from something small, replicated and trusted. It is not on the path of
+a message, but it is on the path of every takeover.
+
+## Which store
+
+| Option | Verdict |
+|---|---|
+| **etcd** | Chosen. 14,600 transactions a second on our machine is ample once work is grouped, and it is packaged everywhere. |
+| ZooKeeper, Oxia, our own Raft | Not built. |
+
+Its trap: with the leader down, an emptied or rolled-back member and a lagging one formed a quorum, and lost 100 of 200 acknowledged
+keys. See `etcd-members.md`.
+
+## One meaning, two stores
+
+Each request is written once, as an `async fn` over a trait with one method, `transact`. etcd implements it, and so does a `BTreeMap`
+whose futures are always ready; the simulator uses that one. One contract test runs on both, and compares what their watches saw.
+Explicit state machines for the requests of several steps (trim, registration) were considered, and would have hidden three-line loops.
+
+## Sharing transactions
+
+A batch is whatever queued up while two others were in flight, so nothing waits on a timer. Each swap is a nested transaction with its
+own guard. **350 closes take 4 transactions and 41 ms, and reading the 350 shards' closed generations 9 ms more** (three members,
+development build, busy machine). What etcd made us learn:
+
+- The limit of 128 operations counts a transaction's own plus those of its largest child.
+- All nested guards are judged before any operation runs. So two swaps of one key never share a batch: both would pass.
+- A transaction with a child always goes through the log. Reads are therefore kept flat, and in a queue of their own.
+- A put under an expired lease fails its whole transaction. Leased puts never travel with swaps.
+
+## Metadata that is empty, foreign or has gone backwards
+
+To check a reply is too late, because the write has landed. So every batch is guarded by the cluster's settings, and by a *clock* key
+that every write touches, which must be at least as new as this process has ever seen it. A process that has just started has seen
+nothing; there the storage nodes stand in, since they hold generations that old metadata has never opened, and they drop nothing until
+they have checked all that they hold. **Not noticed:** a rollback, while every node was down, to a moment since which no generation that
+holds data was opened.
+
+## Failover
+
+One member is used at a time, with `require-leader` and a 750 ms timeout that doubles while nobody answers. A write is never sent twice
+by the client: a swap that applied and was then overtaken would come back as "lost". Measured from the fault to a write that is seen on
+the watch: **0.77 to 0.80 s**, for a killed and for a frozen member, in six runs.
+
+## Watches
+
+A broken watch starts from a fresh snapshot, always. Resuming from a revision (not built) saves little, since brokers watch about 1,200
+small records, and needs this same path anyway for a compacted history. etcd compacts every minute.
+
+## The client crate
+
+`etcd-client` needs `protoc` to build. Asking for an installed one would break a plain `cargo build`, and our own gRPC messages would be
+a client to maintain. A ten-line script runs the one that `protoc-bin-vendored` downloads.

@@ -1,0 +1,43 @@
+# Reconciling and repair without a master
+
+## The problem
+
+Closed generations lose copies in six ways: a hole left by a slow seat, an empty seat, an old disk, an emptied one, rot, and a node that
+never returns. They must also leave a draining node, and go when they are trimmed. The first design gave all of it to one loop on each
+storage node, and had an elected balancer assign the repairs.
+
+## Who plans
+
+| Option | Verdict |
+|---|---|
+| An elected balancer | Not built. It must read all of a lost node's records, and needs an election and a hand-over of its own. |
+| Every node reads the lost node's index and takes what hashes to it | Not built. 80 nodes read 2,800 records each, and an empty seat is in nobody's index. |
+| **Each generation's first running holder** | Chosen. It has the record already. If it dies, the next holder is the first. |
+
+The plan is a field of the generation's record, changed by compare-and-swap. The target pulls the seat's share, surveys its own disk, and
+only then swaps itself in; the old holder sees that and drops its copy. A wrong or doubled plan costs a needless copy and nothing else.
+Targets are drawn at random, by free space, among the nodes on the least shared rack. Each target pulls first what has the fewest copies.
+
+## Who is silent
+
+Pings between the holders of a generation (not built) come to every pair of nodes. Instead each storage node keeps a lease in etcd, which
+it renews only while its disk finishes chores. Repair starts 60 s after the lease has ended, and is called off if the node returns. A node
+that reaches etcd but no broker is not noticed; an operator drains it.
+
+## When nothing is wrong
+
+A generation that closes costs each holder one read of etcd and a look at its own index. Every 20 s a node lists its files, and reads the
+records of those that no closed generation explains, which are mostly the open ones. Storage nodes have no connections to each other.
+The scrub reads 16 MiB/s, once a week.
+
+## Extra holders
+
+A recovery's substitute may go once every seat is complete. To ask the seats would need a new message, and its answer would age. Instead
+each seat's holder vouches in the record, and the last one to do so takes the extra holders out.
+
+## The drop rule
+
+A node drops a generation only after one linearizable read, guarded by its cluster's settings, shows a later open generation and no record
+that names the node. Two additions came from thinking it through. Work on one generation is serial, or a drop that was decided before the
+node became a target could run after the survey on which it took the seat. And nothing is dropped after a start until etcd has shown that
+it knows every generation on the disk, or metadata from a backup could disown what repair has moved there since.
