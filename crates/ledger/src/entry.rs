@@ -1,6 +1,8 @@
 //! What ledgers hold.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,15 @@ impl Payload {
         Self { crc: crc32c::crc32c(&bytes), bytes }
     }
 
+    /// Stands in for an entry that an operator has given up. No real entry is empty.
+    pub fn lost() -> Self {
+        Self::new(Bytes::new())
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
     pub fn is_intact(&self) -> bool {
         crc32c::crc32c(&self.bytes) == self.crc
     }
@@ -40,6 +51,9 @@ pub struct Entry {
     pub id: EntryId,
     pub payload: Payload,
 }
+
+/// Some entries of a generation: for each ledger, sorted ranges that do not overlap.
+pub type Ranges = BTreeMap<LedgerId, Vec<Range<EntryId>>>;
 
 /// A prefix of a ledger: what is confirmed so far (its *mark*), or all of it once closed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

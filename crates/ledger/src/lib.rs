@@ -17,7 +17,7 @@ mod replication;
 mod time;
 pub mod witness;
 
-pub use entry::{Entry, Extent, Payload, Position};
+pub use entry::{Entry, Extent, Payload, Position, Ranges};
 pub use id::{
     ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, ShardId,
     SwapId,

@@ -40,18 +40,33 @@ pub trait Log {
 
     /// Asks for the open generation to be closed soon, so that its ledgers can be trimmed.
     fn request_roll(&mut self);
+
+    /// Asks an operator for leave to give something up, until a [`LogEvent::LossAccepted`].
+    fn plead(&mut self, gives_up: String);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogEvent {
     /// An entry is confirmed. So is every earlier ticket.
-    Confirmed { ticket: Ticket, ledger: LedgerId, position: Position, payload: Payload },
+    Confirmed {
+        ticket: Ticket,
+        ledger: LedgerId,
+        position: Position,
+        payload: Payload,
+    },
     /// A barrier that had a ticket to itself has passed. So has every earlier ticket.
     Passed(Ticket),
-    /// At least the first entry of the span, all intact.
-    Read { id: ReadId, payloads: Vec<Payload> },
+    /// At least the first entry of the span, all intact, unless they are [lost](Payload::is_lost).
+    Read {
+        id: ReadId,
+        payloads: Vec<Payload>,
+    },
     /// Every holder has answered, and none has the span's first entry. The read goes on.
-    Unreadable { id: ReadId, reason: String },
+    Unreadable {
+        id: ReadId,
+        reason: String,
+    },
     /// [`Log::closed`] has a new generation.
     Rolled,
+    LossAccepted,
 }

@@ -34,12 +34,15 @@ pub enum MetaRequest {
     ReadLoads,
     /// Answered with [`MetaReply::Done`]. Replaces the earlier plan.
     PublishMoves(Vec<Move>),
+    /// Answered with [`MetaReply::Accepted`] once an operator has, and until then with [`MetaReply::Done`].
+    Plead(ShardId, Impasse),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MetaReply {
     Unknown,
     Done,
+    Accepted,
     Swapped(Revision),
     Shard(Option<Versioned<ShardRecord>>),
     /// Oldest first.
@@ -65,6 +68,15 @@ pub struct Trim {
     pub epoch: Epoch,
     pub generation: GenerationId,
     pub ledgers: Vec<LedgerId>,
+}
+
+/// More is lost than the cluster promises to survive, and a shard cannot go on without giving it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Impasse {
+    pub epoch: Epoch,
+    /// The one that is open.
+    pub generation: GenerationId,
+    pub gives_up: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

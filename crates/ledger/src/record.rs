@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
-    ClusterId, DiskId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Replication, Revision,
-    SeatSet, ShardId, SwapId, WallTime,
+    ClusterId, DiskId, Epoch, Extent, GenerationId, Incarnation, LedgerId, NodeName, Ranges, Replication,
+    Revision, SeatSet, ShardId, SwapId, WallTime,
 };
 
 /// A record with the revision at which it was last written.
@@ -80,6 +80,8 @@ pub struct ClosedGeneration {
     pub repairs: Vec<Repair>,
     /// While there are extra holders: the seats whose holders have found their own share complete.
     pub vouched: SeatSet,
+    /// Entries that nobody has, and that an operator has given up. Each ledger's ranges are sorted.
+    pub lost: Ranges,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +155,7 @@ impl OpenGeneration {
             ledgers,
             repairs: Vec::new(),
             vouched: SeatSet::EMPTY,
+            lost: Ranges::new(),
         })
     }
 }

@@ -21,11 +21,16 @@ pub const RETENTION: &str = "/ledgerline/live/retention/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const LOADS: &str = "/ledgerline/load/";
+pub const IMPASSES: &str = "/ledgerline/impasse/";
 const CLOSED: &str = "/ledgerline/closed/";
 const SEATS: &str = "/ledgerline/seat/";
 
 pub fn shard(shard: ShardId) -> String {
     format!("{SHARDS}{:010}", shard.0)
+}
+
+pub fn impasse(shard: ShardId) -> String {
+    format!("{IMPASSES}{:010}", shard.0)
 }
 
 pub fn broker(name: &str) -> String {

@@ -9,6 +9,7 @@ mod encoding;
 mod error;
 mod etcd;
 mod feed;
+pub mod impasse;
 mod key;
 pub mod kv;
 pub mod member;
@@ -17,4 +18,4 @@ pub mod seats;
 
 pub use error::{Error, Fatal};
 pub use etcd::{Client, Listing, Membership};
-pub use memory::MemoryStore;
+pub use memory::{MemoryStore, at_once};

@@ -145,7 +145,8 @@ impl State {
     }
 }
 
-fn at_once<T>(request: impl Future<Output = Result<T, Error>>) -> T {
+/// Runs any request of this crate on a [`MemoryStore`].
+pub fn at_once<T>(request: impl Future<Output = Result<T, Error>>) -> T {
     match pin!(request).poll(&mut Context::from_waker(Waker::noop())) {
         Poll::Ready(result) => result.expect("memory answers, and this program wrote the records"),
         Poll::Pending => unreachable!("memory never waits"),

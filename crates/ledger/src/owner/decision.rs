@@ -91,6 +91,12 @@ pub fn decide(replication: Replication, testimonies: &[Testimony]) -> Option<Dec
     (settled || hasty).then(|| walk(testimonies))
 }
 
+/// The decision that an operator may accept when [`decide`] never will: every seat has been heard, and
+/// what none of them has is given up, although it may have been confirmed.
+pub(super) fn decide_despite_loss(testimonies: &[Testimony]) -> Option<Decision> {
+    (!testimonies.contains(&Testimony::Silent)).then(|| walk(testimonies))
+}
+
 /// Whether an entry of this write set that no reply names is absent.
 fn unnamed_is_absent(replication: Replication, write_set: SeatSet, testimonies: &[Testimony]) -> bool {
     let count = |is: fn(&Testimony) -> bool| write_set.iter().filter(|&seat| is(&testimonies[seat])).count();

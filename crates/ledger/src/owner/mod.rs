@@ -9,6 +9,7 @@ mod decision;
 mod env;
 mod nodes;
 mod placement;
+mod plea;
 mod reader;
 mod recovery;
 mod roll;

@@ -1,5 +1,5 @@
 //! Reading confirmed entries. A holder that lacks one, or is slow, only means that the next is asked:
-//! a read never skips, and never gives up.
+//! a read never skips, and gives up only what an operator has.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,13 +10,17 @@ use smallvec::SmallVec;
 use super::{Env, Health};
 use crate::log::LogEvent;
 use crate::protocol::{Class, Read, ReadId, ReadResult, Span};
-use crate::{ClosedGeneration, Epoch, Holder, NodeName, OpenGeneration, Replication, Seat, ShardId, Time};
+use crate::{
+    ClosedGeneration, Epoch, Holder, NodeName, OpenGeneration, Payload, Replication, Seat, ShardId, Time,
+};
 
 /// How long to wait for one holder before asking another as well.
 const HEDGE_TAIL: Duration = Duration::from_millis(100);
 const HEDGE_BACKLOG: Duration = Duration::from_secs(2);
 /// The pause after every holder has been asked in vain.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
+const LOST_PER_READ: u64 = 1024;
 
 type Names = SmallVec<[NodeName; 3]>;
 
@@ -107,8 +111,16 @@ impl Reader {
 
     pub fn flush(&mut self, generations: Generations, env: &mut Env, events: &mut Vec<LogEvent>) {
         while let Some(&(_, id)) = self.schedule.first().filter(|&&(due, _)| due <= env.now.time) {
-            let wait = self.ask_next_holder(id, generations, env, events);
-            self.reschedule(id, env.now.time + wait);
+            match generations.lost_at_start_of(&self.reads[&id].span).min(LOST_PER_READ) {
+                0 => {
+                    let wait = self.ask_next_holder(id, generations, env, events);
+                    self.reschedule(id, env.now.time + wait);
+                }
+                lost => {
+                    self.cancel(id);
+                    events.push(LogEvent::Read { id, payloads: vec![Payload::lost(); lost as usize] });
+                }
+            }
         }
     }
 
@@ -146,7 +158,8 @@ impl Reader {
             let names: Vec<_> = holders.iter().map(|holder| holder.node.as_str()).collect();
             let Span { generation, entries, .. } = &read.span;
             let reason = format!(
-                "entry {generation}:{} is on none of its holders ({})",
+                "entry {generation}:{} is on none of its holders ({}); bring back a disk that \
+                 has it, or see `ledgerline cluster accept-loss`",
                 entries.start,
                 names.join(", ")
             );
@@ -165,6 +178,14 @@ impl Reader {
 }
 
 impl Generations<'_> {
+    /// How many of the span's first entries an operator has given up.
+    fn lost_at_start_of(self, Span { generation, ledger, entries, .. }: &Span) -> u64 {
+        let closed = self.closed.binary_search_by_key(generation, |closed| closed.id).ok();
+        let mut lost = closed.and_then(|index| self.closed[index].lost.get(ledger)).into_iter().flatten();
+        lost.find(|lost| lost.contains(&entries.start))
+            .map_or(0, |lost| lost.end.min(entries.end) - entries.start)
+    }
+
     /// Everyone who should have the span's first entry.
     fn holders(self, span: &Span, replication: Replication) -> SmallVec<[Holder; 4]> {
         let write_set =

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use probe::Bug;
 
+use super::decision::decide_despite_loss;
+use super::plea::Plea;
 use super::{Decision, Env, Testimony, decide, extra_holders};
-use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::meta::{Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copy, Fence, Fenced};
 use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, Time};
 
@@ -26,6 +28,7 @@ pub(super) struct Recovery {
     repeat_at: Time,
     /// Reads that will show whether a seat's disk is lost.
     inquiries: Vec<(MetaId, usize)>,
+    plea: Plea,
     copying: Option<Copying>,
 }
 
@@ -49,6 +52,7 @@ impl Recovery {
             offered: Vec::new(),
             repeat_at: env.now.time + REPEAT_AFTER,
             inquiries: Vec::new(),
+            plea: Plea::default(),
             copying: None,
         }
     }
@@ -65,10 +69,23 @@ impl Recovery {
             }
         }
         if self.copying.is_none() {
-            self.copying =
-                decide(self.replication, &self.testimonies).map(|decision| self.begin_copy(decision, env));
+            let decision = decide(self.replication, &self.testimonies).or_else(|| self.plead(env));
+            self.copying = decision.map(|decision| self.begin_copy(decision, env));
         }
         self.send_copies(env);
+    }
+
+    fn plead(&mut self, env: &mut Env) -> Option<Decision> {
+        let decision = decide_despite_loss(&self.testimonies)?;
+        probe::reached("recovery: only an operator can decide");
+        let Fence { shard, epoch, generation } = self.fence;
+        let lossy: Vec<_> = self.lossy_seats().map(|seat| seat.node.as_str()).collect();
+        let gives_up = format!(
+            "whatever messages, acks and new subscriptions of generation {generation} only {} had. Nobody can \
+             tell how many; their senders were told that they were saved",
+            lossy.join(" and ")
+        );
+        self.plea.is_granted(shard, Impasse { epoch, generation, gives_up }, env).then_some(decision)
     }
 
     pub fn deadline(&self) -> Time {
@@ -124,6 +141,7 @@ impl Recovery {
     }
 
     pub fn on_meta(&mut self, id: MetaId, reply: &MetaReply) {
+        self.plea.on_reply(id, reply);
         let Some(inquiry) = self.inquiries.iter().position(|&(asked, _)| asked == id) else { return };
         let (_, index) = self.inquiries.swap_remove(inquiry);
         if let (MetaReply::Storage(Some(record)), Some(seat)) = (reply, &self.generation.seats[index])

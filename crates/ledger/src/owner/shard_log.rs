@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use probe::Bug;
 
+use super::plea::Plea;
 use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
 use super::writer::Writer;
 use super::{Env, Loss};
 use crate::log::{Log, LogEvent, Ticket};
-use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::meta::{Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Appended, Class, ReadId, ReadResult, Refusal, Span};
 use crate::{
     ClosedGeneration, GenerationId, LedgerId, NodeName, OpenGeneration, Payload, ShardId, ShardRecord, Time,
@@ -24,6 +25,8 @@ pub struct ShardLog {
     roller: Roller,
     reader: Reader,
     trimmer: Trimmer,
+    /// What the topics would have to give up to go on.
+    pleading: Option<(String, Plea)>,
     closed: Vec<ClosedGeneration>,
     /// A read of the closed generations, to learn where repair has moved their seats.
     refresh: Option<MetaId>,
@@ -45,6 +48,7 @@ impl ShardLog {
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
+            pleading: None,
             closed,
             refresh: None,
             waiting: None,
@@ -81,6 +85,13 @@ impl ShardLog {
             self.writer.flush(env);
         }
         self.reader.flush(Generations { open: self.writer.generation(), closed: &self.closed }, env, events);
+        if let Some((gives_up, plea)) = &mut self.pleading {
+            let (epoch, generation) = (self.roller.record().value.epoch, self.writer.generation().id);
+            if plea.is_granted(self.shard, Impasse { epoch, generation, gives_up: gives_up.clone() }, env) {
+                self.pleading = None;
+                events.push(LogEvent::LossAccepted);
+            }
+        }
         if probe::planted(Bug::NoBarrier) {
             self.confirm(events);
         }
@@ -156,12 +167,13 @@ impl ShardLog {
                 self.adopt_holders(fresh);
             }
         } else {
+            self.pleading.iter_mut().for_each(|(_, plea)| plea.on_reply(id, &reply));
             self.trimmer.on_reply(id, &reply, &mut self.closed);
         }
         Ok(())
     }
 
-    /// Only the holders are taken from the reply. It may be older than a roll or a trim made since.
+    /// The ledgers are not taken from the reply. It may be older than a roll or a trim made since.
     fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>) {
         for generation in fresh {
             if let Ok(index) = self.closed.binary_search_by_key(&generation.id, |closed| closed.id) {
@@ -203,5 +215,9 @@ impl Log for ShardLog {
 
     fn request_roll(&mut self) {
         self.roller.request();
+    }
+
+    fn plead(&mut self, gives_up: String) {
+        self.pleading = Some((gives_up, Plea::default()));
     }
 }

@@ -171,7 +171,8 @@ impl Takeover {
             let gone: Vec<_> = recovery.lossy_seats().map(|seat| seat.node.as_str()).collect();
             let gone = gone.join(" and ");
             format!(
-                "confirmed messages of generation {generation} may have been lost with the disks of {gone}"
+                "confirmed messages of generation {generation} may have been lost with the disks of {gone}; \
+                 bring one back, or see `ledgerline cluster accept-loss`"
             )
         } else {
             let silent = silent.join(" or ");

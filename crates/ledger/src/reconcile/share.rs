@@ -1,9 +1,8 @@
 //! Which entries of a closed generation a node should have and does not.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::{ClosedGeneration, EntryId, Holder, LedgerId, Replication, SeatSet};
+use crate::{ClosedGeneration, EntryId, Holder, LedgerId, Ranges, Replication, SeatSet};
 
 /// Missing entries that all have the same write set.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,26 +31,37 @@ impl ClosedGeneration {
     }
 }
 
-/// What belongs to the seats in `share` and is not among the sorted ranges that are `held`.
+/// What belongs to the seats in `share`, and is neither `held` nor given up.
 pub fn gaps<'a>(
     closed: &'a ClosedGeneration,
     replication: Replication,
     share: SeatSet,
-    held: &'a BTreeMap<LedgerId, Vec<Range<EntryId>>>,
+    held: &'a Ranges,
 ) -> impl Iterator<Item = Gap> + 'a {
     let replication = replication.for_seats(closed.seats.len());
     let is_striped = replication.seats() > replication.write_quorum();
     let stripe = if is_striped { Replication::STRIPE_ENTRIES } else { EntryId::MAX };
-    let of_ledger = move |ledger: LedgerId, end: EntryId| {
-        let held = held.get(&ledger).map_or(&[][..], Vec::as_slice);
-        let starts = [0].into_iter().chain(held.iter().map(|range| range.end));
-        let ends = held.iter().map(move |range| range.start.min(end)).chain([end]);
-        let pieces = starts.zip(ends).flat_map(move |(start, end)| {
-            (start / stripe..end.div_ceil(stripe))
-                .map(move |nth| start.max(nth * stripe)..end.min((nth + 1) * stripe))
-        });
-        pieces.filter(|entries| !entries.is_empty()).map(move |entries| Gap { ledger, entries })
-    };
-    let all = closed.ledgers.iter().flat_map(move |(&ledger, extent)| of_ledger(ledger, extent.entries));
-    all.filter(move |gap| !replication.write_set(gap.ledger, gap.entries.start).and(share).is_empty())
+    let whole = closed.ledgers.iter().map(|(&ledger, extent)| Gap { ledger, entries: 0..extent.entries });
+    whole
+        .flat_map(|gap| gap.without(held))
+        .flat_map(|gap| gap.without(&closed.lost))
+        .flat_map(move |gap| gap.cut_every(stripe))
+        .filter(move |gap| !replication.write_set(gap.ledger, gap.entries.start).and(share).is_empty())
+}
+
+impl Gap {
+    fn without(self, ranges: &Ranges) -> impl Iterator<Item = Self> {
+        let Self { ledger, entries: Range { start, end } } = self;
+        let ranges = ranges.get(&ledger).map_or(&[][..], Vec::as_slice);
+        let starts = [start].into_iter().chain(ranges.iter().map(move |range| range.end.max(start)));
+        let ends = ranges.iter().map(move |range| range.start.min(end)).chain([end]);
+        let pieces = starts.zip(ends).filter(|(start, end)| start < end);
+        pieces.map(move |(start, end)| Self { ledger, entries: start..end })
+    }
+
+    fn cut_every(self, stripe: EntryId) -> impl Iterator<Item = Self> {
+        let Self { ledger, entries: Range { start, end } } = self;
+        let piece = move |nth: u64| start.max(nth * stripe)..end.min((nth + 1) * stripe);
+        (start / stripe..end.div_ceil(stripe)).map(move |nth| Self { ledger, entries: piece(nth) })
+    }
 }

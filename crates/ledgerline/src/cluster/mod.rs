@@ -27,6 +27,8 @@ pub enum Command {
     Down(Selection),
     /// Read every closed generation on every holder, and count the intact copies of each entry.
     Verify(admin::Access),
+    /// After more disks were lost than the cluster can survive: give up what is gone, and go on.
+    AcceptLoss(admin::accept_loss::Args),
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -36,6 +38,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Status(selection) => status::run(&selection),
         Command::Down(selection) => down::run(&selection),
         Command::Verify(access) => admin::verify::run(&access),
+        Command::AcceptLoss(args) => admin::accept_loss::run(&args),
     }
 }
 

@@ -96,7 +96,7 @@ impl Lane {
             holdings: (0..settings.shards).map(|_| None).collect(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
-            shared: Shared::new(config.tuning.topics.clone()),
+            shared: Shared::new(config.tuning.topics.clone(), config.settings.shards),
             events: Vec::new(),
             meta_waiters: FxHashMap::default(),
             unconfirmed_bytes: 0,

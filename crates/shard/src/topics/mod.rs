@@ -133,6 +133,7 @@ impl Topics {
             LogEvent::Read { id, payloads } => self.on_read(id, payloads, cx),
             LogEvent::Unreadable { id, reason } => self.on_unreadable(id, &reason),
             LogEvent::Rolled => {}
+            LogEvent::LossAccepted => self.salvage(cx),
         }
     }
 

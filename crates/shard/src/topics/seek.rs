@@ -46,7 +46,10 @@ impl Subscription {
         while start < end {
             let middle = start.midpoint(*end);
             match self.fetcher.get(middle, round.tail) {
-                Some(entry) if entry.summary.published < search.time => *start = middle + 1,
+                // A lost entry has no time. To stop short of it skips nothing.
+                Some(entry) if entry.summary.published < search.time && !entry.is_lost() => {
+                    *start = middle + 1
+                }
                 Some(_) => *end = middle,
                 None => {
                     self.fetcher.request(self.id, middle..middle + 1, round);

@@ -107,6 +107,8 @@ pub struct Shared {
     /// Connections that the lane must close, because their clients cannot be told in any other way.
     pub hang_up: Vec<ClientId>,
     pub(super) tuning: TopicTuning,
+    /// How many the cluster has.
+    pub(super) shards: u32,
     pub(super) stats: TopicStats,
     pub(super) retention: BTreeMap<SmolStr, Retention>,
     /// When each connection was sent a ping that it has not answered yet.
@@ -118,8 +120,9 @@ impl Shared {
     /// The version that pulsar-rs speaks. It neither resends nor understands a broker's close commands.
     const PLAIN_PROTOCOL: i32 = 12;
 
-    pub fn new(tuning: TopicTuning) -> Self {
+    pub fn new(tuning: TopicTuning, shards: u32) -> Self {
         Self {
+            shards,
             detached: Vec::new(),
             hang_up: Vec::new(),
             tuning,

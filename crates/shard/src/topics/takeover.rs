@@ -11,7 +11,7 @@ use super::agenda::Agenda;
 use super::chain::Offset;
 use super::deduplication::Stamp;
 use super::reads::{Read, Reader, Reads};
-use super::state::{Loader, StateError, Writer};
+use super::state::{Foundlings, Loader, StateError, Writer};
 use super::topic::Table;
 use super::turns::Turns;
 use super::window::{body_of, metadata_of};
@@ -68,7 +68,7 @@ impl Topics {
         let Phase::Loading(loader) = &mut self.phase else { return };
         match loader.on_read(read, payloads, &mut self.reads, cx) {
             Ok(()) => self.advance(cx),
-            Err(error) => self.fail(&error),
+            Err(error) => self.fail(&error, cx.log),
         }
     }
 
@@ -101,7 +101,7 @@ impl Topics {
             match std::mem::replace(&mut self.phase, Phase::Ready) {
                 Phase::Loading(loader) => match loader.finish(cx) {
                     Ok((table, writer)) => self.start_replay(table, writer, cx),
-                    Err(error) => self.fail(&error),
+                    Err(error) => self.fail(&error, cx.log),
                 },
                 _ => self.table.iter_mut().for_each(|topic| topic.names.resume()),
             }
@@ -124,10 +124,25 @@ impl Topics {
         }
     }
 
-    fn fail(&mut self, error: &StateError) {
-        let alert =
+    fn fail(&mut self, error: &StateError, log: &mut impl Log) {
+        let mut alert =
             format!("shard {} stays closed, because its state ledger cannot be loaded: {error}", self.shard);
+        if !matches!(error, StateError::Version(_)) {
+            alert += "; see `ledgerline cluster accept-loss`";
+            log.plead(format!(
+                "part of the state ledger ({error}). Subscriptions whose acks are in doubt go back to the oldest \
+                 message, a resent message may be stored twice, subscriptions whose names are lost vanish, and \
+                 topics whose names are lost reappear as public/default/lost-{}-*",
+                self.shard
+            ));
+        }
         tracing::error!("{alert}");
         self.phase = Phase::Failed(alert);
+    }
+
+    pub(super) fn salvage(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        let foundlings = Foundlings { shard: self.shard, shards: cx.shared.shards };
+        self.phase = Phase::Loading(Loader::start_salvage(foundlings, &mut self.reads, cx));
+        self.advance(cx);
     }
 }

@@ -47,6 +47,11 @@ impl Stored {
         Self { body, summary }
     }
 
+    /// An operator has given it up, and this only keeps its place.
+    pub fn is_lost(&self) -> bool {
+        self.body.bytes.is_empty()
+    }
+
     fn size(&self) -> usize {
         self.body.bytes.len() + size_of::<Self>()
     }

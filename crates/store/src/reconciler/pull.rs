@@ -120,6 +120,11 @@ impl Pull {
             let holders = closed.holders_of(replication, ledger, entries.start);
             let unasked = |node| node != me && !self.mute.contains(node) && !want.denied.contains(node);
             let mut sources: Vec<_> = holders.filter(|holder| unasked(&holder.node)).collect();
+            if sources.is_empty() {
+                // Another target may have pulled it from a holder that has since been lost.
+                let targets = closed.repairs.iter().map(|repair| &repair.target);
+                sources.extend(targets.filter(|target| unasked(&target.node)));
+            }
             if sources.iter().any(|holder| roster.is_readable(holder)) {
                 sources.retain(|holder| roster.is_readable(holder));
             }

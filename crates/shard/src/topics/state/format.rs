@@ -13,6 +13,8 @@ pub enum StateError {
     Version(u8),
     #[error("an entry is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    #[error("an entry of it is lost")]
+    Lost,
     #[error("its last snapshot is missing or incomplete")]
     NoSnapshot,
     #[error("it does not account for what ledger {0} holds")]
@@ -38,6 +40,9 @@ impl Header {
     }
 
     pub fn unwrap(payload: &Payload) -> Result<(Self, &[u8]), StateError> {
+        if payload.is_lost() {
+            return Err(StateError::Lost);
+        }
         match postcard::take_from_bytes(&payload.bytes)? {
             (VERSION, rest) => Ok(postcard::take_from_bytes(rest)?),
             (version, _) => Err(StateError::Version(version)),

@@ -10,6 +10,7 @@ use ledger::protocol::Class;
 use ledger::{LedgerId, Payload, Time};
 
 use super::format::Header;
+use super::salvage::{self, Foundlings};
 use super::{Record, StateError, Writer};
 use crate::port::Clients;
 use crate::topics::Context;
@@ -25,18 +26,36 @@ pub struct Loader {
     chain: Chain,
     snapshot_at: Option<Offset>,
     entries: BTreeMap<Offset, Payload>,
+    /// Set when it is to save what it can.
+    foundlings: Option<Foundlings>,
 }
 
 impl Loader {
     pub fn start(reads: &mut Reads, cx: &mut Context<impl Log, impl Clients>) -> Self {
+        let loader = Self::of(cx.log);
+        let end = loader.chain.end();
+        loader.fetch(end.saturating_sub(1)..end, reads, cx);
+        loader
+    }
+
+    /// Reads the whole chain, since the entry that would point to a snapshot may be lost.
+    pub fn start_salvage(
+        foundlings: Foundlings,
+        reads: &mut Reads,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Self {
+        let loader = Self { foundlings: Some(foundlings), ..Self::of(cx.log) };
+        loader.fetch(0..loader.chain.end(), reads, cx);
+        loader
+    }
+
+    fn of(log: &impl Log) -> Self {
         let mut loader = Self::default();
-        for generation in cx.log.closed() {
+        for generation in log.closed() {
             if let Some(&extent) = generation.ledgers.get(&LedgerId::STATE) {
                 loader.chain.extend(generation.id, extent, generation.closed_at);
             }
         }
-        let end = loader.chain.end();
-        loader.fetch(end.saturating_sub(1)..end, reads, cx);
         loader
     }
 
@@ -49,6 +68,7 @@ impl Loader {
     ) -> Result<(), StateError> {
         let last = self.chain.end() - 1;
         if read.offset == last
+            && self.foundlings.is_none()
             && let Some(distance) = Header::unwrap(&payloads[0])?.0.snapshot_distance
         {
             let snapshot_at = last.checked_sub(distance).ok_or(StateError::NoSnapshot)?;
@@ -75,24 +95,52 @@ impl Loader {
 
     /// Once no read is left: the topics as the state ledger has them, and a writer to carry on with.
     pub fn finish(self, cx: &mut Context<impl Log, impl Clients>) -> Result<(Table, Writer), StateError> {
+        if let Some(foundlings) = self.foundlings {
+            return Ok(self.finish_salvage(foundlings, cx));
+        }
         let mut table = Table::default();
         let snapshot_bytes = match self.snapshot_at {
-            Some(_) => self.apply_commits(&mut table, cx.now.time)?,
+            Some(snapshot_at) => self.apply_commits(snapshot_at, &mut table, cx.now.time)?,
             None => 0,
         };
         link_chains(&mut table, cx.log)?;
         let gap_bytes = self.entries.values().map(Writer::cost_of).sum::<usize>() - snapshot_bytes;
-        let delay = Duration::from_millis(cx.shared.tuning.ack_delay_millis);
-        let mut writer = Writer::resume(self.chain, self.snapshot_at, snapshot_bytes, gap_bytes, delay);
+        let mut writer =
+            Writer::resume(self.chain, self.snapshot_at, snapshot_bytes, gap_bytes, ack_delay(cx));
         writer.trim(cx.log);
         Ok((table, writer))
     }
 
+    fn finish_salvage(
+        self,
+        foundlings: Foundlings,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> (Table, Writer) {
+        probe::reached("state: salvaged");
+        let whole = self.entries.last_key_value().and_then(|(last, payload)| {
+            let snapshot_at = last.checked_sub(Header::unwrap(payload).ok()?.0.snapshot_distance?)?;
+            let mut table = Table::default();
+            self.apply_commits(snapshot_at, &mut table, cx.now.time).ok()?;
+            let is_sane = table.iter_mut().all(|topic| can_grow(&topic.chain, cx.log));
+            is_sane.then_some(table)
+        });
+        let is_whole = whole.is_some();
+        let mut table =
+            whole.unwrap_or_else(|| salvage::gather(self.entries.values(), foundlings, cx.now.time));
+        salvage::link_chains(&mut table, cx.log.closed(), foundlings, is_whole);
+        // With no snapshot to build on, its first commit is one; and any record brings that about.
+        let mut writer = Writer::resume(self.chain, None, 0, 0, ack_delay(cx));
+        if let Some(topic) = table.iter_mut().next() {
+            writer.record(topic.ledger, &Record::Trimmed(topic.chain.start()), cx.now);
+        }
+        (table, writer)
+    }
+
     /// Returns the size of the first commit, which is the snapshot.
-    fn apply_commits(&self, table: &mut Table, now: Time) -> Result<usize, StateError> {
+    fn apply_commits(&self, from: Offset, table: &mut Table, now: Time) -> Result<usize, StateError> {
         let mut commit = Vec::new();
         let mut snapshot_bytes = None;
-        for (index, payload) in self.entries.values().enumerate() {
+        for (index, (_, payload)) in self.entries.range(from..).enumerate() {
             let (header, part) = Header::unwrap(payload)?;
             if snapshot_bytes.is_none() && header.first != (index == 0) {
                 return Err(StateError::NoSnapshot);
@@ -112,6 +160,14 @@ impl Loader {
     }
 }
 
+fn can_grow(chain: &Chain, log: &impl Log) -> bool {
+    chain.start().generation <= log.open_generation() && chain.end() < Offset::MAX / 2
+}
+
+fn ack_delay(cx: &Context<impl Log, impl Clients>) -> Duration {
+    Duration::from_millis(cx.shared.tuning.ack_delay_millis)
+}
+
 /// Gives each topic its closed ledgers, and checks that they are what the state speaks of.
 fn link_chains(table: &mut Table, log: &mut impl Log) -> Result<(), StateError> {
     let mut untrimmed = BTreeMap::new();
@@ -125,14 +181,9 @@ fn link_chains(table: &mut Table, log: &mut impl Log) -> Result<(), StateError> 
             }
         }
     }
-    for topic in table.iter_mut() {
-        let held = topic.chain.start().offset..=topic.chain.end();
-        let cursors_fit = topic.subscriptions.iter().all(|subscription| subscription.cursor.lies_in(&held));
-        let can_grow =
-            topic.chain.start().generation <= log.open_generation() && *held.end() < Offset::MAX / 2;
-        if !cursors_fit || !can_grow || !held.contains(&topic.checkpoint) {
-            return Err(StateError::Mismatch(topic.ledger));
-        }
+    if let Some(misfit) = table.iter_mut().find(|topic| !salvage::fits(topic) || !can_grow(&topic.chain, log))
+    {
+        return Err(StateError::Mismatch(misfit.ledger));
     }
     for (ledger, keep_from) in untrimmed {
         probe::reached("state: a new owner repeats a trim");

@@ -8,9 +8,11 @@
 mod format;
 mod loader;
 mod record;
+mod salvage;
 mod writer;
 
 pub use format::StateError;
 pub use loader::Loader;
 pub use record::Record;
+pub use salvage::Foundlings;
 pub use writer::Writer;

@@ -114,9 +114,9 @@ impl Subscription {
         }
     }
 
-    /// Acks an entry instead of sending it, if it is too old.
+    /// Acks an entry instead of sending it, if it is too old or is lost.
     fn expire(&mut self, offset: Offset, entry: &Stored, round: &mut Round<impl Log, impl Clients>) -> bool {
-        let expired = entry.summary.published < round.expiry;
+        let expired = entry.summary.published < round.expiry || entry.is_lost();
         if expired {
             self.ack(offset, &[], round.cx.shared.tuning.unacked_entries_max);
             round.has_expired_any = true;

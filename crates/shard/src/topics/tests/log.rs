@@ -8,6 +8,7 @@ use ledger::{ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position
 
 #[derive(Default)]
 pub struct MemoryLog {
+    pub plea: Option<String>,
     pub ledgers: BTreeMap<(GenerationId, LedgerId), Vec<Payload>>,
     pub closed: Vec<ClosedGeneration>,
     /// An append, or a barrier.
@@ -74,6 +75,7 @@ impl MemoryLog {
                 extra_holders: vec![],
                 repairs: Vec::new(),
                 vouched: Default::default(),
+                lost: Default::default(),
                 ledgers,
             });
         }
@@ -128,6 +130,10 @@ impl Log for MemoryLog {
 
     fn closed(&self) -> &[ClosedGeneration] {
         &self.closed
+    }
+
+    fn plead(&mut self, gives_up: String) {
+        self.plea = Some(gives_up);
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {

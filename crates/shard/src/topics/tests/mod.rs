@@ -5,6 +5,7 @@ mod consuming;
 mod failures;
 mod forged;
 mod log;
+mod loss;
 mod publishing;
 mod random;
 mod readers;

@@ -61,7 +61,7 @@ impl Rig {
         let mut tuning = TopicTuning::default();
         tune(&mut tuning);
         let (mut log, mut outbox, mut shared) =
-            (MemoryLog::default(), Outbox::default(), Shared::new(tuning));
+            (MemoryLog::default(), Outbox::default(), Shared::new(tuning, 1024));
         let now = Now { time: Time(0), wall: WallTime(1_000_000) };
         let cx = &mut Context { now, log: &mut log, clients: &mut outbox, shared: &mut shared };
         let topics = Topics::open(ShardId(0), Epoch(1), cx);

@@ -1,0 +1,43 @@
+//! Asking an operator for leave to go on without data that is gone.
+//!
+//! The shard posts what it would give up, and looks for the answer every second. Consent is to that very
+//! posting, epoch and generation included, so it cannot excuse any later loss.
+
+use std::time::Duration;
+
+use super::Env;
+use crate::meta::{Impasse, MetaId, MetaReply, MetaRequest};
+use crate::{ShardId, Time};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Plea {
+    asking: Option<(MetaId, Impasse)>,
+    ask_at: Time,
+    accepted: Option<Impasse>,
+}
+
+impl Plea {
+    /// Call it now and then, for as long as the shard is stuck.
+    pub fn is_granted(&mut self, shard: ShardId, impasse: Impasse, env: &mut Env) -> bool {
+        if self.accepted.as_ref() == Some(&impasse) {
+            tracing::warn!(%shard, "by an operator's command, giving up {}", impasse.gives_up);
+            return true;
+        }
+        if self.asking.is_none() && self.ask_at <= env.now.time {
+            self.ask_at = env.now.time + ASK_EVERY;
+            let id = env.ask_meta(Some(shard), MetaRequest::Plead(shard, impasse.clone()));
+            self.asking = Some((id, impasse));
+        }
+        false
+    }
+
+    pub fn on_reply(&mut self, id: MetaId, reply: &MetaReply) {
+        if let Some((_, impasse)) = self.asking.take_if(|(awaited, _)| *awaited == id)
+            && *reply == MetaReply::Accepted
+        {
+            self.accepted = Some(impasse);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! `ledgerline cluster accept-loss`: the only way in which acknowledged data is ever given up.
+//!
+//! It accepts exactly what it has just listed. A node that is merely down may have anything, so nothing
+//! that such a node should hold is listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+use ledger::reconcile::{Gap, Question};
+use ledger::{
+    ClosedGeneration, Holder, Key, LedgerId, NodeName, Ranges, Replication, StorageRecord, Versioned,
+};
+use metadata::{Client, cluster, impasse, seats};
+
+use super::Access;
+use super::copies::{self, Scrubbed};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// Do it. Without this, only list what would be given up.
+    #[arg(long)]
+    yes: bool,
+}
+
+/// Entries of a closed generation that no disk has.
+struct Hole {
+    key: Key,
+    record: Versioned<ClosedGeneration>,
+    gaps: Vec<Gap>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    args.access.run(async |etcd| {
+        let (holes, impasses) = (find_holes(&etcd).await?, impasse::pending(&etcd).await?);
+        if holes.is_empty() && impasses.is_empty() {
+            println!("Nothing is known to be lost.");
+            return Ok(());
+        }
+        holes.iter().for_each(Hole::describe);
+        for pending in &impasses {
+            println!("Shard {} has stopped, and would give up {}.", pending.shard, pending.impasse.gives_up);
+        }
+        if !args.yes {
+            bail!("nothing was changed; if no disk can be brought back, run this again with --yes");
+        }
+        for hole in holes {
+            hole.give_up(&etcd).await?;
+        }
+        for pending in impasses {
+            impasse::accept(&etcd, pending).await?;
+        }
+        println!("Accepted. One loss can hide the next, so run this again until it finds nothing.");
+        Ok(())
+    })
+}
+
+async fn find_holes(etcd: &Client) -> Result<Vec<Hole>> {
+    let (nodes, replication) = (cluster::storage_nodes(etcd).await?, etcd.settings().replication);
+    let (mut holes, mut unheard) = (Vec::new(), BTreeSet::new());
+    copies::scrub_all(etcd, |found| {
+        let gaps = nowhere(&found, replication);
+        let silent = silent_nodes(&found, &nodes);
+        match (gaps.is_empty(), silent.is_empty()) {
+            (true, _) => {}
+            (false, true) => holes.push(Hole { key: found.key, record: found.record, gaps }),
+            (false, false) => unheard.extend(silent),
+        }
+    })
+    .await?;
+    for node in unheard {
+        println!(
+            "Only {node} may still have some entries. Bring it back, or see `ledgerline storage forget`."
+        );
+    }
+    holes.sort_by_key(|hole| hole.key);
+    Ok(holes)
+}
+
+/// The entries that are on no node where a reader or a repair would look.
+fn nowhere(Scrubbed { record, held, .. }: &Scrubbed, replication: Replication) -> Vec<Gap> {
+    let everything = (0..record.value.seats.len()).collect();
+    let stretches = copies::count(&record.value, replication, held.values().map(|held| (everything, held)));
+    stretches.into_iter().filter_map(|(gap, copies)| (copies == 0).then_some(gap)).collect()
+}
+
+fn silent_nodes(found: &Scrubbed, nodes: &BTreeMap<NodeName, StorageRecord>) -> Vec<NodeName> {
+    let is_gone = |named: &Holder| nodes.get(&named.node).is_some_and(|node| node.has_lost(named.disk));
+    let silent =
+        found.record.value.named().filter(|named| !found.held.contains_key(&named.node) && !is_gone(named));
+    silent.map(|named| named.node.clone()).collect()
+}
+
+impl Hole {
+    fn describe(&self) {
+        let Key { shard, generation } = self.key;
+        for (ledger, ranges) in self.merged_with(Ranges::new()) {
+            let entries: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+            let (first, last) = (ranges[0].start, ranges[ranges.len() - 1].end - 1);
+            let (what, effect) = match ledger {
+                LedgerId::STATE => ("its state ledger".to_owned(), "The shard will say if it needs them"),
+                _ => (format!("the topic with ledger {ledger}"), "Subscriptions and readers will skip them"),
+            };
+            println!(
+                "Shard {shard} has lost {entries} entries of {what}, from {generation}:{first} to {generation}:{last}. {effect}."
+            );
+        }
+    }
+
+    fn merged_with(&self, mut lost: Ranges) -> Ranges {
+        for Gap { ledger, entries } in &self.gaps {
+            lost.entry(*ledger).or_default().push(entries.clone());
+        }
+        for ranges in lost.values_mut() {
+            ranges.sort_by_key(|range| range.start);
+            ranges.dedup_by(|next, earlier| {
+                (earlier.end == next.start).then(|| earlier.end = next.end).is_some()
+            });
+        }
+        lost
+    }
+
+    /// Does nothing if the record has changed since it was checked; the next run then finds the hole again.
+    async fn give_up(self, etcd: &Client) -> Result<()> {
+        let lost = self.merged_with(self.record.value.lost.clone());
+        let after = ClosedGeneration { lost, ..self.record.value.clone() }.into();
+        let rewrite = Question::Rewrite { shard: self.key.shard, before: self.record.into(), after };
+        Ok(seats::answer(etcd, "", &rewrite).await.map(drop)?)
+    }
+}

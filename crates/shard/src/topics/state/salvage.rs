@@ -1,0 +1,135 @@
+//! What can be saved of a shard whose state ledger has lost entries, once an operator has accepted that.
+//!
+//! Every message that is still stored stays readable. A cursor is never guessed at: offsets depend on
+//! records that may be lost, so a doubtful one goes back to the start, and errs towards redelivery.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{ClosedGeneration, LedgerId, Payload, ShardId, Time};
+use pulsar_wire::TopicName;
+use smol_str::SmolStr;
+
+use super::Record;
+use super::format::Header;
+use crate::topics::subscription::{Subscription, SubscriptionId};
+use crate::topics::topic::{Table, Topic};
+
+/// All that is taken from a record whose neighbours are missing: names.
+#[derive(Default)]
+struct Remains {
+    name: Option<TopicName>,
+    exclusive_epoch: Option<u64>,
+    producers: BTreeSet<SmolStr>,
+    subscriptions: BTreeMap<SubscriptionId, SmolStr>,
+}
+
+/// Names topics whose own names are lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Foundlings {
+    pub shard: ShardId,
+    pub shards: u32,
+}
+
+impl Foundlings {
+    /// The last number is the first that makes lookups lead to this shard.
+    fn name(self, ledger: LedgerId) -> TopicName {
+        let mut names =
+            (0u64..).map(|nth| format!("persistent://public/default/lost-{}-{ledger}-{nth}", self.shard));
+        let name = names.find(|name| ShardId::of_topic(name, self.shards) == self.shard);
+        let name = TopicName::parse(&name.expect("the numbers do not end")).expect("the name is well formed");
+        tracing::warn!(
+            "ledger {ledger} of shard {} has lost its topic's name, and is now {name}",
+            self.shard
+        );
+        name
+    }
+}
+
+/// The topics that any readable commit speaks of, with their subscriptions at the start.
+pub fn gather<'a>(entries: impl Iterator<Item = &'a Payload>, foundlings: Foundlings, now: Time) -> Table {
+    let mut topics = BTreeMap::<LedgerId, Remains>::new();
+    for commit in beginnings_of_commits(entries) {
+        let mut rest = commit.as_slice();
+        while let Ok(((ledger, record), after)) = postcard::take_from_bytes::<(LedgerId, Record)>(rest) {
+            let topic = topics.entry(ledger).or_default();
+            match record {
+                Record::Created(name) => *topic = Remains { name: Some(name), ..Remains::default() },
+                Record::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
+                Record::Named(_, name) => drop(topic.producers.insert(name)),
+                Record::Subscribed(id, name) => drop(topic.subscriptions.insert(id, name)),
+                Record::Unsubscribed(id) => drop(topic.subscriptions.remove(&id)),
+                _ => {}
+            }
+            rest = after;
+        }
+    }
+    let mut table = Table::default();
+    for (ledger, remains) in topics {
+        if let Some(name) = remains.name.clone().filter(|name| table.find(name).is_none()) {
+            fill_up_to(&mut table, LedgerId(ledger.0.saturating_sub(1)), foundlings);
+            table.add(name);
+        }
+        fill_up_to(&mut table, ledger, foundlings);
+        table.get_mut(ledger).into_iter().for_each(|topic| remains.restore(topic, now));
+    }
+    table
+}
+
+/// Each commit, up to its first lost entry.
+fn beginnings_of_commits<'a>(entries: impl Iterator<Item = &'a Payload>) -> Vec<Vec<u8>> {
+    let (mut commits, mut is_unbroken) = (Vec::<Vec<u8>>::new(), false);
+    for entry in entries.map(Header::unwrap) {
+        match (&entry, commits.last_mut()) {
+            (Ok((header, part)), _) if header.first => commits.push(part.to_vec()),
+            (Ok((_, part)), Some(commit)) if is_unbroken => commit.extend_from_slice(part),
+            _ => {}
+        }
+        is_unbroken = entry.is_ok_and(|(header, _)| header.first || is_unbroken);
+    }
+    commits
+}
+
+impl Remains {
+    fn restore(&self, topic: &mut Topic, now: Time) {
+        topic.exclusive_epoch = self.exclusive_epoch;
+        for name in &self.producers {
+            topic.names.add(topic.names.next_id(), name.clone(), now);
+        }
+        for (&id, name) in &self.subscriptions {
+            if topic.subscription_named(name).is_none() {
+                topic.add_subscription(Subscription::new(id, name.clone(), true));
+            }
+        }
+    }
+}
+
+/// Gives each topic its closed ledgers, and rewinds those whose state is not whole or does not fit them.
+pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], foundlings: Foundlings, is_whole: bool) {
+    for generation in closed {
+        for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::STATE)
+        {
+            fill_up_to(table, ledger, foundlings);
+            table[ledger].chain.extend(generation.id, extent, generation.closed_at);
+        }
+    }
+    for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
+        tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
+        topic.checkpoint = topic.chain.end();
+        topic
+            .subscriptions
+            .iter_mut()
+            .for_each(|subscription| subscription.reset(topic.chain.start().offset));
+    }
+}
+
+/// Whether the topic's cursors and checkpoint speak only of what its chain holds.
+pub fn fits(topic: &Topic) -> bool {
+    let held = topic.chain.start().offset..=topic.chain.end();
+    held.contains(&topic.checkpoint) && topic.subscriptions.iter().all(|each| each.cursor.lies_in(&held))
+}
+
+fn fill_up_to(table: &mut Table, last: LedgerId, foundlings: Foundlings) {
+    while table.len() < last.0 as usize {
+        table.add(foundlings.name(LedgerId(table.len() as u32 + 1)));
+    }
+}
