@@ -9,6 +9,7 @@ mod scenarios {
     mod client_features;
     mod commands;
     mod disk_faults;
+    mod lost_data;
     mod metadata_faults;
     mod node_faults;
     mod repair;

@@ -4,6 +4,7 @@ mod cluster;
 mod disk;
 mod java;
 mod load;
+mod operator;
 mod process;
 mod raw_client;
 mod slot;

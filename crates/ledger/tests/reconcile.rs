@@ -1,0 +1,151 @@
+//! The rules of repair: who plans, who is chosen, when a holder is released, and what may be dropped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledger::reconcile::{Fate, Gap, Roster, Standing, gaps, plan, settle};
+use ledger::*;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const START: Time = Time(0);
+
+fn holder(node: &str) -> Holder {
+    Holder { node: node.into(), disk: DiskId(1) }
+}
+
+fn seats(numbers: &[usize]) -> SeatSet {
+    numbers.iter().copied().collect()
+}
+
+fn closed(nodes: &[&str], entries: u64) -> ClosedGeneration {
+    let seat =
+        |node: &&str| Some(Seat { node: (*node).into(), disk: DiskId(1), incarnation: Incarnation(1) });
+    let open = OpenGeneration { id: GenerationId(5), seats: nodes.iter().map(seat).collect() };
+    open.close([(LedgerId(0), Extent { entries, bytes: entries })].into(), Vec::new(), WallTime(0)).unwrap()
+}
+
+/// Running nodes. The first letter of a name is its rack.
+fn roster(nodes: &[&str]) -> Roster {
+    let mut roster = Roster::new(PATIENCE);
+    for &node in nodes {
+        let (disk, incarnation, rack) = (DiskId(1), Incarnation(1), Some(node[..1].into()));
+        let state = StorageState::Active;
+        roster.set_record(
+            START,
+            node.into(),
+            StorageRecord { address: "".into(), http_port: 0, disk, incarnation, rack, state },
+        );
+        roster.set_presence(START, node.into(), Some(Presence { incarnation, free_bytes: 1 << 40 }));
+    }
+    roster
+}
+
+fn silence(roster: &mut Roster, node: &str) {
+    roster.set_presence(START, node.into(), None);
+    assert!(roster.tick(START + PATIENCE));
+}
+
+fn plan_by(me: &str, closed: &ClosedGeneration, roster: &Roster, seed: u64) -> Option<ClosedGeneration> {
+    plan(closed, me, roster, Replication::default(), &mut SmallRng::seed_from_u64(seed))
+}
+
+#[test]
+fn the_first_running_holder_plans_once_patience_has_run_out() {
+    let (closed, mut roster) = (closed(&["a", "b", "c"], 1), roster(&["a", "b", "c", "d"]));
+    roster.set_presence(START, "a".into(), None);
+    assert_eq!(plan_by("b", &closed, &roster, 0), None);
+    assert!(roster.tick(roster.deadline()));
+    assert_eq!(plan_by("c", &closed, &roster, 0), None);
+    let planned = plan_by("b", &closed, &roster, 0).unwrap();
+    assert_eq!(planned.repairs, [Repair { seat: 0, target: holder("d") }]);
+    assert_eq!(planned.seats, closed.seats, "a plan releases nobody");
+
+    roster.set_presence(START, "b".into(), None);
+    assert_eq!(plan_by("c", &closed, &roster, 0), Some(planned));
+}
+
+#[test]
+fn a_dead_target_is_replaced_and_a_returning_holder_ends_the_repair() {
+    let all = ["a", "b", "c", "d", "e"];
+    let (closed, mut sick) = (closed(&all[..3], 1), roster(&all));
+    silence(&mut sick, "c");
+    let first = plan_by("a", &closed, &sick, 0).unwrap();
+    sick.set_presence(START, first.repairs[0].target.node.clone(), None);
+    let second = plan_by("a", &first, &sick, 0).unwrap();
+    assert!(second.repairs.len() == 1 && second.repairs != first.repairs);
+    assert_eq!(plan_by("a", &second, &roster(&all), 0), Some(closed));
+}
+
+#[test]
+fn targets_spread_over_the_racks_that_the_write_set_does_not_use() {
+    let closed = closed(&["a1", "b1", "c1"], 1);
+    let mut roster = roster(&["a1", "a2", "b1", "b2", "c1", "c2", "c3", "d1"]);
+    silence(&mut roster, "c1");
+    let mut chosen = BTreeMap::<_, u32>::new();
+    for seed in 0..300 {
+        *chosen
+            .entry(plan_by("a1", &closed, &roster, seed).unwrap().repairs[0].target.node.clone())
+            .or_default() += 1;
+    }
+    assert!(chosen.keys().eq(["c2", "c3", "d1"]) && chosen.values().all(|&times| times > 70), "{chosen:?}");
+}
+
+#[test]
+fn only_a_complete_target_on_the_planned_disk_takes_the_seat() {
+    let mut closed = closed(&["a", "b", "c"], 1);
+    closed.repairs.push(Repair { seat: 2, target: holder("d") });
+    assert_eq!(settle(&closed, &holder("d"), seats(&[])), None);
+    assert_eq!(settle(&closed, &Holder { disk: DiskId(2), ..holder("d") }, seats(&[2])), None);
+    assert_eq!(settle(&closed, &holder("d"), seats(&[2])), Some(self::closed(&["a", "b", "d"], 1)));
+}
+
+#[test]
+fn extra_holders_go_only_when_every_seat_has_vouched() {
+    let plain = closed(&["a", "b", "c"], 1);
+    let mut closed = ClosedGeneration { extra_holders: vec![holder("x")], ..plain.clone() };
+    assert_eq!(settle(&closed, &holder("x"), seats(&[0, 1, 2])), None);
+    for (seat, node) in ["a", "b", "c"].into_iter().enumerate() {
+        assert_eq!(closed.extra_holders, [holder("x")]);
+        closed = settle(&closed, &holder(node), seats(&[seat])).unwrap();
+    }
+    assert_eq!(closed, plain);
+}
+
+#[test]
+fn a_generation_is_dropped_only_behind_a_later_open_one_and_if_nothing_names_the_node() {
+    let mut record = closed(&["a", "b", "c"], 1);
+    record.extra_holders.push(holder("x"));
+    record.repairs.push(Repair { seat: 0, target: holder("t") });
+    let record = Versioned { revision: Revision(1), value: record };
+    let fate = |open: Option<u64>, closed, node| {
+        Standing { open: open.map(GenerationId), closed }.fate(GenerationId(5), node)
+    };
+    for node in ["a", "x", "t"] {
+        assert_eq!(fate(Some(6), Some(record.clone()), node), Fate::Reconcile(record.clone()));
+    }
+    assert_eq!([fate(Some(6), Some(record), "z"), fate(Some(6), None, "a")], [Fate::Drop, Fate::Drop]);
+    assert_eq!(
+        [Some(5), Some(4), None].map(|open| fate(open, None, "a")),
+        [Fate::Open, Fate::Unborn, Fate::Unborn]
+    );
+}
+
+#[test]
+fn gaps_are_exactly_the_seats_entries_that_are_neither_held_nor_given_up() {
+    for nodes in [&["a", "b", "c"][..], &["a", "b", "c", "d", "e"]] {
+        let replication = Replication::new(5, 3, 2).unwrap();
+        let mut closed = closed(nodes, 700);
+        let (held, lost) = (vec![0..10, 60..200, 650..900], vec![5..20, 300..301]);
+        closed.lost.insert(LedgerId(0), lost.clone());
+        let is_wanted = |entry: &u64| {
+            replication.for_seats(nodes.len()).write_set(LedgerId(0), *entry).contains(1)
+                && !held.iter().chain(&lost).any(|range| range.contains(entry))
+        };
+        let holdings = [(LedgerId(0), held.clone())].into();
+        let found =
+            gaps(&closed, replication, seats(&[1]), &holdings).flat_map(|Gap { entries, .. }| entries);
+        assert!(found.eq((0..700).filter(is_wanted)));
+    }
+}

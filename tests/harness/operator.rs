@@ -1,0 +1,32 @@
+//! The commands that an operator types at a running cluster.
+
+use std::process::{Command, Output};
+
+use super::{Cluster, PATIENCE, ledgerline, succeed};
+
+impl Cluster {
+    /// Runs a command that takes `--dir`. Returns whether it succeeded, and all that it printed.
+    pub fn operate(&self, command: &str) -> (bool, String) {
+        let run = ledgerline().args(command.split(' ')).arg("--dir").arg(&self.dir).output();
+        let Output { status, stdout, stderr } = run.unwrap();
+        (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    }
+
+    #[track_caller]
+    pub fn produce(&self, topic: &str, messages: &[&str]) {
+        succeed(self.client("produce").arg(topic).args(messages));
+    }
+
+    /// `flags` begins with the topic, and must say how many messages to wait for.
+    #[track_caller]
+    pub fn consume(&self, flags: &str) -> Vec<String> {
+        succeed(self.client("consume").args(flags.split(' '))).lines().map(String::from).collect()
+    }
+
+    /// `ledgerline produce` or `consume`, with `--patience` so that it outwaits any fault.
+    pub fn client(&self, verb: &str) -> Command {
+        let mut command = ledgerline();
+        command.args([verb, "--patience", &PATIENCE.as_secs().to_string(), "--manifest"]).arg(&self.dir);
+        command
+    }
+}

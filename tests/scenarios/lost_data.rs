@@ -1,0 +1,94 @@
+//! More is lost than the cluster promises to survive. What is affected stops and says what is missing, and
+//! only `cluster accept-loss --yes` lets it go on.
+
+use std::process::Stdio;
+
+use crate::harness::{Cluster, assert_mentions, eventually};
+
+const ONE_SHARD: &str = "--meta 1 --brokers 1 --shards 1";
+
+fn await_alert(cluster: &Cluster, parts: &[&str]) {
+    eventually(&format!("the broker speaks of {parts:?}"), || {
+        cluster.log("broker-0").lines().any(|line| parts.iter().all(|part| line.contains(part)))
+    });
+}
+
+/// Waits until the command lists `what`, and shows that listing alone changes nothing.
+fn accept(cluster: &Cluster, what: &str) {
+    eventually(&format!("the loss of {what} is listed"), || {
+        cluster.operate("cluster accept-loss").1.contains(what)
+    });
+    let (passed, listed) = cluster.operate("cluster accept-loss");
+    assert!(!passed);
+    assert_mentions(&listed, &[what, "nothing was changed"]);
+    eventually("it is accepted", || {
+        assert!(cluster.operate("cluster accept-loss --yes").0);
+        !cluster.operate("cluster accept-loss").1.contains(what)
+    });
+}
+
+#[test]
+fn an_open_generation_that_lost_two_disks_waits_for_an_operator() {
+    let mut cluster = Cluster::up(&format!("{ONE_SHARD} --storage 3"));
+    // The empty seat makes the broker roll when the node returns, so that "a" is in a closed generation.
+    cluster.kill("storage-1");
+    cluster.produce("topic", &["a"]);
+    cluster.start("storage-1");
+    eventually("all three have it", || cluster.operate("cluster verify").1.contains("3 intact copies"));
+    assert_mentions(&cluster.operate("cluster accept-loss").1, &["Nothing is known to be lost"]);
+
+    cluster.kill("broker");
+    for node in ["storage-0", "storage-1"] {
+        cluster.kill(node);
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.start("broker");
+    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+    accept(&cluster, "Shard 0 has stopped");
+    cluster.produce("topic", &["b"]);
+    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
+}
+
+/// Message "a" was on three nodes that are now dead, and "b" is on three others.
+fn with_the_first_generation_gone(flags: &str) -> Cluster {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6 {flags}"));
+    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    cluster.produce("topic", &["a"]);
+    let first = ["storage-0", "storage-1", "storage-2"];
+    first.iter().for_each(|node| cluster.kill(node));
+    ["storage-3", "storage-4", "storage-5"].iter().for_each(|node| cluster.start(node));
+    cluster.produce("topic", &["b"]);
+
+    let (_, listed) = cluster.operate("cluster accept-loss --yes");
+    assert_mentions(&listed, &["Only storage-0 may still have", "Nothing is known to be lost"]);
+    for node in first {
+        assert!(cluster.operate(&format!("storage forget {node} --yes")).0);
+    }
+    cluster.restart("broker");
+    cluster
+}
+
+#[test]
+fn a_reader_stops_at_lost_entries_until_they_are_given_up() {
+    let cluster = with_the_first_generation_gone("--set broker:tuning.topics.snapshot_gap_bytes=0");
+    let mut reader =
+        cluster.client("consume").args(["topic", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
+    await_alert(&cluster, &["public/default/topic cannot be read", "storage-0", "accept-loss"]);
+    assert!(reader.try_wait().unwrap().is_none());
+    accept(&cluster, "1 entries of the topic");
+    assert_eq!(reader.wait_with_output().unwrap().stdout, b"b\n");
+    eventually("what is left has three copies", || cluster.operate("cluster verify").0);
+}
+
+#[test]
+fn a_lost_state_ledger_leaves_the_messages_readable_under_another_name() {
+    let mut cluster = with_the_first_generation_gone("");
+    await_alert(&cluster, &["the state ledger of shard 0 cannot be read", "accept-loss"]);
+    accept(&cluster, "entries of its state ledger");
+    accept(&cluster, "reappear as public/default/lost-0-");
+    cluster.produce("topic", &["c"]);
+    cluster.restart("broker");
+    assert_eq!(cluster.consume("lost-0-1-0 -n 1"), ["b"]);
+    assert_eq!(cluster.consume("topic -n 1"), ["c"]);
+}
