@@ -10,7 +10,7 @@ const EAGER: &str = "--meta 1 --brokers 2 --shards 8 --set broker:tuning.log.rol
                      --set storage:reconcile.repair_after_seconds=1 --set storage:reconcile.sweep_every_seconds=1";
 
 fn metric(cluster: &Cluster, node: &str, name: &str) -> u64 {
-    cluster.metric(node, &format!("storage_{name}")) as u64
+    cluster.metric(node, &format!("ledgerline_storage_{name}")) as u64
 }
 
 /// Traffic, of which some is in closed generations on `node`.
