@@ -21,7 +21,7 @@ pub struct Config {
     /// Where to serve `/ready` and `/metrics`.
     pub http: SocketAddr,
     /// The client URLs of the etcd members.
-    pub etcd: Vec<String>,
+    pub etcd: metadata::Location,
     /// The number of lanes.
     #[serde(default = "default_threads")]
     pub threads: NonZeroU16,

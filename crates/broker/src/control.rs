@@ -66,7 +66,7 @@ async fn start(
     overview: &Arc<Overview>,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Membership), Error> {
-    let client = Client::connect(&config.etcd, None).await?;
+    let client = config.etcd.connect(None).await?;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
     let lanes = (0..config.threads.get()).map(|index| IdleLane::open(config, index));
     let lanes = lanes.collect::<Result<Vec<_>, _>>()?;

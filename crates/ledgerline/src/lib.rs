@@ -7,6 +7,7 @@ mod drill;
 mod meta;
 mod process;
 mod settings;
+mod standalone;
 mod storage;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "ledgerline", version)]
 enum Command {
+    /// Run everything in one process, with a single copy of the data: for laptops and tests.
+    Standalone(standalone::Args),
     /// Lay out, start, inspect and stop a whole cluster.
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -47,6 +50,7 @@ pub fn main() -> ExitCode {
     let command = Command::parse();
     process::prepare();
     let outcome = match command {
+        Command::Standalone(args) => standalone::run(&args),
         Command::Cluster(command) => cluster::run(command),
         Command::Produce(args) => bench::produce::run(args),
         Command::Consume(args) => bench::consume::run(args),

@@ -31,6 +31,8 @@ pub enum Fatal {
          bring back the etcd members that have the newest data"
     )]
     Backwards { seen: Revision, found: Revision },
+    #[error("cannot use the metadata in {}: {reason}", path.display())]
+    File { path: std::path::PathBuf, reason: String },
     #[error("the record {key} has format {found}, but this program reads only format {known}; upgrade it")]
     Format { key: String, found: u8, known: u8 },
     #[error("the record {key} is malformed ({reason}); does another program write under /ledgerline/?")]

@@ -1,10 +1,11 @@
 //! The cluster's records in etcd.
 //!
-//! What each request means is written once, as small transactions on a [`kv::Store`]. Two stores run
-//! them: etcd, behind a [`Client`], and a deterministic [`MemoryStore`] for the simulator.
+//! What each request means is written once, as small transactions on a [`kv::Store`]. Three stores run
+//! them: etcd or an [`Embedded`] file, behind a [`Client`], and a deterministic [`MemoryStore`] for the simulator.
 
 pub mod broker;
 pub mod cluster;
+mod embedded;
 mod encoding;
 mod error;
 mod etcd;
@@ -12,10 +13,13 @@ mod feed;
 pub mod impasse;
 mod key;
 pub mod kv;
+mod location;
 pub mod member;
 mod memory;
 pub mod seats;
 
+pub use embedded::Embedded;
 pub use error::{Error, Fatal};
 pub use etcd::{Client, Listing, Membership};
+pub use location::Location;
 pub use memory::{MemoryStore, at_once};

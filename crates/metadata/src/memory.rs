@@ -33,6 +33,20 @@ impl MemoryStore {
         store
     }
 
+    pub(crate) fn restore(revision: Revision, items: Vec<Item>) -> Self {
+        let items = items.into_iter().map(|item| (item.key.clone(), item)).collect();
+        Self(RefCell::new(State { revision, items, log: Vec::new() }))
+    }
+
+    pub(crate) fn apply(&self, txn: Txn) -> Outcome {
+        self.0.borrow_mut().apply(txn)
+    }
+
+    /// Hands over the history, and forgets it.
+    pub(crate) fn take_events(&self) -> Vec<Event> {
+        self.0.borrow_mut().log.drain(..).map(|(_, event)| event).collect()
+    }
+
     pub fn revision(&self) -> Revision {
         self.0.borrow().revision
     }
@@ -104,7 +118,7 @@ impl MemoryStore {
 
 impl Store for MemoryStore {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
-        Ok(self.0.borrow_mut().apply(txn))
+        Ok(self.apply(txn))
     }
 }
 
@@ -147,8 +161,13 @@ impl State {
 
 /// Runs any request of this crate on a [`MemoryStore`].
 pub fn at_once<T>(request: impl Future<Output = Result<T, Error>>) -> T {
+    without_waiting(request).expect("memory answers, and this program wrote the records")
+}
+
+/// Runs a request on a store that is in this process.
+pub(crate) fn without_waiting<T>(request: impl Future<Output = T>) -> T {
     match pin!(request).poll(&mut Context::from_waker(Waker::noop())) {
-        Poll::Ready(result) => result.expect("memory answers, and this program wrote the records"),
+        Poll::Ready(result) => result,
         Poll::Pending => unreachable!("memory never waits"),
     }
 }

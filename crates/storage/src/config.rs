@@ -14,7 +14,7 @@ pub struct Config {
     /// The host name by which others reach this node.
     pub advertise: String,
     pub http: SocketAddr,
-    pub etcd: Vec<String>,
+    pub etcd: metadata::Location,
     pub data_dir: PathBuf,
     /// Nodes that may fail together share a rack.
     #[serde(default)]

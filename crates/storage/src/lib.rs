@@ -69,7 +69,7 @@ async fn serve(
     let refused = |source| Error::Refused { path: config.data_dir.clone(), source };
     let metadata_failed = |source| Error::Metadata { path: config.data_dir.clone(), source };
     let belongs_to = Identity::read(&*directory).map_err(refused)?.map(|identity| identity.cluster);
-    let etcd = metadata::Client::connect(&config.etcd, belongs_to).await.map_err(metadata_failed)?;
+    let etcd = config.etcd.connect(belongs_to).await.map_err(metadata_failed)?;
 
     let setup = Setup {
         cluster: etcd.settings().id,

@@ -184,9 +184,7 @@ impl Args {
                 put("threads", u32::from(self.threads).into());
             }
         }
-        for set in self.set.iter().filter(|set| set.role == place.role) {
-            set.setting.apply(&mut config);
-        }
+        self.set.iter().for_each(|set| set.apply(place.role, &mut config));
         config
     }
 
@@ -213,10 +211,19 @@ fn read_hosts(file: &Path) -> Result<BTreeMap<Role, Vec<String>>> {
         .with_context(|| format!("{} must map each role to a list of host names", file.display()))
 }
 
+/// `ROLE:KEY=VALUE`.
 #[derive(Clone)]
-struct RoleSetting {
+pub struct RoleSetting {
     role: Role,
     setting: Setting,
+}
+
+impl RoleSetting {
+    pub fn apply(&self, role: Role, config: &mut Table) {
+        if self.role == role {
+            self.setting.apply(config);
+        }
+    }
 }
 
 impl FromStr for RoleSetting {

@@ -13,6 +13,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use crate::admin;
+pub use init::RoleSetting;
 use manifest::{Manifest, Node};
 
 #[derive(clap::Subcommand)]

@@ -54,6 +54,10 @@ impl Batch {
         self.txns.push(txn);
     }
 
+    pub fn txns(&self) -> &[Txn] {
+        &self.txns
+    }
+
     pub fn writes(&self) -> bool {
         !self.written.is_empty()
     }

@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use super::batch::Batch;
 use super::endpoints::Endpoints;
 use crate::kv::{Outcome, Store, Txn};
-use crate::{Error, Fatal, cluster, key, seats};
+use crate::{Embedded, Error, Fatal, cluster, key, seats};
 
 /// Of reads, and again of writes. When it is full, callers wait.
 const QUEUE_MAX: usize = 4096;
@@ -34,8 +34,13 @@ pub struct Client {
     writes: mpsc::Sender<(Txn, Answer)>,
 }
 
+pub(super) enum Backend {
+    Etcd(Endpoints),
+    Embedded(Embedded),
+}
+
 pub(super) struct Shared {
-    pub endpoints: Endpoints,
+    pub backend: Backend,
     settings: ClusterSettings,
     /// The highest revision at which the clock was seen.
     seen: AtomicU64,
@@ -48,32 +53,25 @@ impl Client {
     /// refused by any other store; one that has none waits for a cluster to be created.
     pub async fn connect(urls: &[String], belongs_to: Option<ClusterId>) -> Result<Self, Fatal> {
         let endpoints = Endpoints::new(urls).await?;
-        let settings = persist("reading the cluster's settings", || async {
-            match (endpoints.get::<ClusterSettings>(key::CLUSTER.into()).await?, belongs_to) {
-                (Some(found), Some(ours)) if found.value.id != ours => {
-                    Err(Fatal::Foreign { ours, theirs: found.value.id }.into())
-                }
-                (Some(found), _) => Ok(found.value),
-                (None, Some(ours)) => Err(Fatal::Empty { ours }.into()),
-                (None, None) => {
-                    Err(Error::Unknown("it holds no cluster; `ledgerline meta` creates one".into()))
-                }
-            }
-        });
-        let settings = settings.await?;
-        Ok(Self::start(endpoints, settings))
+        let settings = read_settings(&endpoints, belongs_to).await?;
+        Ok(Self::start(Backend::Etcd(endpoints), settings))
+    }
+
+    pub(crate) async fn embedded(store: Embedded, belongs_to: Option<ClusterId>) -> Result<Self, Fatal> {
+        let settings = read_settings(&store, belongs_to).await?;
+        Ok(Self::start(Backend::Embedded(store), settings))
     }
 
     /// Waits until etcd answers, and creates a cluster there unless it has one.
     pub async fn create(urls: &[String], settings: ClusterSettings) -> Result<Self, Fatal> {
         let endpoints = Endpoints::new(urls).await?;
         let settings = persist("creating the cluster", || cluster::create(&endpoints, settings)).await?;
-        Ok(Self::start(endpoints, settings))
+        Ok(Self::start(Backend::Etcd(endpoints), settings))
     }
 
-    fn start(endpoints: Endpoints, settings: ClusterSettings) -> Self {
+    fn start(backend: Backend, settings: ClusterSettings) -> Self {
         let (seen, fatal, transactions) = Default::default();
-        let shared = Arc::new(Shared { endpoints, settings, seen, fatal, transactions });
+        let shared = Arc::new(Shared { backend, settings, seen, fatal, transactions });
         let [reads, writes] = [(); 2].map(|()| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             tokio::spawn(send_batches(shared.clone(), queue));
@@ -124,6 +122,20 @@ impl Store for Client {
     }
 }
 
+async fn read_settings(store: &impl Store, belongs_to: Option<ClusterId>) -> Result<ClusterSettings, Fatal> {
+    let settings = persist("reading the cluster's settings", || async {
+        match (store.get::<ClusterSettings>(key::CLUSTER.into()).await?, belongs_to) {
+            (Some(found), Some(ours)) if found.value.id != ours => {
+                Err(Fatal::Foreign { ours, theirs: found.value.id }.into())
+            }
+            (Some(found), _) => Ok(found.value),
+            (None, Some(ours)) => Err(Fatal::Empty { ours }.into()),
+            (None, None) => Err(Error::Unknown("it holds no cluster; `ledgerline meta` creates one".into())),
+        }
+    });
+    settings.await
+}
+
 async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answer)>) {
     let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
     let mut next = queue.recv().await;
@@ -158,7 +170,11 @@ async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answe
 
 impl Shared {
     async fn send(&self, batch: &Batch) -> Result<Vec<Outcome>, Error> {
-        let mut tries = if batch.writes() { 1 } else { self.endpoints.len() };
+        let endpoints = match &self.backend {
+            Backend::Etcd(endpoints) => endpoints,
+            Backend::Embedded(store) => return Ok(store.commit(batch.txns())?),
+        };
+        let mut tries = if batch.writes() { 1 } else { endpoints.len() };
         loop {
             if let Some(fatal) = self.fatal.borrow().clone() {
                 return Err(fatal.into());
@@ -166,7 +182,7 @@ impl Shared {
             let seen = Revision(self.seen.load(Ordering::Relaxed));
             self.transactions.fetch_add(1, Ordering::Relaxed);
             tries -= 1;
-            match self.endpoints.send(batch.request(&self.settings, seen)).await {
+            match endpoints.send(batch.request(&self.settings, seen)).await {
                 Ok(response) => {
                     let (clock, outcomes) = batch.outcomes(&response, &self.settings, seen)?;
                     self.seen.fetch_max(clock.0, Ordering::Relaxed);

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
 use super::Client;
-use super::client::persist;
+use super::client::{Backend, persist};
 use crate::kv::{Lease, Op, Store, Txn};
 use crate::{Error, Fatal, key};
 
@@ -76,7 +76,8 @@ impl Listing {
     /// Removes the record now, if etcd answers; otherwise it expires.
     pub async fn exit(&self) {
         self.task.abort();
-        let (lease, endpoints) = (self.lease().0, &self.keeper.client.shared.endpoints);
+        let Backend::Etcd(endpoints) = &self.keeper.client.shared.backend else { return };
+        let lease = self.lease().0;
         let _ = endpoints.call(|mut etcd| async move { etcd.lease_revoke(lease).await }).await;
     }
 }
@@ -121,6 +122,8 @@ impl Keeper {
 
     /// Extends the lease, or takes a new one if it is gone.
     async fn renew(&self) -> Result<(), Error> {
+        // In an embedded store a lease lasts as long as the process.
+        let Backend::Etcd(endpoints) = &self.client.shared.backend else { return Ok(()) };
         let lease = self.lease().0;
         let renew = |mut etcd: etcd_client::Client| async move {
             match etcd.lease_keep_alive(lease).await {
@@ -131,7 +134,7 @@ impl Keeper {
                 Err(error) => Err(error),
             }
         };
-        self.lease.store(self.client.shared.endpoints.call(renew).await?, Ordering::Relaxed);
+        self.lease.store(endpoints.call(renew).await?, Ordering::Relaxed);
         Ok(())
     }
 }

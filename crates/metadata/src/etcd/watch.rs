@@ -12,10 +12,11 @@ use ledger::meta::Change;
 use ledger::reconcile::News;
 use ledger::{NodeName, Revision};
 
-use super::{Client, wire};
+use super::client::Backend;
+use super::{Client, Endpoints, wire};
 use crate::feed::{self, Event};
-use crate::kv::{Op, Store, Txn};
-use crate::{Error, Fatal, key};
+use crate::kv::{Item, Op, Store, Txn};
+use crate::{Embedded, Error, Fatal, key};
 
 /// A silent watch looks the same as a frozen member, so a read checks on the member this often.
 const PROBE_EVERY: Duration = Duration::from_millis(500);
@@ -100,16 +101,27 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
 
     async fn follow(&mut self) -> Result<Infallible, Error> {
         let client = self.client.clone();
-        let endpoints = &client.shared.endpoints;
+        match &client.shared.backend {
+            Backend::Etcd(endpoints) => self.follow_etcd(&client, endpoints).await,
+            Backend::Embedded(store) => self.follow_embedded(store).await,
+        }
+    }
+
+    async fn follow_embedded(&mut self, store: &Embedded) -> Result<Infallible, Error> {
+        let (items, mut commits) = store.watch(&self.prefix)?;
+        self.start_from(items)?;
+        loop {
+            let commit = commits.recv().await.map_err(|error| Error::Unknown(error.to_string()))?;
+            let watched = commit.iter().filter(|event| event.key().starts_with(&self.prefix));
+            self.pass_on(watched.cloned().collect())?;
+        }
+    }
+
+    async fn follow_etcd(&mut self, client: &Client, endpoints: &Endpoints) -> Result<Infallible, Error> {
         let mut snapshot = client.transact(Txn::of([Op::List(self.prefix.clone())])).await?;
         let turn = endpoints.turn();
-        let stream = self.open(snapshot.revision).await?;
-
-        let items = snapshot.reads.swap_remove(0);
-        let before = std::mem::replace(&mut self.keys, items.iter().map(|item| item.key.clone()).collect());
-        let gone = before.difference(&self.keys).cloned().map(Event::Deleted);
-        (self.deliver)(Update::Snapshot(gone.chain(items.into_iter().map(Event::Put)).collect()))?;
-        self.following = true;
+        let stream = endpoints.watch(self.prefix.clone(), snapshot.revision).await?;
+        self.start_from(snapshot.reads.swap_remove(0))?;
 
         let error = tokio::select! {
             Err(error) = self.relay(stream) => error,
@@ -120,38 +132,48 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
         Err(error)
     }
 
-    fn open(&self, after: Revision) -> impl Future<Output = Result<WatchStream, Error>> + use<F> {
-        let (client, prefix) = (self.client.clone(), self.prefix.clone());
-        let options = WatchOptions::new().with_prefix().with_start_revision(after.0 as i64 + 1);
-        let open = |member: etcd_client::Client| async move {
-            member.watch_client().max_decoding_message_size(usize::MAX).watch(prefix, Some(options)).await
-        };
-        async move { client.shared.endpoints.call(open).await }
-    }
-
     async fn relay(&mut self, mut stream: WatchStream) -> Result<Infallible, Error> {
         loop {
             let response = stream.message().await.map_err(|error| Error::Unknown(error.to_string()))?;
             let response = response.filter(|response| !response.canceled());
             let response = response.ok_or_else(|| Error::Unknown("etcd ended the watch".into()))?;
-            let events: Vec<_> = response.events().iter().filter_map(|event| self.note(event)).collect();
-            if !events.is_empty() {
-                (self.deliver)(Update::Events(events))?;
-            }
+            self.pass_on(response.events().iter().filter_map(event).collect())?;
         }
     }
 
-    fn note(&mut self, event: &etcd_client::Event) -> Option<Event> {
-        let item = wire::item(event.kv()?.clone());
-        Some(match event.event_type() {
-            EventType::Put => {
-                self.keys.insert(item.key.clone());
-                Event::Put(item)
-            }
-            EventType::Delete => {
-                self.keys.remove(&item.key);
-                Event::Deleted(item.key)
-            }
-        })
+    fn start_from(&mut self, items: Vec<Item>) -> Result<(), Fatal> {
+        let before = std::mem::replace(&mut self.keys, items.iter().map(|item| item.key.clone()).collect());
+        let gone = before.difference(&self.keys).cloned().map(Event::Deleted);
+        (self.deliver)(Update::Snapshot(gone.chain(items.into_iter().map(Event::Put)).collect()))?;
+        self.following = true;
+        Ok(())
     }
+
+    fn pass_on(&mut self, events: Vec<Event>) -> Result<(), Fatal> {
+        for event in &events {
+            match event {
+                Event::Put(item) => self.keys.insert(item.key.clone()),
+                Event::Deleted(key) => self.keys.remove(key),
+            };
+        }
+        if events.is_empty() { Ok(()) } else { (self.deliver)(Update::Events(events)) }
+    }
+}
+
+impl Endpoints {
+    async fn watch(&self, prefix: String, after: Revision) -> Result<WatchStream, Error> {
+        let options = WatchOptions::new().with_prefix().with_start_revision(after.0 as i64 + 1);
+        let open = |member: etcd_client::Client| async move {
+            member.watch_client().max_decoding_message_size(usize::MAX).watch(prefix, Some(options)).await
+        };
+        self.call(open).await
+    }
+}
+
+fn event(event: &etcd_client::Event) -> Option<Event> {
+    let item = wire::item(event.kv()?.clone());
+    Some(match event.event_type() {
+        EventType::Put => Event::Put(item),
+        EventType::Delete => Event::Deleted(item.key),
+    })
 }

@@ -1,0 +1,106 @@
+//! `ledgerline standalone`: the real broker and storage node as threads of one process, over an
+//! embedded metadata store. Every promise holds, except that there is one copy of everything.
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledger::{ClusterId, ClusterSettings, Replication};
+use metadata::{Embedded, Location};
+use serde::de::DeserializeOwned;
+use toml::{Table, toml};
+
+use crate::cluster::RoleSetting;
+use crate::cluster::manifest::{Role, get};
+use crate::settings::interpret;
+
+/// Few, because one broker owns them all, and must recover each at every start.
+const SHARDS: u32 = 8;
+const JOURNAL_BYTES: u32 = 64 << 20;
+const POLL: Duration = Duration::from_millis(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where all data is kept, from one run to the next.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to serve Pulsar clients, on the loopback address.
+    #[arg(long, default_value_t = 6650)]
+    port: u16,
+    /// Where to serve HTTP.
+    #[arg(long, value_name = "PORT", default_value_t = 8080)]
+    http_port: u16,
+    /// Sets a key of the broker or the storage node. Repeatable.
+    #[arg(long, value_name = "ROLE:KEY=VALUE")]
+    set: Vec<RoleSetting>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let (mut broker, mut storage) = (args.broker()?, args.storage()?);
+    std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
+    let replication = Replication::new(1, 1, 1)?;
+    let settings = ClusterSettings { id: ClusterId(rand::random()), shards: SHARDS, replication };
+    let metadata = Location::Embedded(Embedded::open(&args.dir.join("metadata"), settings)?);
+    (broker.etcd, storage.etcd) = (metadata.clone(), metadata);
+
+    let ready_url = format!("http://{}/ready", broker.http);
+    let greeting = format!(
+        "Ready for clients at pulsar://{}:{}, with HTTP at http://{}\n\
+         Standalone keeps a single copy of its data, in {}. If that disk is lost, so are the messages.",
+        broker.advertise,
+        broker.listen.port(),
+        broker.http,
+        args.dir.display()
+    );
+    let (stopped, outcomes) = mpsc::channel::<Result<()>>();
+    let storage_stopped = stopped.clone();
+    thread::spawn(move || storage_stopped.send(storage::run(storage).map_err(Into::into)));
+    thread::spawn(move || stopped.send(broker::run(broker).map_err(Into::into)));
+    thread::spawn(move || {
+        while get(&ready_url).is_err() {
+            thread::sleep(POLL);
+        }
+        println!("{greeting}");
+    });
+    // Both hear a signal and stop. If one fails, the other ends with the process.
+    outcomes.into_iter().collect()
+}
+
+impl Args {
+    fn broker(&self) -> Result<broker::Config> {
+        let (listen, http) = (format!("127.0.0.1:{}", self.port), format!("127.0.0.1:{}", self.http_port));
+        self.config(
+            Role::Broker,
+            toml! {
+                listen = listen
+                http = http
+                threads = 1
+            },
+        )
+    }
+
+    fn storage(&self) -> Result<storage::Config> {
+        let data_dir = self.dir.join("storage").display().to_string();
+        self.config(
+            Role::Storage,
+            toml! {
+                listen = "127.0.0.1:0"
+                http = "127.0.0.1:0"
+                data_dir = data_dir
+                tuning.journal_bytes = JOURNAL_BYTES
+            },
+        )
+    }
+
+    fn config<Config: DeserializeOwned>(&self, role: Role, mut table: Table) -> Result<Config> {
+        table.extend(toml! {
+            name = "standalone"
+            advertise = "127.0.0.1"
+            etcd = []
+        });
+        self.set.iter().for_each(|set| set.apply(role, &mut table));
+        interpret(table).with_context(|| format!("in --set {}", role.name()))
+    }
+}
