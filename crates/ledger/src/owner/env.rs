@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
-use super::Nodes;
+use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
 use crate::{Now, Replication, ShardId};
 
@@ -28,6 +28,7 @@ pub struct Env {
     pub replication: Replication,
     pub tuning: LogTuning,
     pub nodes: Nodes,
+    pub rank: Rank,
     pub rng: SmallRng,
     /// Requests yet to be sent, each with the shard that waits for its reply.
     pub meta_requests: Vec<(MetaId, Option<ShardId>, MetaRequest)>,
@@ -37,7 +38,16 @@ pub struct Env {
 impl Env {
     pub fn new(now: Now, replication: Replication, tuning: LogTuning, seed: u64) -> Self {
         let rng = SmallRng::seed_from_u64(seed);
-        Self { now, replication, tuning, nodes: Nodes::default(), rng, meta_requests: Vec::new(), next_id: 0 }
+        Self {
+            now,
+            replication,
+            tuning,
+            nodes: Nodes::default(),
+            rank: Rank::ALONE,
+            rng,
+            meta_requests: Vec::new(),
+            next_id: 0,
+        }
     }
 
     pub fn ask_meta(&mut self, shard: Option<ShardId>, request: MetaRequest) -> MetaId {

@@ -5,6 +5,7 @@
 //! one thread share, so that their requests leave in common frames.
 
 mod copies;
+mod copyset;
 mod decision;
 mod env;
 mod nodes;
@@ -20,6 +21,7 @@ mod trim;
 mod writer;
 
 pub use copies::extra_holders;
+pub use copyset::Rank;
 pub use decision::{Decision, Recovered, Testimony, decide};
 pub use env::{Env, LogTuning};
 pub use nodes::{Health, Node, Nodes, Outgoing};

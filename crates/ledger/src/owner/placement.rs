@@ -1,17 +1,21 @@
-//! Choosing the seats of a new generation: healthy nodes first, then across racks, then the least used.
+//! Choosing the seats of a new generation: healthy nodes first, then across racks, then those of the
+//! lane's [copyset](super::copyset), then the least used.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use rand::Rng;
 use smol_str::SmolStr;
 
+use super::copyset::{self, Member};
 use super::{Env, Health, Node};
-use crate::{NodeName, Seat};
+use crate::{NodeName, Seat, StorageState};
 
 struct Candidate {
     seat: Seat,
     rack: Option<SmolStr>,
     health: Health,
+    is_substitute: bool,
     crowding: f64,
 }
 
@@ -70,37 +74,61 @@ impl Env {
         Some(seats)
     }
 
-    /// A good node with under half the seats of the others in its rack: it is new, or back from the dead.
-    /// Racks are not compared, since a lone node in a rack rightly gets more than its share.
+    /// A good node of the copyset with under half the seats of the others in its rack: it is new, or back
+    /// from the dead. Racks are not compared, since a lone node in a rack rightly gets more than its share.
     pub fn underused_node(&self) -> Option<NodeName> {
-        let roomiest = self.roomiest();
-        let good = || self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == Health::Good);
-        let (name, emptiest) = good().min_by_key(|(_, node)| node.seats)?;
-        let peers =
-            || good().filter(|(_, node)| emptiest.seats == 0 || node.record.rack == emptiest.record.rack);
-        let mean = peers().map(|(_, node)| f64::from(node.seats)).sum::<f64>() / peers().count() as f64;
-        (crowding(emptiest, 1.0, roomiest) < mean / 2.0).then(|| name.clone())
+        let shares = self.shares();
+        let good = || {
+            let members =
+                shares.iter().filter_map(|(name, &share)| Some((name, self.nodes.get(name)?, share)));
+            members.filter(|(_, node, _)| node.health(self.now.time) == Health::Good)
+        };
+        let crowding = |&(_, node, share): &(_, &Node, f64)| (f64::from(node.seats) + 1.0) / share;
+        let emptiest = good().min_by(|a, b| crowding(a).total_cmp(&crowding(b)))?;
+        let (name, node, _) = emptiest;
+        let peers = good().filter(|(_, peer, _)| node.seats == 0 || peer.record.rack == node.record.rack);
+        let (seats, width) = peers.fold((0.0, 0.0), |(seats, width), (_, peer, share)| {
+            (seats + f64::from(peer.seats), width + share)
+        });
+        (crowding(&emptiest) < seats / width / 2.0).then(|| name.clone())
     }
 
-    /// Every node that can take entries, the least crowded first.
+    /// Every node that can take entries: the copyset and then the others, each the least crowded first.
     fn candidates(&mut self) -> Vec<Candidate> {
-        let roomiest = self.roomiest();
+        let (shares, roomiest) = (self.shares(), self.roomiest());
         let mut candidates = Vec::new();
-        for (_, node) in self.nodes.iter() {
+        for (name, node) in self.nodes.iter() {
             let health = node.health(self.now.time);
             if let Some(seat) = node.occupant().filter(|_| health != Health::Down) {
-                // The random part breaks ties, which would otherwise send every broker to the same nodes.
-                let crowding = crowding(node, self.rng.random(), roomiest);
+                let share = shares.get(name).copied();
+                // The random part breaks ties, which would otherwise send every broker to the same substitute.
+                let seats = f64::from(node.seats) + self.rng.random::<f64>();
                 candidates.push(Candidate {
                     seat: seat.clone(),
                     rack: node.record.rack.clone(),
                     health,
-                    crowding,
+                    is_substitute: share.is_none(),
+                    crowding: seats / share.unwrap_or(room(node, roomiest)),
                 });
             }
         }
-        candidates.sort_by(|a, b| a.crowding.total_cmp(&b.crowding));
         candidates
+            .sort_by(|a, b| a.is_substitute.cmp(&b.is_substitute).then(a.crowding.total_cmp(&b.crowding)));
+        candidates
+    }
+
+    /// A dead node keeps its place on the ring. Its load then spreads over many substitutes, where closing
+    /// the ring would put it all on its neighbours.
+    fn shares(&self) -> BTreeMap<NodeName, f64> {
+        let roomiest = self.roomiest();
+        let active = self.nodes.iter().filter(|(_, node)| node.record.state == StorageState::Active);
+        let members = active.map(|(name, node)| Member {
+            name,
+            rack: node.record.rack.as_ref(),
+            arc: room(node, roomiest),
+        });
+        let period = self.now.wall.0 / 1000 / self.tuning.roll_age_seconds.max(1);
+        copyset::shares(members.collect(), self.rank, self.replication.seats(), period)
     }
 
     fn roomiest(&self) -> u64 {
@@ -108,8 +136,11 @@ impl Env {
     }
 }
 
-/// A node's seats, counted up to four times over as its free space runs short.
-fn crowding(node: &Node, extra_seats: f64, roomiest: u64) -> f64 {
+/// A node's free space against the roomiest's, from a quarter to 1. In steps, so that lanes agree on it.
+fn room(node: &Node, roomiest: u64) -> f64 {
+    if node.occupant().is_none() {
+        return 1.0;
+    }
     let room = (node.status().free_bytes as f64 + 1.0) / (roomiest as f64 + 1.0);
-    (f64::from(node.seats) + extra_seats) / room.max(0.25)
+    ((room * 8.0).round() / 8.0).max(0.25)
 }

@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use ledger::meta::Move;
+use ledger::owner::Rank;
 use ledger::{BrokerRecord, NodeName, Owner, ShardId, ShardRecord, Time, Versioned};
 use rustc_hash::FxBuildHasher;
 
@@ -135,6 +136,17 @@ impl Directory {
     /// The brokers that can be given shards.
     pub fn available(&self) -> impl Iterator<Item = (&NodeName, &Member)> {
         self.members.iter().filter(|(_, member)| !member.record.leaving && member.accused_at.is_none())
+    }
+
+    /// Where this broker's `lane` stands among all the cluster's lanes.
+    pub fn rank_of_lane(&self, lane: u16) -> Rank {
+        if !self.members.contains_key(&self.me.name) {
+            return Rank::ALONE;
+        }
+        let lanes_of = |(_, member): (_, &Member)| usize::from(member.record.lanes);
+        let before: usize =
+            self.members.iter().take_while(|(name, _)| **name != self.me.name).map(lanes_of).sum();
+        Rank { index: before + usize::from(lane), lanes: self.members.iter().map(lanes_of).sum() }
     }
 
     /// This broker's own record, if it is in a position to claim shards.

@@ -231,7 +231,10 @@ impl Lane {
         self.lookups_may_resolve = true;
         match change {
             Change::Shard(shard, record) => self.on_shard_record(shard, record, out),
-            Change::Broker(name, record) => self.directory.set_broker(name, record, now),
+            Change::Broker(name, record) => {
+                self.directory.set_broker(name, record, now);
+                self.env.rank = self.directory.rank_of_lane(self.config.lane);
+            }
             Change::Storage(name, record) => self.links.set_record(name, record, &mut self.env, out),
             Change::Moves(moves) => self.directory.moves = moves,
             Change::Retention(namespace, retention) => self.shared.set_retention(namespace, retention),

@@ -1,0 +1,130 @@
+//! The few storage nodes on which one lane opens its generations.
+//!
+//! A lane sends one frame to every node that it writes to, and a frame costs far more than an entry. So
+//! the nodes are laid round a ring, each with an arc by its free space, and every lane prefers one
+//! stretch of it. The stretches cover the ring evenly, with no more agreement than the list of brokers.
+//!
+//! A lost node can be repaired only from the nodes that it has shared generations with. So the ring is
+//! shuffled for each period of time, and over a day's data a node has had most others as neighbours.
+
+use std::collections::BTreeMap;
+
+use smol_str::SmolStr;
+
+use crate::NodeName;
+
+/// Which of the cluster's lanes this is. Lanes that disagree cost balance, and nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rank {
+    pub index: usize,
+    pub lanes: usize,
+}
+
+impl Rank {
+    /// Its stretch is the whole ring.
+    pub const ALONE: Self = Self { index: 0, lanes: 1 };
+}
+
+pub(super) struct Member<'a> {
+    pub name: &'a NodeName,
+    pub rack: Option<&'a SmolStr>,
+    /// At most 1.
+    pub arc: f64,
+}
+
+/// How much of each node's arc lies in the lane's stretch, which is wide enough for `seats` nodes.
+pub(super) fn shares(members: Vec<Member>, rank: Rank, seats: usize, period: u64) -> BTreeMap<NodeName, f64> {
+    let ring: f64 = members.iter().map(|member| member.arc).sum();
+    let stride = ring / rank.lanes as f64;
+    // A whole number of strides, so that every point of the ring is in equally many stretches.
+    let width = ((seats as f64 / stride - SLIVER).ceil() * stride).min(ring);
+    let start = rank.index as f64 * stride;
+    let mut shares = BTreeMap::new();
+    let mut from = 0.0;
+    for member in shuffled(members, period) {
+        let overlap = |from: f64| ((from + member.arc).min(start + width) - from.max(start)).max(0.0);
+        let share = overlap(from) + overlap(from + ring);
+        if share > SLIVER {
+            shares.insert(member.name.clone(), share);
+        }
+        from += member.arc;
+    }
+    shares
+}
+
+/// Smaller than any real share, and larger than any error of rounding.
+const SLIVER: f64 = 1e-6;
+
+/// In an order that every lane agrees on, with each rack's nodes spread evenly through it.
+fn shuffled(members: Vec<Member>, period: u64) -> Vec<Member> {
+    let mut racks: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    members.into_iter().for_each(|member| racks.entry(member.rack).or_default().push(member));
+    let mut placed = Vec::new();
+    for (rack, mut members) in racks {
+        members.sort_by_cached_key(|member| draw(member.name, period));
+        let offset = f64::from(draw(rack.map_or("", |rack| rack), period)) / f64::from(u32::MAX);
+        let count = members.len() as f64;
+        placed
+            .extend((0..).zip(members).map(|(index, member)| ((f64::from(index) + offset) / count, member)));
+    }
+    placed.sort_by(|a, b| a.0.total_cmp(&b.0));
+    placed.into_iter().map(|(_, member)| member).collect()
+}
+
+fn draw(name: &str, period: u64) -> u32 {
+    let word =
+        (period << 32 | u64::from(crc32c::crc32c(name.as_bytes()))).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((word ^ word >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 32) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Every lane's shares of `nodes` nodes, dealt round four racks.
+    fn layout(nodes: usize, lanes: usize, period: u64) -> Vec<BTreeMap<NodeName, f64>> {
+        let names: Vec<(NodeName, SmolStr)> = (0..nodes)
+            .map(|node| (format!("{}/{node}", node % 4).into(), (node % 4).to_string().into()))
+            .collect();
+        let members =
+            || names.iter().map(|(name, rack)| Member { name, rack: Some(rack), arc: 1.0 }).collect();
+        (0..lanes).map(|index| shares(members(), Rank { index, lanes }, 3, period)).collect()
+    }
+
+    #[test]
+    fn every_node_gets_the_same_load_and_every_lane_enough_nodes() {
+        for (nodes, lanes) in [(3, 1), (5, 3), (5, 24), (7, 2), (80, 40), (80, 160), (80, 7)] {
+            let mut loads: BTreeMap<_, f64> = BTreeMap::new();
+            for shares in layout(nodes, lanes, 1) {
+                let width: f64 = shares.values().sum();
+                assert!(width > 3.0 - SLIVER, "{nodes} nodes, {lanes} lanes: {shares:?}");
+                shares.into_iter().for_each(|(name, share)| *loads.entry(name).or_default() += share / width);
+            }
+            let fair = lanes as f64 / nodes as f64;
+            assert!(
+                loads.len() == nodes && loads.values().all(|load| (load - fair).abs() < SLIVER),
+                "{loads:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_lane_of_a_large_cluster_writes_to_four_nodes_in_four_racks() {
+        for shares in layout(80, 40, 1) {
+            assert_eq!(
+                (shares.len(), shares.keys().map(|name| &name[..1]).collect::<BTreeSet<_>>().len()),
+                (4, 4)
+            );
+        }
+    }
+
+    #[test]
+    fn over_two_days_a_node_shares_a_stretch_with_most_nodes_of_the_other_racks() {
+        let stretches: Vec<_> = (0..46).flat_map(|period| layout(80, 40, period)).collect();
+        let neighbours: BTreeSet<_> =
+            stretches.iter().filter(|shares| shares.contains_key("0/0")).flat_map(BTreeMap::keys).collect();
+        assert!(neighbours.len() > 55, "{}", neighbours.len());
+    }
+}
