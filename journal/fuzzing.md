@@ -32,10 +32,11 @@ guidance to find more. It did not: seeds run three to five times as fast, and fo
 2. It could also use up a topic's subscription ids, so that two subscriptions shared one. Same file.
 3. The storage decoder made room for as many items as a list claimed, up to serde's own limit of 1 MiB a list.
    It now believes 512.
-4. **Not fixed.** A chunk header that is forged with a good checksum can claim gigabytes beyond its file's end.
+4. A chunk header that is forged with a good checksum can claim gigabytes beyond its file's end.
    The next chunk then goes after that gap, as it must after a real truncation. The disk in memory filled such a
    gap with 44 MB of zeros, and now refuses it. A real file would be sparse, but a read of the forged run could
-   ask for up to 4 GiB. Damage cannot do this without also matching a CRC32C.
+   ask for up to 4 GiB. Damage cannot do this without also matching a CRC32C. Runs that end beyond their file are now left
+   out of the index; the gap remains.
 
 Three more runs went over a cap because the harness was counting itself: the node that supplies sample replies to
 the decoder, and twice the disk in memory (1.6 MB of 2.4; and after 92 takeovers, when the lane held 409 KB of

@@ -64,6 +64,12 @@ impl Directory {
     pub fn path(&self) -> &Path {
         &self.path
     }
+
+    /// Commits wait until the value is dropped.
+    #[cfg(test)]
+    pub(crate) fn hang_journal(&self) -> impl Drop + '_ {
+        self.journal.lock().expect("a panic ends the process")
+    }
 }
 
 /// The names of new directories are synced too, or a power cut could take the whole of one away.

@@ -120,7 +120,7 @@ impl Core {
                     self.mailboxes[(to.0 & 3) as usize]
                         .push(Mail::Reply(net::ConnectionId(to.0 >> 2), reply));
                 }
-                Output::Job(job) if job.queue() == Queue::Journal && !crate::relay::hands_off() => {
+                Output::Job(job) if job.queue() == Queue::Journal => {
                     self.mailboxes[Class::Write as usize].push(Mail::Commit(job));
                 }
                 Output::Job(job) => errands.jobs.push(job),

@@ -22,6 +22,8 @@ mod reconcile;
 mod relay;
 mod server;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;

@@ -16,12 +16,6 @@ use crate::{Directory, Error};
 /// A sync is taken for slow when the standby sees it twice, this far apart.
 const PATIENCE: Duration = Duration::from_millis(5);
 
-pub fn hands_off() -> bool {
-    static HANDS_OFF: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("LEDGERLINE_HAND_OFF").is_some());
-    *HANDS_OFF
-}
-
 pub struct Relay {
     port: Mutex<Port>,
     hub: Arc<Hub>,

@@ -18,8 +18,7 @@ use crate::relay::Relay;
 use crate::{Chores, Directory, Error};
 
 /// Reads block, so a class needs several threads to keep a disk busy.
-const WORKERS: [(Queue, &str, usize); 7] = [
-    (Queue::Journal, "journal", 1),
+const WORKERS: [(Queue, &str, usize); 6] = [
     (Queue::Flush, "flush", 1),
     (Queue::Checkpoint, "checkpoint", 4),
     (Queue::Upkeep, "upkeep", 1),

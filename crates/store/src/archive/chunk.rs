@@ -169,6 +169,10 @@ impl Run {
         self.first..self.first.saturating_add(self.entries.into())
     }
 
+    pub fn end(&self) -> u64 {
+        self.offset + u64::from(self.bytes)
+    }
+
     /// The intact entries from `from` on, given what the file holds in the run's place.
     pub fn decode(
         &self,

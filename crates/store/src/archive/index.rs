@@ -58,6 +58,12 @@ impl Index {
             }
         }
         index.walk(source, source.length);
+        // A torn chunk may claim runs that the file is too short for, and nobody should set out to read those.
+        for runs in index.ledgers.values_mut() {
+            let count = runs.len();
+            runs.retain(|run| run.end() <= source.length);
+            index.has_gaps |= runs.len() < count;
+        }
         index
     }
 

@@ -30,7 +30,12 @@ impl Archive {
         let Some(file) = self.file(key) else { return Ok(0) };
         let index = self.index(disk, &file);
         for header in &index.unvouched {
-            if header.runs().filter(|(ledger, run)| !self.check(disk, &file, *ledger, run)).count() == 0 {
+            let length = lock(&file.state).length;
+            let (present, cut_off): (Vec<_>, Vec<_>) =
+                header.runs().partition(|(_, run)| run.end() <= length);
+            let damaged =
+                present.iter().filter(|(ledger, run)| !self.check(disk, &file, *ledger, run)).count();
+            if damaged == 0 && cut_off.is_empty() {
                 let mut state = lock(&file.state);
                 state.unindexed.extend(header.encode(file.binding));
                 lock(&self.cache).take(key);
@@ -57,7 +62,7 @@ impl Archive {
         let window = |run: &Run| run.offset / self.settings.chunk_bytes;
         for group in runs.chunk_by(|(_, a), (_, b)| window(a) == window(b)) {
             let start = group[0].1.offset;
-            let end = group.iter().map(|(_, run)| run.offset + u64::from(run.bytes)).max().unwrap_or(start);
+            let end = group.iter().map(|(_, run)| run.end()).max().unwrap_or(start);
             let whole = Run { bytes: (end - start) as u32, ..*group[0].1 };
             let bytes = self.fetch(disk, &file, &whole, Access::Background).unwrap_or_default();
             for &(ledger, run) in group {
