@@ -67,7 +67,9 @@ impl EventLoop {
                 self.feed(network, Input::ClientOpened(ClientId(id.0)));
             }
             Event::Readable(id) => match network.state(id).copied() {
-                Some(Peer::Client) => network.read(id, |network, bytes| self.read_client(network, id, bytes)),
+                Some(Peer::Client) => {
+                    network.read_share(id, |network, bytes| self.read_client(network, id, bytes))
+                }
                 Some(Peer::Storage(link)) => {
                     network.read(id, |network, bytes| self.read_link(network, id, link, bytes));
                 }

@@ -12,13 +12,33 @@ pub(crate) const SCRATCH_BYTES: usize = 256 << 10;
 /// A remainder up to this size is put in front of the next read; a larger one has the read added to it.
 const PREFIX_BYTES_MAX: usize = SCRATCH_BYTES / 2;
 
+/// What the connections that have more than they can be given share in one turn, and the least for each.
+const BACKLOG_BYTES_PER_TURN: usize = 1 << 20;
+const SHARE_BYTES_MIN: usize = 4 << 10;
+
 impl<T> Network<T> {
     /// Answers [`Event::Readable`](crate::Event::Readable). `reader` gets every byte that it has not yet
     /// consumed, and returns how many it consumes now: all whole frames, unless it pauses or closes.
     pub fn read(&mut self, id: ConnectionId, reader: impl FnOnce(&mut Self, &[u8]) -> usize) {
+        self.read_at_most(SCRATCH_BYTES, id, reader);
+    }
+
+    /// Like [`read`](Self::read), but the more connections are backlogged the less each gets. So however
+    /// much they send, a turn stays short, and timers and other connections are served on time.
+    pub fn read_share(&mut self, id: ConnectionId, reader: impl FnOnce(&mut Self, &[u8]) -> usize) {
+        let share = BACKLOG_BYTES_PER_TURN / self.backlogged.max(1);
+        self.read_at_most(share.clamp(SHARE_BYTES_MIN, SCRATCH_BYTES), id, reader);
+    }
+
+    fn read_at_most(
+        &mut self,
+        limit: usize,
+        id: ConnectionId,
+        reader: impl FnOnce(&mut Self, &[u8]) -> usize,
+    ) {
         let mut scratch = mem::take(&mut self.scratch);
         assert!(!scratch.is_empty(), "reads do not nest");
-        if let Err(error) = self.read_through(&mut scratch, id, reader) {
+        if let Err(error) = self.read_through(&mut scratch, limit, id, reader) {
             self.fail(id, error);
         }
         self.scratch = scratch;
@@ -28,6 +48,7 @@ impl<T> Network<T> {
     fn read_through(
         &mut self,
         scratch: &mut [u8],
+        limit: usize,
         id: ConnectionId,
         reader: impl FnOnce(&mut Self, &[u8]) -> usize,
     ) -> io::Result<()> {
@@ -40,12 +61,13 @@ impl<T> Network<T> {
         if !mem::take(&mut connection.reading.interrupted) {
             if unread.len() <= PREFIX_BYTES_MAX {
                 scratch[..unread.len()].copy_from_slice(&unread);
-                let end = unread.len() + connection.receive(&mut scratch[unread.len()..])?;
+                let room = unread.len()..SCRATCH_BYTES.min(unread.len() + limit);
+                let end = unread.len() + connection.receive(&mut scratch[room])?;
                 let consumed = reader(self, &scratch[..end]);
                 self.keep(id, scratch[consumed..end].to_vec());
                 return Ok(());
             }
-            let count = connection.receive(scratch)?;
+            let count = connection.receive(&mut scratch[..limit])?;
             unread.extend_from_slice(&scratch[..count]);
         }
         let consumed = reader(self, &unread);

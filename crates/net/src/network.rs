@@ -44,6 +44,8 @@ pub struct Network<T = ()> {
     pub(crate) events: VecDeque<Event<T>>,
     /// Those that get a read in the next turn.
     pub(crate) readable: Vec<ConnectionId>,
+    /// How many of this turn's were left over from the last.
+    pub(crate) backlogged: usize,
     /// Those that get a write at the end of this one.
     pub(crate) dirty: Vec<ConnectionId>,
     /// Those that get one at a later time, soonest first.
@@ -66,6 +68,7 @@ impl<T> Network<T> {
             connections: Table::new(),
             events: VecDeque::new(),
             readable: Vec::new(),
+            backlogged: 0,
             dirty: Vec::new(),
             gathering: VecDeque::new(),
             scratch: vec![0; SCRATCH_BYTES],
@@ -145,6 +148,7 @@ impl<T> Network<T> {
 
     /// Begins a turn. Sleeps until something happens, a waker is woken or `timeout` passes.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.backlogged = self.readable.len();
         let mut readiness = self.readiness.take().unwrap_or_else(|| Events::with_capacity(EVENTS_PER_TURN));
         match self.poll.poll(&mut readiness, self.shorten(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),

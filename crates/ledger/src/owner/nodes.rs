@@ -2,12 +2,12 @@
 //!
 //! Health only steers placement and reads. No decision about what is stored depends on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use probe::Bug;
 
-use crate::protocol::{Append, Copy, Fence, Read, Room, Status, Welcome};
+use crate::protocol::{Append, Class, Copy, Fence, Read, Room, Status, Welcome};
 use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time};
 
 /// How long a node is avoided after it was last seen to be slow, so that a sick one cannot cause flapping.
@@ -46,6 +46,8 @@ pub struct Node {
     connection: u64,
     status: Status,
     slow_until: Time,
+    /// By class: when each read that it has not answered was asked, oldest first.
+    reads_out: [VecDeque<Time>; 3],
 }
 
 #[derive(Debug, Default)]
@@ -96,6 +98,25 @@ impl Node {
             Some(_) if now < self.slow_until => Health::Poor,
             Some(_) => Health::Good,
         }
+    }
+
+    pub(super) fn ask(&mut self, read: Read, class: Class, now: Time) {
+        self.reads_out[class as usize].push_back(now);
+        match class {
+            Class::Backlog => self.outgoing.backlog_reads.push(read),
+            Class::Tail | Class::Write => self.outgoing.tail_reads.push(read),
+        }
+    }
+
+    /// This many reads of the class were answered, or were lost with their connection.
+    pub fn reads_ended(&mut self, class: Class, count: usize) {
+        let out = &mut self.reads_out[class as usize];
+        out.drain(..count.min(out.len()));
+    }
+
+    /// For how long its oldest unanswered read of the class has waited.
+    pub(super) fn read_delay(&self, class: Class, now: Time) -> Duration {
+        self.reads_out[class as usize].front().map_or(Duration::ZERO, |&asked| now - asked)
     }
 
     /// Whether the very process that got `seat` is the one connected.
@@ -150,6 +171,7 @@ impl Nodes {
                     connection: 0,
                     status: Status::default(),
                     slow_until: Time::default(),
+                    reads_out: Default::default(),
                 };
                 self.by_name.insert(name, node);
             }
@@ -170,6 +192,7 @@ impl Nodes {
             node.occupant = None;
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.appends.clear();
+            node.reads_out = Default::default();
         });
     }
 

@@ -17,6 +17,9 @@ use crate::{
 /// How long to wait for one holder before asking another as well.
 const HEDGE_TAIL: Duration = Duration::from_millis(100);
 const HEDGE_BACKLOG: Duration = Duration::from_secs(2);
+/// A holder that is itself behind is not asked as well, or slowness would multiply the reads that cause
+/// it. After this long it is asked anyway, since the first read may have been lost with its connection.
+const HEDGE_ANYWAY: Duration = Duration::from_secs(3);
 /// The pause after every holder has been asked in vain.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Stand-ins for lost entries weigh no bytes, so their number needs a bound of its own.
@@ -30,6 +33,8 @@ struct Outstanding {
     class: Class,
     asked: Names,
     denied: Names,
+    /// The holder that was asked last, and when, until it answers.
+    awaited: Option<(NodeName, Time)>,
     due: Time,
 }
 
@@ -62,7 +67,10 @@ impl Reader {
         assert!(!span.entries.is_empty(), "a read asks for at least one entry");
         let (id, due) = (ReadId(self.next_id), Time::default());
         self.next_id += 1;
-        self.reads.insert(id, Outstanding { span, class, asked: Names::new(), denied: Names::new(), due });
+        self.reads.insert(
+            id,
+            Outstanding { span, class, asked: Names::new(), denied: Names::new(), awaited: None, due },
+        );
         self.schedule.insert((due, id));
         id
     }
@@ -84,6 +92,7 @@ impl Reader {
     pub fn on_result(&mut self, node: &NodeName, result: ReadResult, events: &mut Vec<LogEvent>) {
         let ReadResult { id, mut payloads, .. } = result;
         let Some(read) = self.reads.get_mut(&id) else { return };
+        read.awaited.take_if(|(awaited, _)| awaited == node);
         let wanted = read.span.entries.end - read.span.entries.start;
         payloads.truncate(
             payloads.iter().take(wanted as usize).take_while(|payload| payload.is_intact()).count(),
@@ -139,13 +148,20 @@ impl Reader {
         let unasked = holders.iter().map(|holder| &holder.node).filter(|name| !read.asked.contains(name));
         let best = unasked.min_by_key(|name| Reverse(read_health(name, env)));
         if let Some(name) = best.filter(|name| read_health(name, env) != Health::Down) {
-            read.asked.push(name.clone());
-            let outgoing = &mut env.nodes.get_mut(name).expect("a connected node is known").outgoing;
-            let (queue, wait) = match read.class {
-                Class::Backlog => (&mut outgoing.backlog_reads, HEDGE_BACKLOG),
-                Class::Tail | Class::Write => (&mut outgoing.tail_reads, HEDGE_TAIL),
+            let (now, wait) =
+                (env.now.time, if read.class == Class::Backlog { HEDGE_BACKLOG } else { HEDGE_TAIL });
+            let may_yet_answer = |(holder, asked): &(NodeName, Time)| {
+                now - *asked < HEDGE_ANYWAY && read_health(holder, env) != Health::Down
             };
-            queue.push(Read { id, shard: self.shard, span: read.span.clone() });
+            let is_hedge = read.awaited.as_ref().is_some_and(may_yet_answer);
+            let node = env.nodes.get_mut(name).expect("a connected node is known");
+            if is_hedge && node.read_delay(read.class, now) >= wait {
+                probe::reached("reader: did not hedge to a holder that is behind");
+            } else {
+                node.ask(Read { id, shard: self.shard, span: read.span.clone() }, read.class, now);
+                read.asked.push(name.clone());
+                read.awaited = Some((name.clone(), now));
+            }
             return wait;
         }
 

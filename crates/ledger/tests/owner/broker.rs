@@ -47,6 +47,11 @@ impl Broker {
             (Phase::TakingOver(takeover), Reply::Fenced(reply)) => takeover.on_fenced(from, reply),
             (Phase::TakingOver(takeover), Reply::Copied(reply)) => takeover.on_copied(from, reply),
             (Phase::Serving(log), Reply::Read(results)) => {
+                self.env
+                    .nodes
+                    .get_mut(&from.node)
+                    .unwrap()
+                    .reads_ended(ledger::protocol::Class::Tail, results.len());
                 results.into_iter().for_each(|result| log.on_read(&from.node, result, events));
             }
             (Phase::Serving(log), Reply::Appended(replies)) => {

@@ -49,6 +49,26 @@ fn a_read_does_not_wait_long_for_a_silent_holder_and_is_answered_once() {
     }
 }
 
+/// See `journal/bugs/hedged-reads-collapse.md`.
+#[test]
+fn holders_that_are_all_behind_are_not_asked_over_and_over() {
+    let mut cluster = with_x_closed();
+    let reads_served = |cluster: &Cluster| -> u64 {
+        NODES
+            .map(|node| cluster.stats(node))
+            .iter()
+            .map(|stats| stats.reads_from_memory + stats.reads_from_disk)
+            .sum()
+    };
+    let before = reads_served(&cluster);
+    cluster.hold("old", &NODES);
+    cluster.read("old", 1, 0);
+    cluster.wait(2500);
+    cluster.release("old", &NODES);
+    assert_eq!(cluster.take_read("old"), ["x"]);
+    assert_eq!(reads_served(&cluster) - before, 3);
+}
+
 #[test]
 fn failure_22_a_listed_entry_that_nobody_has_is_an_error_and_not_a_gap() {
     let mut cluster = with_x_closed();

@@ -90,6 +90,9 @@ impl Links {
     ) -> Option<(NodeName, Reply)> {
         let link = self.by_id.get_mut(&id)?;
         link.waiting_since = None;
+        if let (Reply::Read(results), Some(node)) = (&reply, env.nodes.get_mut(&link.node)) {
+            node.reads_ended(link.class, results.len());
+        }
         match reply {
             Reply::Welcome(welcome) if link.class == Class::Write && welcome.seat.node == link.node => {
                 env.nodes.welcomed(welcome);
@@ -109,6 +112,9 @@ impl Links {
         let Some(link) = self.by_id.remove(&id) else { return };
         self.by_node.get_mut(&link.node).expect("a link is listed under its node")[link.class as usize] =
             None;
+        if let Some(node) = env.nodes.get_mut(&link.node) {
+            node.reads_ended(link.class, usize::MAX);
+        }
         if link.class == Class::Write {
             if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
                 tracing::warn!(node = %link.node, "lost the connection to a storage node");
