@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::catalogue::{Answer, Policies, Question, TopicPath};
 use crate::{
     BrokerRecord, ClosedGeneration, Epoch, GenerationId, LedgerId, NodeName, Revision, ShardId, ShardRecord,
     StorageRecord, Versioned,
@@ -36,6 +37,8 @@ pub enum MetaRequest {
     PublishMoves(Vec<Move>),
     /// Answered with [`MetaReply::Accepted`] once an operator has, and until then with [`MetaReply::Done`].
     Plead(ShardId, Impasse),
+    /// Answered with [`MetaReply::Catalogue`].
+    Catalogue(Question),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,6 +52,7 @@ pub enum MetaReply {
     Closed(Vec<ClosedGeneration>),
     Storage(Option<StorageRecord>),
     Loads(Vec<ShardLoad>),
+    Catalogue(Answer),
 }
 
 /// Replaces a shard's record if it is still at `expected`, and in the same step closes a generation.
@@ -117,6 +121,9 @@ pub enum Change {
     Moves(Vec<Move>),
     /// Keyed by `tenant/namespace`.
     Retention(SmolStr, Option<Retention>),
+    Policies(SmolStr, Option<Policies>),
+    /// A partitioned topic's number of partitions.
+    Partitions(TopicPath, Option<u32>),
     /// Whether the watch is following the store. While it is not, every record may be stale.
     Following(bool),
 }

@@ -4,7 +4,7 @@ use ledger::meta::{MetaReply, MetaRequest, ShardLoad, Swap, Trim};
 use ledger::{ClosedGeneration, ShardRecord};
 
 use crate::kv::{Item, Lease, Op, Store, Txn, revision_of};
-use crate::{Error, impasse, key, seats};
+use crate::{Error, catalogue, impasse, key, seats};
 
 /// Carries out a request of the broker `name`, whose record is held by `lease`.
 pub async fn answer(
@@ -27,6 +27,7 @@ pub async fn answer(
             MetaReply::Done
         }
         MetaRequest::Plead(shard, at) => impasse::plead(store, shard, at).await?,
+        MetaRequest::Catalogue(question) => MetaReply::Catalogue(catalogue::answer(store, question).await?),
         MetaRequest::ReadLoads => {
             let items = store.list(key::LOADS.into()).await?;
             let lanes: Vec<Vec<ShardLoad>> = items.iter().map(Item::decode).collect::<Result<_, _>>()?;

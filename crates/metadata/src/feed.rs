@@ -52,6 +52,10 @@ impl Event {
             Some(Change::Storage(name.into(), item.map(Item::decode).transpose()?))
         } else if let Some(namespace) = under(key::RETENTION) {
             Some(Change::Retention(namespace.into(), item.map(Item::decode).transpose()?))
+        } else if let Some(namespace) = under(key::NAMESPACES) {
+            Some(Change::Policies(namespace.into(), item.map(Item::decode).transpose()?))
+        } else if let Some(topic) = under(key::PARTITIONED) {
+            Some(Change::Partitions(topic.into(), item.map(Item::decode).transpose()?))
         } else if self.key() == key::MOVES {
             Some(Change::Moves(item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else {

@@ -18,8 +18,13 @@ pub const NODES: &str = "/ledgerline/live/storage";
 pub const STORAGE: &str = "/ledgerline/live/storage/";
 pub const PRESENCE: &str = "/ledgerline/live/storage-presence/";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
+pub const NAMESPACES: &str = "/ledgerline/live/namespace/";
+pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
+pub const TENANTS: &str = "/ledgerline/tenant/";
+pub const TOPICS: &str = "/ledgerline/topic/";
+const SCHEMAS: &str = "/ledgerline/schema/";
 pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
 const CLOSED: &str = "/ledgerline/closed/";
@@ -47,6 +52,30 @@ pub fn presence(name: &str) -> String {
 
 pub fn retention(namespace: &str) -> String {
     format!("{RETENTION}{namespace}")
+}
+
+pub fn tenant(name: &str) -> String {
+    format!("{TENANTS}{name}")
+}
+
+pub fn namespace(name: &str) -> String {
+    format!("{NAMESPACES}{name}")
+}
+
+pub fn topic(path: &str) -> String {
+    format!("{TOPICS}{path}")
+}
+
+pub fn partitioned(path: &str) -> String {
+    format!("{PARTITIONED}{path}")
+}
+
+pub fn schemas_of(path: &str) -> String {
+    format!("{SCHEMAS}{path}/")
+}
+
+pub fn schema(path: &str, version: u64) -> String {
+    format!("{}{version:020}", schemas_of(path))
 }
 
 pub fn loads_of(broker: &str) -> String {

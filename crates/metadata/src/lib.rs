@@ -4,6 +4,7 @@
 //! them: etcd or an [`Embedded`] file, behind a [`Client`], and a deterministic [`MemoryStore`] for the simulator.
 
 pub mod broker;
+pub mod catalogue;
 pub mod cluster;
 mod embedded;
 mod encoding;

@@ -70,6 +70,11 @@ impl TopicName {
         &self.0
     }
 
+    /// `tenant/namespace/topic`
+    pub fn path(&self) -> &str {
+        &self.0[SCHEME.len()..]
+    }
+
     pub fn tenant(&self) -> &str {
         self.namespace().split_once('/').expect("checked by parse").0
     }

@@ -1,14 +1,19 @@
 //! Getting producers and consumers to their shards.
 //!
 //! A refusal sends a stock client into a backoff that can double an outage. So an attach that comes
-//! during a takeover is held until the shard is ready.
+//! during a takeover is held until the shard is ready. One that would create a topic, or brings a schema,
+//! is also held until the catalogue has admitted it, so the catalogue lists every topic that a shard has.
 
 use std::time::Duration;
 
+use ledger::catalogue::{Admission, Answer, SchemaUse, SchemaVersion};
+use ledger::meta::MetaId;
 use ledger::{ShardId, Time};
 use pulsar_wire::{AckResponse, Command, ConsumerStatsResponse, Frame, ServerError, Success, TopicName};
 
+use super::catalogue::{self, Refused};
 use super::failover::Reason;
+use super::holding::Holding;
 use super::stats::OUT_OF_ROOM;
 use super::{HELD_MAX, HOLD_FOR, Lane};
 use crate::port::{ClientId, Clients};
@@ -22,8 +27,28 @@ pub struct HeldAttach {
     client: ClientId,
     attachment: Attachment,
     request_id: u64,
+    topic: TopicName,
     frame: Frame,
+    /// The question to the catalogue that it waits for.
+    asked: Option<MetaId>,
     until: Time,
+}
+
+impl HeldAttach {
+    fn admission(&self) -> Admission {
+        match &self.frame.command {
+            Command::Producer(request) => {
+                catalogue::admission(&self.topic, true, request.schema.as_ref(), SchemaUse::Write)
+            }
+            Command::Subscribe(request) => catalogue::admission(
+                &self.topic,
+                request.force_topic_creation(),
+                request.schema.as_ref(),
+                SchemaUse::Read,
+            ),
+            other => unreachable!("{other:?} is not an attach"),
+        }
+    }
 }
 
 impl Lane {
@@ -39,8 +64,8 @@ impl Lane {
         };
         let mut refuse =
             |error, message: String| clients.send(client, &Command::error(request_id, error, message), None);
-        let shard = match TopicName::parse(topic) {
-            Ok(topic) => self.shard_of(&topic),
+        let (shard, topic) = match TopicName::parse(topic) {
+            Ok(topic) => (self.shard_of(&topic), topic),
             Err(error) => return refuse(ServerError::InvalidTopicName, error.to_string()),
         };
         if self.sessions.route(client, attachment).is_some_and(|routed| routed != shard) {
@@ -52,13 +77,25 @@ impl Lane {
         if self.is_out_of_room && matches!(attachment, Attachment::Producer(_)) {
             return refuse(ServerError::ServiceNotReady, OUT_OF_ROOM.into());
         }
+        if self.sessions.route(client, attachment).is_some() {
+            self.overtake(shard, client, attachment, clients);
+        }
         if self.directory.shard(shard).is_none() && self.can_claim(shard) {
             self.claim(shard, Reason::FirstUse);
         }
-        let attach =
-            HeldAttach { client, attachment, request_id, frame, until: self.env.now.time + HOLD_FOR };
+        let attach = HeldAttach {
+            client,
+            attachment,
+            request_id,
+            topic,
+            frame,
+            asked: None,
+            until: self.env.now.time + HOLD_FOR,
+        };
         match self.touch(shard) {
-            Some(holding) if holding.is_ready() => self.release_attaches(shard, [attach], clients),
+            Some(holding) if holding.is_ready() && holding.held.len() < HELD_MAX => {
+                self.release_attaches(shard, [attach], clients)
+            }
             Some(holding) if holding.held.len() < HELD_MAX => {
                 holding.held.push(attach);
                 self.sessions.set_route(client, attachment, shard);
@@ -71,16 +108,65 @@ impl Lane {
         ShardId::of_topic(topic.as_str(), self.config.settings.shards)
     }
 
+    /// Hands attaches to a shard that is ready, or holds them for the catalogue's word.
     pub(super) fn release_attaches(
         &mut self,
         shard: ShardId,
         attaches: impl IntoIterator<Item = HeldAttach>,
         clients: &mut impl Clients,
     ) {
-        for HeldAttach { client, attachment, frame, .. } in attaches {
-            if self.sessions.set_route(client, attachment, shard) {
-                self.with_topics(shard, clients, |topics, cx| topics.handle(client, frame, cx));
+        for mut attach in attaches {
+            let admission = attach.admission();
+            let is_known = self
+                .holding(shard)
+                .and_then(Holding::open)
+                .is_some_and(|open| open.topics.has(&attach.topic));
+            if is_known && admission.schema.is_none() {
+                self.pass_attach(shard, attach, None, clients);
+            } else if self.sessions.set_route(attach.client, attach.attachment, shard) {
+                attach.asked = Some(self.ask_admission(shard, admission));
+                self.touch(shard).expect("the shard is ready").held.push(attach);
             }
+        }
+    }
+
+    /// Without an answer the attaches go on waiting, and the next tick asks again.
+    pub(super) fn on_admission(
+        &mut self,
+        shard: ShardId,
+        id: MetaId,
+        answer: Option<Answer>,
+        clients: &mut impl Clients,
+    ) {
+        let Some(holding) = self.touch(shard) else { return };
+        let Some(answer) = answer else {
+            return holding
+                .held
+                .iter_mut()
+                .for_each(|attach| attach.asked = attach.asked.filter(|&asked| asked != id));
+        };
+        for attach in holding.held.extract_if(.., |attach| attach.asked == Some(id)).collect::<Vec<_>>() {
+            match &answer {
+                Answer::Admitted(version) => self.pass_attach(shard, attach, *version, clients),
+                Answer::Refused(refusal) => {
+                    self.refuse_attach(shard, &attach, catalogue::refused(refusal), clients)
+                }
+                other => unreachable!("{other:?} does not answer an admission"),
+            }
+        }
+    }
+
+    fn pass_attach(
+        &mut self,
+        shard: ShardId,
+        attach: HeldAttach,
+        version: Option<SchemaVersion>,
+        clients: &mut impl Clients,
+    ) {
+        let HeldAttach { client, attachment, frame, .. } = attach;
+        if self.sessions.set_route(client, attachment, shard) {
+            let version = catalogue::version_bytes(version);
+            self.with_topics(shard, clients, |topics, cx| topics.attach(client, frame.command, version, cx));
         }
     }
 
@@ -90,27 +176,59 @@ impl Lane {
         attaches: impl IntoIterator<Item = HeldAttach>,
         clients: &mut impl Clients,
     ) {
-        for HeldAttach { client, attachment, request_id, .. } in attaches {
-            self.sessions.unroute(client, attachment, shard);
+        for attach in attaches {
             let message = match self.alerts.get(&shard) {
                 Some(alert) => format!("the topic's shard, {shard}, is stuck: {alert}"),
                 None => "this broker does not serve the topic now; look it up again".into(),
             };
-            clients.send(client, &Command::error(request_id, ServerError::ServiceNotReady, message), None);
+            self.refuse_attach(shard, &attach, (ServerError::ServiceNotReady, message), clients);
         }
     }
 
-    pub(super) fn refuse_overdue_attaches(&mut self, clients: &mut impl Clients) {
-        let now = self.env.now.time;
-        let waiting = self.holdings.iter_mut().flatten().filter(|holding| !holding.held.is_empty());
-        let overdue: Vec<(_, Vec<_>)> = waiting
-            .map(|holding| {
-                (holding.shard, holding.held.extract_if(.., |attach| attach.until <= now).collect())
-            })
-            .collect();
-        for (shard, attaches) in overdue {
-            self.refuse_attaches(shard, attaches, clients);
+    fn refuse_attach(
+        &mut self,
+        shard: ShardId,
+        attach: &HeldAttach,
+        (error, message): Refused,
+        clients: &mut impl Clients,
+    ) {
+        let HeldAttach { client, attachment, request_id, .. } = *attach;
+        // An earlier attachment under this id must not outlive its route.
+        if self.holding(shard).is_some_and(Holding::is_ready) {
+            self.with_topics(shard, clients, |topics, cx| topics.withdraw(client, attachment, cx));
         }
+        self.sessions.unroute(client, attachment, shard);
+        clients.send(client, &Command::error(request_id, error, message), None);
+    }
+
+    /// Refuses the attaches that have waited too long, and asks the catalogue again for the others.
+    pub(super) fn review_held_attaches(&mut self, clients: &mut impl Clients) {
+        let now = self.env.now.time;
+        let waiting = self.holdings().filter(|holding| !holding.held.is_empty());
+        for shard in waiting.map(|holding| holding.shard).collect::<Vec<_>>() {
+            let holding = self.touch(shard).expect("just listed");
+            let is_ready = holding.is_ready();
+            let overdue: Vec<_> = holding.held.extract_if(.., |attach| attach.until <= now).collect();
+            let unasked: Vec<_> =
+                holding.held.extract_if(.., |attach| is_ready && attach.asked.is_none()).collect();
+            self.refuse_attaches(shard, overdue, clients);
+            self.release_attaches(shard, unasked, clients);
+        }
+    }
+
+    /// Drops the held attach with this id, which its client has closed or repeated.
+    fn overtake(
+        &mut self,
+        shard: ShardId,
+        client: ClientId,
+        attachment: Attachment,
+        clients: &mut impl Clients,
+    ) {
+        let Some(holding) = self.touch(shard) else { return };
+        let is_overtaken =
+            |attach: &mut HeldAttach| attach.client == client && attach.attachment == attachment;
+        let overtaken: Vec<_> = holding.held.extract_if(.., is_overtaken).collect();
+        self.refuse_attaches(shard, overtaken, clients);
     }
 
     /// Passes on a command from a producer or consumer.
@@ -129,13 +247,14 @@ impl Lane {
             return answer_unattached(client, &frame.command, clients);
         };
         let shard = holding.shard;
+        let is_close = matches!(frame.command, Command::CloseProducer(_) | Command::CloseConsumer(_));
+        if is_close
+            && holding.held.iter().any(|attach| attach.client == client && attach.attachment == attachment)
+        {
+            self.overtake(shard, client, attachment, clients);
+            return answer_unattached(client, &frame.command, clients);
+        }
         if !holding.is_ready() {
-            if matches!(frame.command, Command::CloseProducer(_) | Command::CloseConsumer(_)) {
-                let is_closed =
-                    |attach: &mut HeldAttach| attach.client == client && attach.attachment == attachment;
-                let closed: Vec<_> = holding.held.extract_if(.., is_closed).collect();
-                self.refuse_attaches(shard, closed, clients);
-            }
             return answer_unattached(client, &frame.command, clients);
         }
         if let (Some(body), Attachment::Producer(producer)) = (&frame.body, attachment) {

@@ -16,7 +16,7 @@ pub struct Holding {
     pub claimed_at: Time,
     /// The revision that the claim replaced. The store can never rightly show an older one.
     pub claimed_from: Revision,
-    /// Attaches that came before the shard was ready, in order.
+    /// Attaches that wait for the shard to be ready or for the catalogue, in order.
     pub held: Vec<HeldAttach>,
     pub is_touched: bool,
     /// When the lane's earliest timer for this shard is due.

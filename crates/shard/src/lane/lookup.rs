@@ -6,10 +6,7 @@
 use std::time::Duration;
 
 use ledger::{ShardId, Time};
-use pulsar_wire::{
-    Command, Lookup, LookupOutcome, LookupResponse, PartitionedMetadata, PartitionedMetadataResponse,
-    PartitionsOutcome, ServerError, TopicName,
-};
+use pulsar_wire::{Command, Lookup, LookupOutcome, LookupResponse, ServerError, TopicName};
 
 use super::directory::Member;
 use super::{HELD_MAX, HOLD_FOR, Lane};
@@ -113,15 +110,4 @@ fn failure(request_id: u64, error: ServerError, message: String) -> Command {
         ..Default::default()
     }
     .into()
-}
-
-/// No topic is partitioned.
-pub fn partitions(request: &PartitionedMetadata) -> Command {
-    let mut response = PartitionedMetadataResponse { request_id: request.request_id, ..Default::default() };
-    if let Err(error) = TopicName::parse(&request.topic) {
-        response.outcome = PartitionsOutcome::Failed.into();
-        response.error = Some(ServerError::InvalidTopicName.into());
-        response.message = Some(error.to_string());
-    }
-    response.into()
 }

@@ -6,6 +6,7 @@
 
 mod attach;
 mod balancer;
+mod catalogue;
 mod clock;
 mod config;
 mod directory;
@@ -29,6 +30,7 @@ use ledger::{Now, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use self::balancer::Balancer;
+use self::catalogue::Catalogue;
 use self::clock::AwakeClock;
 pub use self::config::{LaneConfig, Tuning};
 use self::directory::Directory;
@@ -58,6 +60,7 @@ pub struct Lane {
     failover: Failover,
     balancer: Balancer,
     sessions: Sessions,
+    catalogue: Catalogue,
     held_lookups: Vec<HeldLookup>,
     /// A record has changed that a held lookup may be waiting for.
     lookups_may_resolve: bool,
@@ -69,7 +72,7 @@ pub struct Lane {
     shared: Shared,
     /// Scratch space, empty between calls.
     events: Vec<LogEvent>,
-    /// Who waits for each metadata reply: a shard, or else the balancer.
+    /// Who waits for each metadata reply: a shard, or else the catalogue or the balancer.
     meta_waiters: FxHashMap<MetaId, Option<ShardId>>,
     unconfirmed_bytes: usize,
     /// Producers are turned away, so that consumers can still be served.
@@ -91,6 +94,7 @@ impl Lane {
             failover: Failover::default(),
             balancer: Balancer::new(now.time),
             sessions: Sessions::default(),
+            catalogue: Catalogue::default(),
             held_lookups: Vec::new(),
             lookups_may_resolve: false,
             holdings: (0..settings.shards).map(|_| None).collect(),
@@ -179,7 +183,7 @@ impl Lane {
         self.for_each_holding(|holding, env| holding.tick(env));
         self.spread_seats();
         self.raise_alerts();
-        self.refuse_overdue_attaches(out);
+        self.review_held_attaches(out);
         self.directory.tick(self.env.now.time);
         self.claim_what_is_due();
         self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
@@ -221,6 +225,7 @@ impl Lane {
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, out: &mut impl Clients) {
         match self.meta_waiters.remove(&id) {
             Some(Some(shard)) => self.on_shard_meta(shard, id, reply, out),
+            Some(None) if self.catalogue.awaits(id) => self.on_catalogue(id, reply, out),
             Some(None) => self.balancer.on_reply(reply),
             None => {}
         }
@@ -238,6 +243,10 @@ impl Lane {
             Change::Storage(name, record) => self.links.set_record(name, record, &mut self.env, out),
             Change::Moves(moves) => self.directory.moves = moves,
             Change::Retention(namespace, retention) => self.shared.set_retention(namespace, retention),
+            Change::Policies(namespace, policies) => {
+                self.shared.set_deduplication(namespace, policies.unwrap_or_default().deduplication)
+            }
+            Change::Partitions(topic, partitions) => self.catalogue.set_partitions(topic, partitions),
             Change::Following(following) => self.directory.set_following(following, now),
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledger::{ShardId, Time};
 use pulsar_wire::{
-    Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, GetOrCreateSchemaResponse,
-    GetSchemaResponse, PROTOCOL_VERSION, ServerError, refuse_unsupported,
+    Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, PROTOCOL_VERSION,
+    ServerError, refuse_unsupported,
 };
 use rustc_hash::FxHashMap;
 
@@ -105,16 +105,14 @@ impl Lane {
             Command::Lookup(lookup) => return self.look_up(client, &lookup, clients),
             Command::Pong => return self.shared.client_ponged(client),
             Command::Ping => Command::Pong,
-            Command::PartitionedMetadata(request) => super::lookup::partitions(&request),
+
             Command::Unsupported { kind, request_id: Some(request_id) } => {
                 refuse_unsupported(kind, request_id)
             }
-            command => match refuse_feature(&command) {
-                Some(refusal) => refusal,
-                None => {
-                    return self.hang_up(client, "it sent a command that a broker does not take", clients);
-                }
-            },
+            command if super::catalogue::is_inquiry(&command) => {
+                return self.inquire(client, command, clients);
+            }
+            _ => return self.hang_up(client, "it sent a command that a broker does not take", clients),
         };
         clients.send(client, &answer, None);
     }
@@ -178,38 +176,6 @@ fn attachment_of(command: &Command) -> Option<Attachment> {
         Command::ConsumerStats(request) => Attachment::Consumer(request.consumer_id),
         Command::Unsubscribe(request) => Attachment::Consumer(request.consumer_id),
         Command::CloseConsumer(close) => Attachment::Consumer(close.consumer_id),
-        _ => return None,
-    })
-}
-
-/// The answer to a request for something that Ledgerline does not offer.
-fn refuse_feature(command: &Command) -> Option<Command> {
-    let no_schemas = || Some("Ledgerline keeps no schemas".to_owned());
-    Some(match command {
-        Command::GetSchema(request) => {
-            let error = Some(ServerError::TopicNotFound.into());
-            GetSchemaResponse {
-                request_id: request.request_id,
-                error,
-                message: no_schemas(),
-                ..Default::default()
-            }
-            .into()
-        }
-        Command::GetOrCreateSchema(request) => {
-            let error = Some(ServerError::IncompatibleSchema.into());
-            GetOrCreateSchemaResponse {
-                request_id: request.request_id,
-                error,
-                message: no_schemas(),
-                schema_version: None,
-            }
-            .into()
-        }
-        Command::GetTopicsOfNamespace(request) => {
-            let message = "Ledgerline does not support pattern subscriptions; name the topics";
-            Command::error(request.request_id, ServerError::NotAllowed, message)
-        }
         _ => return None,
     })
 }

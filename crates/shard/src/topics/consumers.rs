@@ -26,7 +26,7 @@ impl Topics {
         // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
         self.remove_consumer(route, cx);
         validate(request)?;
-        let ledger = self.topic_named(&request.topic, request.force_topic_creation(), cx)?;
+        let ledger = self.topic_named(&request.topic, cx)?;
         let topic = &self.table[ledger];
         let partition = topic.name.partition_index();
         let key = match topic.subscription_named(&request.subscription) {

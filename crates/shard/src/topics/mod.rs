@@ -33,12 +33,12 @@ use std::collections::BTreeMap;
 use ledger::log::{Log, LogEvent, Ticket};
 use ledger::protocol::ReadId;
 use ledger::{Epoch, LedgerId, Payload, Position, ShardId, Time};
-use pulsar_wire::{Command, Frame, Success};
+use pulsar_wire::{Command, Frame, Success, TopicName};
 
 use self::agenda::Agenda;
 use self::producers::Producer;
 use self::reads::{Reader, Reads};
-use self::rivals::{Held, Request};
+use self::rivals::Held;
 pub use self::shared::{Attachment, Context, Shared, TopicStats, TopicTuning};
 use self::state::Writer;
 use self::subscription::SubscriptionId;
@@ -86,12 +86,14 @@ pub struct Topics {
 }
 
 impl Topics {
-    /// Takes a command for one of this shard's topics. The shard must be ready.
+    pub fn has(&self, topic: &TopicName) -> bool {
+        self.table.find(topic).is_some()
+    }
+
+    /// Takes a command from a producer or consumer that has asked to [attach](Self::attach).
     pub fn handle(&mut self, client: ClientId, frame: Frame, cx: &mut Context<impl Log, impl Clients>) {
-        assert!(self.is_ready(), "the lane holds attaches until the shard is ready");
-        if self.turns.requests() + self.writer.waiting() > WAITING_REQUESTS_MAX {
-            tracing::warn!(shard = %self.shard, "too many requests wait for storage; closing a connection");
-            return self.hang_up(client, cx);
+        if !self.has_room_for(client, cx) {
+            return;
         }
         let route = |id| Route { client, id };
         match (frame.command, frame.body) {
@@ -102,8 +104,7 @@ impl Topics {
             (Command::Ack(ack), _) => self.acknowledge(route(ack.consumer_id), &ack, cx),
             (Command::Flow(flow), _) => self.flow(route(flow.consumer_id), flow.permits),
             (Command::Redeliver(request), _) => self.ask_redelivery(route(request.consumer_id), request, cx),
-            (Command::Producer(request), _) => self.attach(client, Request::Producer(request), cx),
-            (Command::Subscribe(request), _) => self.attach(client, Request::Consumer(request), cx),
+
             (Command::CloseProducer(close), _) => {
                 self.close(client, Attachment::Producer(close.producer_id), close.request_id, cx);
             }
@@ -185,8 +186,8 @@ impl Topics {
                 Step::Dismiss(client, attachment) => {
                     handover::dismiss(client, attachment, None, cx.clients, cx.shared)
                 }
-                Step::ProducerAttached { route, serial, request_id } => {
-                    self.welcome_producer(route, serial, request_id, cx)
+                Step::ProducerAttached { route, serial, request_id, schema_version } => {
+                    self.welcome_producer(route, serial, request_id, schema_version, cx)
                 }
                 Step::ConsumerAttached { route, serial, request_id } => {
                     self.welcome_consumer(route, serial, request_id, cx)
@@ -224,6 +225,16 @@ impl Topics {
             format!("entry {generation}:{entry} of {what} cannot be read, and will not be skipped: {reason}");
         tracing::error!(shard = %self.shard, "{alert}");
         read.alert = Some(alert);
+    }
+
+    fn has_room_for(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Clients>) -> bool {
+        assert!(self.is_ready(), "the lane holds attaches until the shard is ready");
+        let has_room = self.turns.requests() + self.writer.waiting() <= WAITING_REQUESTS_MAX;
+        if !has_room {
+            tracing::warn!(shard = %self.shard, "too many requests wait for storage; closing a connection");
+            self.hang_up(client, cx);
+        }
+        has_room
     }
 
     fn next_serial(&mut self) -> Serial {

@@ -25,7 +25,7 @@ pub struct Producer {
     pub welcomed: bool,
     /// Whether it has sent anything on this attachment.
     pub has_sent: bool,
-    /// False for a client that never resends, and counts from zero whenever it starts.
+    /// False if its namespace says so, or for a client that never resends and always counts from zero.
     pub deduplicated: bool,
     serial: Serial,
     reconnections: u64,
@@ -36,6 +36,7 @@ impl Topics {
         &mut self,
         client: ClientId,
         request: &pulsar_wire::Producer,
+        schema_version: Bytes,
         cx: &mut Context<impl Log, impl Clients>,
     ) -> Result<(), Obstacle> {
         let route = Route { client, id: request.producer_id };
@@ -51,7 +52,7 @@ impl Topics {
                 format!("names may have {NAME_BYTES_MAX} bytes at most"),
             ));
         }
-        let ledger = self.topic_named(&request.topic, true, cx)?;
+        let ledger = self.topic_named(&request.topic, cx)?;
         let serial = self.next_serial();
         let text = match request.producer_name.as_deref() {
             None | Some("") => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
@@ -71,7 +72,8 @@ impl Topics {
             id
         });
         names.get_mut(name).expect("just found or added").holder = Some(route);
-        let (deduplicated, reconnections) = (!cx.shared.is_plain(client), request.epoch);
+        let (deduplicated, reconnections) =
+            (cx.shared.deduplicates(client, self.table[ledger].name.namespace()), request.epoch);
         let producer =
             Producer { ledger, name, welcomed: false, has_sent: false, deduplicated, serial, reconnections };
         self.producers.insert(route, producer);
@@ -82,7 +84,12 @@ impl Topics {
         {
             self.create_subscription(ledger, name, true, self.table[ledger].chain.start().offset, cx);
         }
-        self.writer.when_durable(Step::ProducerAttached { route, serial, request_id: request.request_id });
+        self.writer.when_durable(Step::ProducerAttached {
+            route,
+            serial,
+            schema_version,
+            request_id: request.request_id,
+        });
         Ok(())
     }
 
@@ -176,6 +183,7 @@ impl Topics {
         route: Route,
         serial: Serial,
         request_id: u64,
+        schema_version: Bytes,
         cx: &mut Context<impl Log, impl Clients>,
     ) {
         let Some(producer) = self.producers.get_mut(&route).filter(|producer| producer.serial == serial)
@@ -189,7 +197,7 @@ impl Topics {
             request_id,
             producer_name: name.text.to_string(),
             last_sequence_id: name.stored.last_sequence(),
-            schema_version: Bytes::new(),
+            schema_version,
             topic_epoch: topic.exclusive_epoch.filter(|_| topic.exclusive_holder == Some(route)),
             ready: true,
         };

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 use pulsar_wire::{Command, ErrorResponse, ServerError, Subscribe, TopicName};
@@ -22,21 +23,22 @@ pub const NAME_BYTES_MAX: usize = 1024;
 
 #[derive(Debug)]
 pub enum Request {
-    Producer(Box<pulsar_wire::Producer>),
+    /// With the version of its schema.
+    Producer(Box<pulsar_wire::Producer>, Bytes),
     Consumer(Box<Subscribe>),
 }
 
 impl Request {
     pub fn request_id(&self) -> u64 {
         match self {
-            Self::Producer(request) => request.request_id,
+            Self::Producer(request, _) => request.request_id,
             Self::Consumer(request) => request.request_id,
         }
     }
 
     pub fn attachment(&self) -> Attachment {
         match self {
-            Self::Producer(request) => Attachment::Producer(request.producer_id),
+            Self::Producer(request, _) => Attachment::Producer(request.producer_id),
             Self::Consumer(request) => Attachment::Consumer(request.consumer_id),
         }
     }
@@ -67,15 +69,43 @@ impl Obstacle {
 }
 
 impl Topics {
-    pub(super) fn attach(
+    /// Takes a `Producer` or a `Subscribe`, and creates its topic if that is new. A producer is told
+    /// `schema_version`. The shard must be ready.
+    pub fn attach(
         &mut self,
         client: ClientId,
-        request: Request,
+        command: Command,
+        schema_version: Bytes,
         cx: &mut Context<impl Log, impl Clients>,
     ) {
-        // A client repeats a request only after it has given up on the earlier one.
-        self.held.retain(|held| (held.client, held.request.attachment()) != (client, request.attachment()));
-        self.try_attach(Held { client, request, again: false }, cx);
+        let request = match command {
+            Command::Producer(request) => Request::Producer(request, schema_version),
+            Command::Subscribe(request) => Request::Consumer(request),
+            other => unreachable!("{other:?} is not an attach"),
+        };
+        if self.has_room_for(client, cx) {
+            self.drop_held(client, request.attachment(), cx.clients);
+            self.try_attach(Held { client, request, again: false }, cx);
+        }
+    }
+
+    /// Ends an attachment, or the wait for one.
+    pub fn withdraw(
+        &mut self,
+        client: ClientId,
+        attachment: Attachment,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
+        self.drop_held(client, attachment, cx.clients);
+        self.detach(client, attachment, cx);
+    }
+
+    fn drop_held(&mut self, client: ClientId, attachment: Attachment, clients: &mut impl Clients) {
+        for held in
+            self.held.extract_if(.., |held| (held.client, held.request.attachment()) == (client, attachment))
+        {
+            clients.send(client, &overtaken(held.request.request_id()), None);
+        }
     }
 
     pub(super) fn retry_held(&mut self, cx: &mut Context<impl Log, impl Clients>) {
@@ -88,7 +118,9 @@ impl Topics {
 
     fn try_attach(&mut self, held: Held, cx: &mut Context<impl Log, impl Clients>) {
         let outcome = match &held.request {
-            Request::Producer(request) => self.attach_producer(held.client, request, cx),
+            Request::Producer(request, version) => {
+                self.attach_producer(held.client, request, version.clone(), cx)
+            }
             Request::Consumer(request) => self.attach_consumer(held.client, request, cx),
         };
         let (error, message) = match outcome {
@@ -167,12 +199,7 @@ impl Topics {
         request_id: u64,
         cx: &mut Context<impl Log, impl Clients>,
     ) {
-        for held in
-            self.held.extract_if(.., |held| (held.client, held.request.attachment()) == (client, attachment))
-        {
-            cx.clients.send(client, &overtaken(held.request.request_id()), None);
-        }
-        self.detach(client, attachment, cx);
+        self.withdraw(client, attachment, cx);
         self.writer.when_durable(Step::Closed { client, request_id });
     }
 
@@ -205,26 +232,29 @@ impl Topics {
         }
     }
 
-    /// The ledger of a topic, which is created if `create` allows. Nothing is appended to it before
-    /// that is confirmed, since no attach is answered before.
+    /// The ledger of a topic, which is created if it is new. Nothing is appended to it before that is
+    /// confirmed, since no attach is answered before.
     pub(super) fn topic_named(
         &mut self,
         name: &str,
-        create: bool,
         cx: &mut Context<impl Log, impl Clients>,
     ) -> Result<LedgerId, Obstacle> {
         let name = TopicName::parse(name)
             .map_err(|error| Obstacle::refused(ServerError::InvalidTopicName, error.to_string()))?;
-        match self.table.find(&name) {
-            Some(ledger) => Ok(ledger),
-            None if create => {
-                let ledger = self.table.add(name.clone());
-                self.writer.record(ledger, &Record::Created(name), cx.now);
-                cx.shared.stats.topics += 1;
-                Ok(ledger)
-            }
-            None => Err(Obstacle::refused(ServerError::TopicNotFound, format!("{name} does not exist"))),
-        }
+        Ok(self.find_or_create(name, cx))
+    }
+
+    pub(super) fn find_or_create(
+        &mut self,
+        name: TopicName,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> LedgerId {
+        self.table.find(&name).unwrap_or_else(|| {
+            let ledger = self.table.add(name.clone());
+            self.writer.record(ledger, &Record::Created(name), cx.now);
+            cx.shared.stats.topics += 1;
+            ledger
+        })
     }
 }
 

@@ -114,6 +114,8 @@ pub struct Shared {
     /// When each connection was sent a ping that it has not answered yet.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
     plain_clients: BTreeSet<ClientId>,
+    /// The namespaces that have turned deduplication off.
+    undeduplicated: BTreeSet<SmolStr>,
 }
 
 impl Shared {
@@ -130,6 +132,7 @@ impl Shared {
             retention: BTreeMap::new(),
             unanswered_pings: BTreeMap::new(),
             plain_clients: BTreeSet::new(),
+            undeduplicated: BTreeSet::new(),
         }
     }
 
@@ -139,6 +142,19 @@ impl Shared {
             Some(retention) => self.retention.insert(namespace, retention),
             None => self.retention.remove(&namespace),
         };
+    }
+
+    /// Takes effect for each producer when it next attaches.
+    pub fn set_deduplication(&mut self, namespace: SmolStr, enabled: bool) {
+        if enabled {
+            self.undeduplicated.remove(&namespace);
+        } else {
+            self.undeduplicated.insert(namespace);
+        }
+    }
+
+    pub(super) fn deduplicates(&self, client: ClientId, namespace: &str) -> bool {
+        !self.is_plain(client) && !self.undeduplicated.contains(namespace)
     }
 
     pub fn stats(&self) -> TopicStats {

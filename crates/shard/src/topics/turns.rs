@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use ledger::log::{Log, Ticket};
 use ledger::{GenerationId, LedgerId};
 use pulsar_wire::{Command, ErrorResponse, Redeliver};
@@ -47,6 +48,7 @@ pub enum Step {
         route: Route,
         serial: Serial,
         request_id: u64,
+        schema_version: Bytes,
     },
     ConsumerAttached {
         route: Route,

@@ -96,14 +96,13 @@ fn a_producer_can_wait_for_exclusive_access() {
 }
 
 #[test]
-fn a_producer_can_bring_a_subscription_and_a_consumer_can_decline_to_create_a_topic() {
+fn a_producer_can_bring_a_subscription() {
     let mut rig = Rig::new();
-    let cautious =
-        Subscribe { force_topic_creation: Some(false), initial_position: 0, ..subscribe(SubType::Shared) };
-    assert_eq!(error_in(&rig.ask(B, cautious.clone())), Some(ServerError::TopicNotFound));
+    let latest = Subscribe { initial_position: 0, ..subscribe(SubType::Shared) };
+
     rig.produce(A, Producer { initial_subscription: Some("billing".into()), ..producer("p") });
     rig.ask(A, send("p", 0));
-    rig.consume(B, cautious, 1);
+    rig.consume(B, latest, 1);
     assert_eq!(rig.received(B), [0]);
 }
 

@@ -81,7 +81,13 @@ impl Rig {
     }
 
     pub fn tell(&mut self, client: ClientId, frame: impl Into<Frame>) {
-        self.with(|topics, cx| topics.handle(client, frame.into(), cx));
+        let frame = frame.into();
+        self.with(|topics, cx| match frame.command {
+            Command::Producer(_) | Command::Subscribe(_) => {
+                topics.attach(client, frame.command, Default::default(), cx)
+            }
+            _ => topics.handle(client, frame, cx),
+        });
     }
 
     pub fn disconnect(&mut self, client: ClientId) {

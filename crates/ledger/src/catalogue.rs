@@ -1,0 +1,111 @@
+//! The catalogue: what the metadata store knows of namespaces, topics and schemas.
+//!
+//! A topic's messages and cursors are in its shard's ledgers; the catalogue only says that the topic
+//! exists. It is asked when a client looks for partitions, creates a topic or brings a schema, and
+//! never for a publish, a delivery, an ack, or a takeover of topics without schemas.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// A topic's name as `tenant/namespace/topic`.
+pub type TopicPath = SmolStr;
+
+/// Counts a topic's schemas from 0. A partitioned topic's partitions share them.
+pub type SchemaVersion = u64;
+
+/// The declared type of a topic's payloads.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Schema {
+    /// The Pulsar protocol's number for the type.
+    pub kind: i32,
+    pub definition: Bytes,
+    pub name: String,
+    pub properties: Vec<(String, String)>,
+}
+
+/// A namespace's settings, other than its retention. One without a record has the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policies {
+    pub deduplication: bool,
+    /// Whether a client may create a topic by using it...
+    pub auto_create: bool,
+    /// ...and with how many partitions. Zero is not partitioned.
+    pub auto_partitions: u32,
+    pub compatibility: Compatibility,
+}
+
+impl Default for Policies {
+    fn default() -> Self {
+        Self {
+            deduplication: true,
+            auto_create: true,
+            auto_partitions: 0,
+            compatibility: Compatibility::Full,
+        }
+    }
+}
+
+/// Which changes of schema are allowed. *Backward*: the new one can read what the last one wrote.
+/// *Forward*: the reverse. *Transitive*: and likewise for every earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+pub enum Compatibility {
+    AlwaysIncompatible,
+    AlwaysCompatible,
+    Backward,
+    Forward,
+    Full,
+    BackwardTransitive,
+    ForwardTransitive,
+    FullTransitive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Question {
+    /// Answered with [`Answer::Partitions`]. Unless `may_create`, the topic has to exist.
+    Partitions { topic: TopicPath, may_create: bool },
+    /// Answered with [`Answer::Admitted`].
+    Admit(Admission),
+    /// Answered with [`Answer::Topics`].
+    Topics { namespace: SmolStr },
+    /// Answered with [`Answer::Schema`]. Without a version, the latest.
+    Schema { topic: TopicPath, version: Option<SchemaVersion> },
+}
+
+/// Asks whether a client may use a topic, listing the topic and storing the schema if they are new.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Admission {
+    pub topic: TopicPath,
+
+    pub may_create: bool,
+    pub schema: Option<(Schema, SchemaUse)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SchemaUse {
+    Write,
+    /// A reader's schema is stored only if the topic has none.
+    Read,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Zero is not partitioned.
+    Partitions(u32),
+    Admitted(Option<SchemaVersion>),
+    /// Partitions are listed one by one.
+    Topics(Vec<TopicPath>),
+    Schema(SchemaVersion, Schema),
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("{0}")]
+    IncompatibleSchema(String),
+}

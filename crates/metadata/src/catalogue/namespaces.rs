@@ -1,0 +1,163 @@
+//! Tenants and namespaces.
+//!
+//! A client may use a namespace that nobody has created. So a namespace exists if it has a record *or*
+//! a topic, and a tenant if it has a record or a namespace. Writing the records on first use instead
+//! would make thousands of new topics contend for one key.
+
+use std::collections::BTreeSet;
+
+use ledger::Revision;
+use ledger::catalogue::{Policies, Refusal};
+use ledger::meta::Retention;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Failure, topics};
+use crate::key;
+use crate::kv::{Op, Store, Txn, revision_of};
+
+/// Where a topic with a short name lives. It always exists.
+const DEFAULT: &str = "public/default";
+
+/// Kept for Pulsar's tools, which read it back. Rights come from tokens, not from here.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Tenant {
+    pub admin_roles: Vec<String>,
+    pub allowed_clusters: Vec<String>,
+}
+
+pub async fn tenants(store: &impl Store) -> Result<BTreeSet<String>, Failure> {
+    let recorded =
+        store.list(key::TENANTS.into()).await?.into_iter().map(|item| item.key[key::TENANTS.len()..].into());
+    let implied =
+        list(store, "").await?.into_iter().filter_map(|namespace| Some(namespace.split_once('/')?.0.into()));
+    Ok(recorded.chain(implied).collect())
+}
+
+pub async fn tenant(store: &impl Store, name: &str) -> Result<Tenant, Failure> {
+    match store.get(key::tenant(name)).await? {
+        Some(record) => Ok(record.value),
+        None if !list(store, name).await?.is_empty() => Ok(Tenant::default()),
+        None => Err(Refusal::NotFound(format!("the tenant {name} does not exist")).into()),
+    }
+}
+
+pub async fn create_tenant(store: &impl Store, name: &str, tenant: &Tenant) -> Result<(), Failure> {
+    let is_new = list(store, name).await?.is_empty() && put_new(store, key::tenant(name), tenant).await?;
+    is_new.then_some(()).ok_or_else(|| Refusal::Conflict(format!("the tenant {name} already exists")).into())
+}
+
+pub async fn update_tenant(store: &impl Store, name: &str, new: &Tenant) -> Result<(), Failure> {
+    tenant(store, name).await?;
+    update(store, key::tenant(name), |tenant: &mut Tenant| tenant.clone_from(new)).await
+}
+
+pub async fn remove_tenant(store: &impl Store, name: &str) -> Result<(), Failure> {
+    tenant(store, name).await?;
+    if let Some(namespace) = list(store, name).await?.first() {
+        return Err(Refusal::Conflict(format!(
+            "the tenant {name} still has namespaces, such as {namespace}"
+        ))
+        .into());
+    }
+    store.transact(Txn::of([Op::Delete(key::tenant(name))])).await?;
+    Ok(())
+}
+
+/// A tenant's namespaces, as `tenant/namespace`; or everyone's, if `tenant` is empty.
+pub async fn list(store: &impl Store, tenant: &str) -> Result<BTreeSet<String>, Failure> {
+    let prefix = if tenant.is_empty() { String::new() } else { format!("{tenant}/") };
+    let recorded = store.list(key::namespace(&prefix)).await?;
+    let topics = topics::counts(store, tenant).await?;
+    let recorded = recorded.iter().map(|item| &item.key[key::NAMESPACES.len()..]);
+    let implied = topics.keys().filter_map(|topic| Some(topic.rsplit_once('/')?.0));
+    let names: BTreeSet<&str> = recorded.chain(implied).chain([DEFAULT]).collect();
+    Ok(names.into_iter().filter(|name| name.starts_with(&prefix)).map(String::from).collect())
+}
+
+async fn find(store: &impl Store, namespace: &str) -> Result<Option<Policies>, Failure> {
+    Ok(match store.get(key::namespace(namespace)).await? {
+        Some(record) => Some(record.value),
+        None if namespace == DEFAULT || !topics::counts(store, namespace).await?.is_empty() => {
+            Some(Policies::default())
+        }
+        None => None,
+    })
+}
+
+/// Fails if the namespace does not exist.
+pub async fn policies(store: &impl Store, namespace: &str) -> Result<Policies, Failure> {
+    let missing = || Refusal::NotFound(format!("the namespace {namespace} does not exist"));
+    Ok(find(store, namespace).await?.ok_or_else(missing)?)
+}
+
+pub async fn create(store: &impl Store, namespace: &str) -> Result<(), Failure> {
+    let is_new = find(store, namespace).await?.is_none()
+        && put_new(store, key::namespace(namespace), &Policies::default()).await?;
+    is_new
+        .then_some(())
+        .ok_or_else(|| Refusal::Conflict(format!("the namespace {namespace} already exists")).into())
+}
+
+pub async fn remove(store: &impl Store, namespace: &str) -> Result<(), Failure> {
+    policies(store, namespace).await?;
+    let obstacle = match topics::counts(store, namespace).await?.keys().next() {
+        Some(topic) => format!("the namespace {namespace} still has topics, such as {topic}"),
+        None if namespace == DEFAULT => {
+            format!("{DEFAULT} is where short topic names lead, and cannot be deleted")
+        }
+        None => {
+            store
+                .transact(Txn::of([key::namespace(namespace), key::retention(namespace)].map(Op::Delete)))
+                .await?;
+            return Ok(());
+        }
+    };
+    Err(Refusal::Conflict(obstacle).into())
+}
+
+pub async fn update_policies(
+    store: &impl Store,
+    namespace: &str,
+    change: impl Fn(&mut Policies),
+) -> Result<(), Failure> {
+    policies(store, namespace).await?;
+    update(store, key::namespace(namespace), change).await
+}
+
+pub async fn update_retention(
+    store: &impl Store,
+    namespace: &str,
+    change: impl Fn(&mut Retention),
+) -> Result<(), Failure> {
+    policies(store, namespace).await?;
+    update(store, key::retention(namespace), change).await
+}
+
+async fn put_new(store: &impl Store, key: String, record: &impl Serialize) -> Result<bool, Failure> {
+    Ok(store
+        .transact(Txn::of([Op::put(key.clone(), record)]).guarded(key, Revision::ABSENT))
+        .await?
+        .guards_held)
+}
+
+async fn update<T: Default + Serialize + DeserializeOwned>(
+    store: &impl Store,
+    key: String,
+    change: impl Fn(&mut T),
+) -> Result<(), Failure> {
+    loop {
+        let before = store.get(key.clone()).await?;
+        let revision = revision_of(&before);
+        let mut record: T = before.map(|before| before.value).unwrap_or_default();
+        change(&mut record);
+        if store
+            .transact(Txn::of([Op::put(key.clone(), &record)]).guarded(key.clone(), revision))
+            .await?
+            .guards_held
+        {
+            return Ok(());
+        }
+    }
+}
