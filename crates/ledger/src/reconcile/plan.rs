@@ -16,7 +16,9 @@ pub fn plan(
     replication: Replication,
     rng: &mut impl Rng,
 ) -> Option<ClosedGeneration> {
-    let planner = closed.holders().find(|holder| roster.is_present(&holder.node))?;
+    // A node that an operator has just declared lost is still present, until its lease ends.
+    let present = closed.holders().filter(|holder| roster.is_present(&holder.node));
+    let planner = present.min_by_key(|holder| !roster.is_readable(holder))?;
     let needs_repair =
         |&seat: &usize| closed.seats[seat].as_ref().is_none_or(|holder| roster.is_leaving(holder));
     let needy: SeatSet = (0..closed.seats.len()).filter(needs_repair).collect();

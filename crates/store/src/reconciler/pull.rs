@@ -9,9 +9,10 @@ use ledger::protocol::{Read, ReadId, ReadResult, Span};
 use ledger::reconcile::{Gap, Roster};
 use ledger::{ClosedGeneration, Entry, EntryId, Key, LedgerId, NodeName, Replication, Time};
 
-const ROUND_BYTES: u64 = 2 << 20;
+/// Each round ends in a sync, which the journal may have to wait behind.
+const ROUND_BYTES: u64 = 256 << 10;
 const ROUND_READS: usize = 256;
-const READ_BYTES: u64 = 256 << 10;
+const READ_BYTES: u64 = 128 << 10;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
