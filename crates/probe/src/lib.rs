@@ -40,6 +40,14 @@ pub enum Bug {
     DamageIsAbsence,
     /// A producer's send is stored although an earlier one failed.
     StoreAfterFailedSend,
+    /// A repair's target takes the seat before it has all of its entries.
+    MoveSeatEarly,
+    /// A node calls itself caught up before it has fetched what it lacks.
+    CaughtUpEarly,
+    /// A node drops a generation that has no record yet because it is still open.
+    DropOpenGeneration,
+    /// Retention deletes messages that a subscription has not acked.
+    TrimUnacked,
 }
 
 thread_local! {

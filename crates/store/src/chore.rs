@@ -20,6 +20,9 @@ pub enum Chore {
     List,
     /// Answered with [`ChoreResult::Damaged`].
     ListDamaged,
+    /// Says that nothing which a gap in the journal may have held is missing any more. Done once the gap
+    /// is gone from the disk, so that no later start reports it again.
+    ForgetGaps,
     /// Answered with [`ChoreResult::Held`], from the index. Damage counts once a read or a scrub has met it.
     Survey(Key),
     /// Like a survey, after reading every entry.
@@ -55,7 +58,7 @@ pub struct Holdings {
 impl Chore {
     pub fn key(&self) -> Option<Key> {
         match self {
-            Self::List | Self::ListDamaged => None,
+            Self::List | Self::ListDamaged | Self::ForgetGaps => None,
             Self::Survey(key) | Self::Scrub(key) | Self::Drop(key) => Some(*key),
             Self::Store(key, _) | Self::Reclaim(key, _) => Some(*key),
         }
@@ -84,6 +87,7 @@ pub(crate) fn run(
             ChoreResult::Listed(keys)
         }
         Chore::ListDamaged => ChoreResult::Damaged(archive.take_damaged()),
+        Chore::ForgetGaps => unreachable!("the node does it without a job"),
         Chore::Survey(key) => survey(key, buffered.ranges, archive, disk)?,
         Chore::Scrub(key) => {
             archive.scrub(disk, key);

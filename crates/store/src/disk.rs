@@ -44,3 +44,33 @@ pub trait Disk {
 
     fn free_bytes(&self) -> io::Result<u64>;
 }
+
+/// What one unreadable spot costs.
+const SECTOR_BYTES: usize = 512;
+
+/// Reads around bad sectors, which come back as zeros. Returns whether there were any.
+pub(crate) fn salvage(
+    disk: &dyn Disk,
+    name: &str,
+    offset: u64,
+    length: usize,
+    access: Access,
+) -> (Vec<u8>, bool) {
+    match disk.read(name, offset, length, access) {
+        Ok(bytes) => return (bytes, false),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return (Vec::new(), true),
+        Err(_) => {}
+    }
+    let (first, last) =
+        (offset / SECTOR_BYTES as u64, (offset + length.max(1) as u64 - 1) / SECTOR_BYTES as u64);
+    if first == last {
+        probe::reached("store: a bad sector is skipped");
+        return (vec![0; length], true);
+    }
+    let head = ((first.midpoint(last) + 1) * SECTOR_BYTES as u64 - offset) as usize;
+    let (mut bytes, _) = salvage(disk, name, offset, head, access);
+    if bytes.len() == head {
+        bytes.extend(salvage(disk, name, offset + head as u64, length - head, access).0);
+    }
+    (bytes, true)
+}

@@ -96,7 +96,9 @@ impl Standing {
             (Some(closed), _) if closed.value.named().any(|named| named.node == node) => {
                 Fate::Reconcile(closed)
             }
-            (_, Some(open)) if open > generation => Fate::Drop,
+            (_, Some(open)) if open > generation || probe::planted(probe::Bug::DropOpenGeneration) => {
+                Fate::Drop
+            }
             (_, Some(open)) if open == generation => Fate::Open,
             _ => Fate::Unborn,
         }

@@ -2,6 +2,7 @@
 //!
 //! Only [`settle`] takes a holder out of the record, and only on the word of whoever replaces it.
 
+use probe::Bug;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -79,6 +80,7 @@ pub fn settle(closed: &ClosedGeneration, me: &Holder, complete: SeatSet) -> Opti
     if closed.repairs.is_empty() && closed.extra_holders.is_empty() {
         return None;
     }
+    let complete = if probe::planted(Bug::MoveSeatEarly) { closed.share_of(me) } else { complete };
     let mut settled = closed.clone();
     for done in
         settled.repairs.extract_if(.., |repair| repair.target == *me && complete.contains(repair.seat))

@@ -140,7 +140,8 @@ fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
         let age = now.0.saturating_sub(link.newest.0) / 1000;
         let unwanted = retention.age_seconds.is_some_and(|limit| age >= limit)
             || retention.bytes.is_some_and(|limit| left >= limit);
-        unwanted && link.end <= acked || retention.backlog_bytes.is_some_and(|limit| left >= limit)
+        unwanted && (link.end <= acked || probe::planted(probe::Bug::TrimUnacked))
+            || retention.backlog_bytes.is_some_and(|limit| left >= limit)
     };
     topic.chain.links().iter().take_while(may_go).count()
 }

@@ -10,6 +10,7 @@ use ledger::{EntryId, Extent, LedgerId};
 use memchr::memmem;
 
 use super::chunk::{Binding, Header, MAGIC, RUN_ENTRIES_MAX, Run};
+use crate::disk::salvage;
 use crate::{Access, Disk};
 
 /// Enough for most headers.
@@ -136,8 +137,8 @@ impl Index {
 
     /// Always prompt, because a fence or a flush may be waiting for the file's lock.
     fn read(&mut self, source: &Source, offset: u64, length: usize) -> Vec<u8> {
-        let result = source.disk.read(source.name, offset, length, Access::Prompt);
-        self.is_incomplete |= result.is_err();
-        result.unwrap_or_default()
+        let (bytes, has_holes) = salvage(source.disk, source.name, offset, length, Access::Prompt);
+        self.is_incomplete |= has_holes;
+        bytes
     }
 }

@@ -25,6 +25,7 @@ pub(crate) use self::chunk::Chunk;
 use self::index::{Index, Source};
 pub(crate) use self::read::{Answer, Tail};
 pub(crate) use self::upkeep::Ranges;
+use crate::disk::salvage;
 use crate::error::{DIRECTORY, DiskResult, WriteError, fitted};
 use crate::{Access, Disk, Fatal, Key, Settings, Stats};
 
@@ -269,7 +270,7 @@ impl Archive {
         }
         let mut headers = match state.index_length {
             0 => Vec::new(),
-            length => disk.read(&file.index_name(), 0, length as usize, Access::Prompt).unwrap_or_default(),
+            length => salvage(disk, &file.index_name(), 0, length as usize, Access::Prompt).0,
         };
         // This process wrote these chunks, so no crash has torn them.
         headers.extend_from_slice(&state.unindexed);

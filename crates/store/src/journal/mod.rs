@@ -172,6 +172,11 @@ impl Journal {
         self.finished.len().checked_sub(kept + 1).map(|index| self.finished[index])
     }
 
+    /// Whether this segment and all before it are durably disowned.
+    pub fn has_recycled(&self, segment: SegmentId) -> bool {
+        !self.is_preparing && self.finished.front().is_none_or(|&oldest| oldest > segment)
+    }
+
     pub fn file_bytes(&self) -> u64 {
         self.segments() as u64 * self.settings.segment_bytes
     }

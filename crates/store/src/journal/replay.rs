@@ -9,10 +9,10 @@ use ledger::ClusterId;
 
 use super::batch::{Found, Record};
 use super::{BatchNumber, Place, SegmentId};
+use crate::disk::salvage;
 use crate::error::DiskResult;
 use crate::{Access, Disk, Fatal, Settings};
 
-/// What one failed read costs.
 const PIECE_BYTES: usize = 1 << 20;
 
 pub(crate) struct Replay {
@@ -75,8 +75,7 @@ fn read_what_is_readable(disk: &dyn Disk, name: &str, length: usize) -> Vec<u8> 
     let mut bytes = Vec::with_capacity(length);
     while bytes.len() < length {
         let end = length.min(bytes.len() + PIECE_BYTES);
-        let piece = disk.read(name, bytes.len() as u64, end - bytes.len(), Access::Background);
-        bytes.extend(piece.unwrap_or_default());
+        bytes.extend(salvage(disk, name, bytes.len() as u64, end - bytes.len(), Access::Background).0);
         bytes.resize(end, 0);
     }
     bytes

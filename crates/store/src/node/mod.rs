@@ -20,7 +20,7 @@ use crate::archive::Archive;
 use crate::buffers::Buffers;
 use crate::chore::Buffered;
 use crate::job::{Outcome, Work};
-use crate::journal::{BatchNumber, Journal};
+use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::space::Space;
 use crate::{Chore, ChoreId, ChoreResult, ConnectionId, Done, Job, Key, Stats};
 
@@ -53,6 +53,10 @@ pub struct Node {
     announced_room: Room,
     /// The last commit found no room.
     journal_is_blocked: bool,
+    /// Replay found a gap in this segment or an earlier one.
+    gaps_through: Option<SegmentId>,
+    /// The chore that waits for those segments to be recycled.
+    forgetting: Option<ChoreId>,
     now: Time,
     stats: Stats,
 }
@@ -97,6 +101,7 @@ impl Node {
             }
             Chore::Store(key, _) => self.replica.observe(key.shard, key.generation),
             Chore::Drop(key) => self.buffers.remove(*key),
+            Chore::ForgetGaps => return self.forgetting = Some(id),
             Chore::ListDamaged | Chore::Reclaim(..) => {}
         }
         let key = chore.key();
@@ -160,6 +165,7 @@ impl Node {
     pub fn poll(&mut self) -> Option<Output> {
         if self.outputs.is_empty() {
             self.announce_fullness();
+            self.finish_forgetting();
             self.start_jobs();
         }
         self.outputs.pop_front()
@@ -193,11 +199,21 @@ impl Node {
         if !may_grow {
             return;
         }
-        if let Some(flush) = self.buffers.start_flush(self.journal.overdue(self.space.is_exhausted())) {
+        let overdue =
+            self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
+        if let Some(flush) = self.buffers.start_flush(overdue) {
             self.once_synced(Output::Job(Job(Work::Flush(self.archive.clone(), flush))));
         }
         if let Some(preparation) = self.journal.start_preparing(self.buffers.oldest_pin()) {
             self.outputs.push_back(Output::Job(Job(Work::Prepare(preparation))));
+        }
+    }
+
+    fn finish_forgetting(&mut self) {
+        let is_gone = |segment| self.journal.has_recycled(segment);
+        if let Some(id) = self.forgetting.take_if(|_| self.gaps_through.is_none_or(is_gone)) {
+            self.gaps_through = None;
+            self.outputs.push_back(Output::Chore(id, ChoreResult::Done));
         }
     }
 

@@ -66,6 +66,8 @@ impl Node {
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
             journal_is_blocked: false,
+            gaps_through: (segments.gaps > 0).then_some(segments.newest),
+            forgetting: None,
             now,
             stats: Stats { journal_gaps: segments.gaps, ..Stats::default() },
         };

@@ -106,7 +106,7 @@ impl Node {
         let mut tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
         // Nothing says whose entries a gap in the journal held.
         tail.is_damaged =
-            self.stats.journal_gaps > 0 && !self.replica.postdates_start(key.shard, key.generation);
+            self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
             Output::Reply(from, Reply::Fenced(tail.into_reply(fence, newest)))
         } else {

@@ -8,6 +8,8 @@ pub(super) struct Duty {
     pub record: Option<Versioned<ClosedGeneration>>,
     pub is_stale: bool,
     pub is_asking: bool,
+    /// The watch knows of the record, and so will tell when it goes.
+    pub is_watched: bool,
     /// The last read showed that the drop rule holds.
     pub may_drop: bool,
     /// It cannot finish the repair that it is the target of.

@@ -164,6 +164,7 @@ impl Reconciler {
             Input::Chore(Some(key), result) => self.on_chore(now, key, result),
             Input::Chore(None, ChoreResult::Listed(held)) => self.on_listed(now, held),
             Input::Chore(None, ChoreResult::Damaged(damaged)) => self.on_damaged(damaged),
+            Input::Chore(None, ChoreResult::Done) => self.on_gaps_forgotten(),
             Input::Chore(None, result) => unreachable!("{result:?} answers a chore with a key"),
             Input::Read(results) => {
                 for result in results {
@@ -216,10 +217,17 @@ impl Reconciler {
 
     fn on_news(&mut self, now: Time, news: News) {
         match news {
-            News::Generation(key, revision) => return self.on_written(key, revision),
+            News::Generation(key, revision) => {
+                self.duties.entry(key).or_default().is_watched = revision.is_some();
+                return self.on_written(key, revision);
+            }
             News::Node(name, record) => self.roster.set_record(now, name, record),
             News::Presence(name, presence) => self.roster.set_presence(now, name, presence),
-            News::Following(following) => self.following = following,
+            News::Following(following) => {
+                self.following = following;
+                // A record that was read while no watch ran may have gone without a word.
+                self.duties.values_mut().for_each(|duty| duty.is_stale |= following && !duty.is_watched);
+            }
         }
         // Any plan may be out of date now, and a source that was missed may be back.
         for (&key, duty) in &mut self.duties {

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::reconcile::{Census, Question};
-use ledger::{Key, Time};
+use ledger::reconcile::{Census, Question, Roster};
+use ledger::{ClosedGeneration, Holder, Key, Replication, SeatSet, Time};
 use rand::seq::SliceRandom;
 
 use super::{Output, Reconciler};
@@ -37,6 +37,7 @@ pub(super) struct CatchUp {
     pause: Duration,
     /// The closed generations still to reconcile, once no open one names an earlier incarnation.
     backlog: Option<Vec<Key>>,
+    is_reconciled: bool,
 }
 
 impl Sweeper {
@@ -133,21 +134,29 @@ impl Reconciler {
         if let Some(backlog) = &mut self.catch_up.backlog {
             let is_reconciled = |key: &mut Key| {
                 self.duties.get(key).is_none_or(|duty| {
-                    let mut holders = duty.closed().into_iter().flat_map(|closed| closed.holders());
-                    let names_earlier_disk =
-                        holders.any(|holder| holder.node == me.node && holder.disk != me.disk);
-                    !duty.is_stale && !duty.is_asking && duty.is_complete(&me) && !names_earlier_disk
+                    let may_be_missed = duty.closed().is_some_and(|closed| {
+                        counts_on_the_past(closed, &me, self.replication, &self.roster)
+                    });
+                    !duty.is_stale && !duty.is_asking && duty.is_complete(&me) && !may_be_missed
                 })
             };
             while backlog.pop_if(is_reconciled).is_some() {}
-            if backlog.is_empty() && !std::mem::replace(&mut self.counts.caught_up, true) {
-                tracing::info!("caught up: every generation from before this start is closed and reconciled");
+            let is_hasty = probe::planted(probe::Bug::CaughtUpEarly);
+            if (backlog.is_empty() || is_hasty) && !std::mem::replace(&mut self.catch_up.is_reconciled, true)
+            {
+                self.outputs.push_back(Output::Chore(Chore::ForgetGaps));
             }
         } else if self.catch_up.due <= now {
             self.catch_up.due = Time::NEVER;
             self.outputs.push_back(Output::Ask(Question::Census));
         }
         self.catch_up.due
+    }
+
+    /// Until now, the old damage would have counted against this node again at its next start.
+    pub(super) fn on_gaps_forgotten(&mut self) {
+        tracing::info!("caught up: every generation from before this start is closed and reconciled");
+        self.counts.caught_up = true;
     }
 
     pub(super) fn on_census(&mut self, now: Time, census: Option<Census>) {
@@ -162,4 +171,25 @@ impl Reconciler {
             }
         }
     }
+}
+
+/// Whether the record counts on something that this node had before its start, and cannot fetch: a seat
+/// on an earlier disk, or an extra holder's entries, which no record lists and an old disk may lack.
+fn counts_on_the_past(
+    closed: &ClosedGeneration,
+    me: &Holder,
+    replication: Replication,
+    roster: &Roster,
+) -> bool {
+    let can_vouch = |seat: &usize| {
+        let is_lost =
+            |holder: &Holder| roster.record(&holder.node).is_some_and(|node| node.has_lost(holder.disk));
+        closed.seats[*seat].as_ref().is_some_and(|holder| !is_lost(holder))
+    };
+    let is_covered = |set: SeatSet| {
+        set.and(closed.vouched).len() >= replication.ack_quorum().min(set.iter().filter(can_vouch).count())
+    };
+    let seats_suffice = replication.for_seats(closed.seats.len()).write_sets().all(is_covered);
+    closed.seats.iter().flatten().any(|holder| holder.node == me.node && holder.disk != me.disk)
+        || (!seats_suffice && closed.extra_holders.iter().any(|holder| holder.node == me.node))
 }

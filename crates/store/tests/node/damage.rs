@@ -3,7 +3,7 @@
 use ledger::{ClusterId, DiskId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use store::{Chore, Disk, OpenError, Setup};
+use store::{Chore, ChoreResult, Disk, OpenError, Setup};
 
 use crate::rig::{KEY, Rig, entries, entry, key, setup};
 
@@ -111,4 +111,30 @@ fn a_recycled_segment_never_replays_its_earlier_life() {
     let text = format!("<{KEY} ");
     let is_stale = |name: &String| memchr::memmem::find(&rig.disk.contents(name), text.as_bytes()).is_some();
     assert!(rig.disk.names("journal-").iter().any(is_stale), "the test needs stale records");
+}
+
+#[test]
+fn a_gap_in_the_journal_counts_until_the_node_has_caught_up_and_no_longer() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..6);
+    rig.disk.rot("journal-", &entry(KEY, 1, 3).payload.bytes);
+    let mut rig = rig.after_kill().after_kill();
+    assert!(rig.fence(KEY).damaged);
+
+    assert_eq!(rig.chore(Chore::ForgetGaps), ChoreResult::Done);
+    rig.fill(key(1, 2), 1, 0..1);
+    let mut rig = rig.after_power_cut(0);
+    assert!(!rig.fence(key(1, 2)).damaged);
+    assert_eq!(rig.unreadable(KEY, 1, 0..6), [3]);
+}
+
+#[test]
+fn entries_are_found_behind_bad_sectors_in_a_file_and_its_index() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..40);
+    rig.churn();
+    *rig.disk.first_sector_is_bad.borrow_mut() = rig.disk.names(&KEY.to_string());
+    let mut rig = rig.after_kill();
+    assert_eq!(rig.chore(Chore::Store(KEY, entries(KEY, 1, 0..40))), ChoreResult::Done);
+    assert_eq!(rig.held(Chore::Scrub(KEY), 1), [(0, 40)]);
 }

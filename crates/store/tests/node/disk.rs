@@ -29,6 +29,8 @@ pub struct FaultyDisk {
     pub changes_left: Cell<Option<u64>>,
     pub capacity: Cell<Option<u64>>,
     pub bytes_read: Cell<u64>,
+    /// Any read of the start of these files fails.
+    pub first_sector_is_bad: RefCell<Vec<String>>,
     /// All that the disk was asked to do, in order.
     pub log: RefCell<Vec<String>>,
 }
@@ -125,6 +127,9 @@ impl Disk for FaultyDisk {
 
     fn read(&self, name: &str, offset: u64, length: usize, _: Access) -> io::Result<Vec<u8>> {
         self.log.borrow_mut().push(format!("read {name}"));
+        if offset == 0 && self.first_sector_is_bad.borrow().iter().any(|bad| bad == name) {
+            return Err(io::Error::other("a bad sector"));
+        }
         let written = &self.files.borrow()[self.find(name)?].written;
         let rest = written.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();

@@ -1,0 +1,90 @@
+//! Orders of events that once misled the reconcile loop. The simulator found them, and covers the rest.
+
+use ledger::reconcile::{Answer, Census, News, Question, Standing};
+use ledger::{
+    ClosedGeneration, DiskId, Extent, GenerationId, Holder, Incarnation, Key, LedgerId, OpenGeneration,
+    Replication, Revision, Seat, SeatSet, ShardId, Time, Versioned, WallTime,
+};
+use store::reconciler::{Input, Output, Reconciler, Tuning};
+use store::{Chore, ChoreResult, Holdings};
+
+const KEY: Key = Key { shard: ShardId(0), generation: GenerationId(1) };
+
+fn seat(node: &str) -> Seat {
+    Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) }
+}
+
+fn record(seats: [Option<&str>; 3], extra_holders: Vec<Holder>, vouched: &[usize]) -> ClosedGeneration {
+    let open = OpenGeneration { id: KEY.generation, seats: seats.map(|node| node.map(seat)).into() };
+    let ledgers = [(LedgerId(1), Extent { entries: 1, bytes: 1 })].into();
+    let closed = open.close(ledgers, extra_holders, WallTime(0)).unwrap();
+    ClosedGeneration { vouched: SeatSet::from_iter(vouched.iter().copied()), ..closed }
+}
+
+/// Answers for a disk that holds all of the generation, until nothing is asked. Returns the chores.
+fn settle(reconciler: &mut Reconciler, record: Option<&ClosedGeneration>) -> Vec<Chore> {
+    let mut chores = Vec::new();
+    loop {
+        let outputs: Vec<_> = reconciler.flush(Time(0)).collect();
+        if outputs.is_empty() {
+            return chores;
+        }
+        for output in outputs {
+            let input = match output {
+                Output::Ask(question) => Input::Answer(answer(&question, record)),
+                Output::Chore(chore) => {
+                    chores.push(chore.clone());
+                    Input::Chore(chore.key(), result(&chore))
+                }
+                other => panic!("unexpected {other:?}"),
+            };
+            reconciler.handle(Time(0), input);
+        }
+    }
+}
+
+fn answer(question: &Question, record: Option<&ClosedGeneration>) -> Answer {
+    let closed = record.map(|record| Versioned { revision: Revision(1), value: record.clone() });
+    match question {
+        Question::Read(key) => Answer::Read(*key, Standing { open: Some(KEY.generation.next()), closed }),
+        Question::Census => Answer::Census(Census { open: Vec::new(), closed: vec![(KEY, Revision(1))] }),
+        Question::Rewrite { .. } => panic!("unexpected {question:?}"),
+    }
+}
+
+fn result(chore: &Chore) -> ChoreResult {
+    let ledgers = [(LedgerId(1), std::iter::once(0..1).collect())].into();
+    match chore {
+        Chore::List => ChoreResult::Listed(vec![KEY]),
+        Chore::ListDamaged => ChoreResult::Damaged(Vec::new()),
+        Chore::Survey(_) | Chore::Scrub(_) => ChoreResult::Held(Holdings { ledgers, file_bytes: 0 }),
+        _ => ChoreResult::Done,
+    }
+}
+
+fn reconciler() -> Reconciler {
+    Reconciler::new(seat("me"), Replication::default(), Tuning::default())
+}
+
+#[test]
+fn a_record_that_goes_before_the_watch_begins_is_noticed() {
+    let mut reconciler = reconciler();
+    settle(&mut reconciler, Some(&record([Some("me"), Some("a"), Some("b")], Vec::new(), &[])));
+    reconciler.handle(Time(0), Input::News(News::Following(true)));
+    assert!(settle(&mut reconciler, None).contains(&Chore::Drop(KEY)));
+}
+
+#[test]
+fn an_extra_holder_has_caught_up_when_the_seats_no_longer_need_it() {
+    let earlier_disk = Holder { disk: DiskId(0), ..seat("me").holder() };
+    for extra in [seat("me").holder(), earlier_disk] {
+        for (vouched, is_caught_up) in [(&[0][..], false), (&[0, 1], true)] {
+            let mut reconciler = reconciler();
+            settle(
+                &mut reconciler,
+                Some(&record([Some("a"), Some("b"), None], vec![extra.clone()], vouched)),
+            );
+            assert_eq!(reconciler.progress().caught_up, is_caught_up, "{extra:?} with {vouched:?}");
+        }
+    }
+}
