@@ -2,24 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::meta::{Change, MetaId, MetaRequest};
+use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
 use ledger::protocol::Request;
-use ledger::{BrokerRecord, Incarnation, Now, Owner, Revision};
+use ledger::{BrokerRecord, Incarnation, NodeName, Now, Owner};
 use pulsar_wire::{Body, Command, Frame};
 use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers};
 
 use crate::agenda::Alarm;
 use crate::check::violated;
-use crate::clock::Clock;
+use crate::clock::{Clock, START};
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
-use crate::metadata::{Answer, Caller, Question};
+use crate::metadata::{self, Caller, Inquiry, METADATA};
 use crate::network::{Packet, Socket};
 use crate::scenario::Scenario;
 use crate::trace::note;
-
-const METADATA: Address = Address { host: Host::Metadata, port: 0 };
 
 pub struct Broker {
     pub host: Host,
@@ -37,7 +35,8 @@ struct Thread {
     /// Sockets whose next frame is a publish that the lane has no room for.
     throttled: Vec<Socket>,
     watch: Option<Socket>,
-    watched: Revision,
+    /// The brokers that the watch has told of.
+    watched: BTreeSet<NodeName>,
 }
 
 struct Wiring {
@@ -79,7 +78,7 @@ impl Broker {
                 alarm: Alarm::default(),
                 throttled: Vec::new(),
                 watch: None,
-                watched: Revision::ABSENT,
+                watched: BTreeSet::new(),
             };
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
@@ -142,11 +141,11 @@ impl Broker {
         self.flush_soon(env, index);
     }
 
-    pub fn on_answer(&mut self, env: &mut Env, Answer { caller, reply }: Answer) {
+    pub fn on_answer(&mut self, env: &mut Env, caller: Caller, id: MetaId, reply: MetaReply) {
         if self.record.as_ref().is_some_and(|record| record.incarnation == caller.incarnation) {
-            let index = usize::from(caller.lane.port);
-            note!(env, "{} hears about {:?}: {:.60}", self.host, caller.id, format!("{reply:?}"));
-            self.threads[index].handle(env, self.clock.read(env.now()), Input::Meta(caller.id, reply));
+            let index = usize::from(caller.address.port);
+            note!(env, "{} hears about {id:?}: {:.60}", self.host, format!("{reply:?}"));
+            self.threads[index].handle(env, self.clock.read(env.now()), Input::Meta(id, reply));
             self.flush_soon(env, index);
         }
     }
@@ -180,9 +179,9 @@ impl Broker {
         if thread.lane.accepts_publishes() {
             thread.throttled.drain(..).for_each(|socket| env.agenda.at(env.now(), Event::Arrive(socket)));
         }
-        if thread.watch.is_none() && crate::metadata::is_in_touch(env, self.host) {
+        if thread.watch.is_none() && metadata::is_in_touch(env, self.host) {
             let watch = *thread.watch.insert(env.connect(self.host, METADATA));
-            env.send(watch, Packet::Watch(thread.watched));
+            env.send(watch, Packet::Watch);
         }
         // A deadline that has already passed would spin a real driver too, but there time goes on.
         let deadline =
@@ -208,8 +207,14 @@ impl Thread {
                 Input::Client(client, frame)
             }
             (Packet::Reply(reply), Some(link)) => Input::Storage(link, reply),
-            (Packet::Changes(revision, changes), _) => {
-                self.watched = revision;
+            (Packet::Changes(mut changes), _) => {
+                let brokers = changes.iter().filter_map(|change| match change {
+                    Change::Broker(name, record) => Some((name.clone(), record.is_some())),
+                    _ => None,
+                });
+                let gone =
+                    metadata::follow(&mut self.watched, brokers, changes.contains(&Change::Following(true)));
+                changes.splice(..0, gone.into_iter().map(|name| Change::Broker(name, None)));
                 return changes.into_iter().for_each(|change| self.handle(env, now, Input::Change(change)));
             }
             (Packet::Closed, Some(link)) => {
@@ -254,6 +259,7 @@ impl Clients for Port<'_> {
             return;
         }
         self.env.send(socket, Packet::Frame(Frame { command: command.clone(), body: body.cloned() }));
+        self.env.checker.wall_millis = (START.0 + self.env.now().0 / 1000) as i64;
         self.env.checker.on_answer(self.wiring.incarnation, socket, command, body);
         let moment = match command {
             Command::SendReceipt(_) => Moment::PublishAcknowledged,
@@ -314,13 +320,10 @@ impl Peers for Port<'_> {
     }
 
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
-        let Wiring { address: lane, incarnation, .. } = *self.wiring;
+        let Wiring { address, incarnation, .. } = *self.wiring;
         if matches!(request, MetaRequest::Swap(_)) {
-            self.env.pass(Moment::SwapSent, lane.host);
+            self.env.pass(Moment::SwapSent, address.host);
         }
-        let latency = self.env.network.latency();
-        self.env
-            .agenda
-            .after(latency, Event::Question(Question::new(Caller { lane, incarnation, id }, request)));
+        metadata::ask(self.env, Caller { address, incarnation }, Inquiry::Broker(id, request.into()));
     }
 }

@@ -4,7 +4,7 @@
 //! directory, is kept or lost on its own.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
@@ -13,6 +13,7 @@ use store::Access;
 
 use crate::dice::Dice;
 
+const SECTOR_BYTES: usize = 512;
 const CAPACITY: usize = 1 << 30;
 
 type FileId = usize;
@@ -21,8 +22,8 @@ type FileId = usize;
 struct File {
     bytes: Vec<u8>,
     unsynced: Vec<Write>,
-    /// Reading any of this fails, until it is overwritten.
-    unreadable: Range<usize>,
+    /// Reading any of these fails. A write remaps the sector, and the rest of it is then zeros.
+    bad_sectors: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -31,6 +32,16 @@ struct Write {
     bytes: Bytes,
     overwritten: Vec<u8>,
     length_before: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    FlipBit,
+    Zero,
+    Garble,
+    BadSector,
+    Truncate,
+    Delete,
 }
 
 #[derive(Clone)]
@@ -50,6 +61,7 @@ pub struct Platter {
     /// After this many more writes and syncs they all fail: the node is dying in the middle of a job.
     fuse: Option<u32>,
     newly_synced: Vec<Bytes>,
+    is_damaged: bool,
 }
 
 #[derive(Default)]
@@ -61,7 +73,16 @@ impl Disk {
     }
 }
 
+fn sectors(bytes: Range<usize>) -> Range<usize> {
+    if bytes.is_empty() { 0..0 } else { bytes.start / SECTOR_BYTES..bytes.end.div_ceil(SECTOR_BYTES) }
+}
+
 impl File {
+    fn remap(&mut self, bytes: Range<usize>) {
+        for sector in sectors(bytes).filter(|sector| self.bad_sectors.remove(sector)) {
+            self.bytes.iter_mut().skip(sector * SECTOR_BYTES).take(SECTOR_BYTES).for_each(|byte| *byte = 0);
+        }
+    }
     fn put(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
         if self.bytes.len() < end {
@@ -78,7 +99,7 @@ impl File {
             self.bytes.truncate(write.length_before);
         }
         for write in &unsynced {
-            let (kept, sector) = (dice.pick(&[0.0, 0.0, 0.5, 0.8, 1.0]), dice.pick(&[32, 512]));
+            let (kept, sector) = (dice.pick(&[0.0, 0.0, 0.5, 0.8, 1.0]), dice.pick(&[32, SECTOR_BYTES]));
             probe::reached(if kept == 0.0 { "fault: unsynced write dropped" } else { "fault: write torn" });
             for (index, piece) in write.bytes.chunks(sector).enumerate() {
                 if dice.chance(kept) {
@@ -136,29 +157,41 @@ impl Platter {
         self.ballast = 0;
     }
 
-    /// Harms bytes that are in use. Whole files suffer only while no process has them open.
-    pub fn corrupt(&mut self, dice: &mut Dice, is_in_use: bool) {
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    /// The damage has been dealt with, and bad sectors harm no later writes.
+    pub fn remap_sectors(&mut self) {
+        self.is_damaged = false;
+        self.files.iter_mut().for_each(|file| file.bad_sectors.clear());
+    }
+
+    /// Harms bytes that are in use, and says how. Whole files suffer only while no process has them open.
+    pub fn corrupt(&mut self, dice: &mut Dice, is_in_use: bool) -> Option<String> {
         // The newest entries matter most, and they lie at the end of the newest file of entries.
         let newest = self.names.iter().filter(|(name, _)| name.ends_with(".data")).max_by_key(|&(_, id)| id);
         let newest = newest.filter(|_| dice.chance(0.5)).map(|(name, &id)| (name.clone(), id));
-        let Some((name, id)) = newest.or_else(|| dice.pick_from(self.names.clone())) else { return };
+        let (name, id) = newest.or_else(|| dice.pick_from(self.names.clone()))?;
         let file = &mut self.files[id];
-        let Some(last) = file.bytes.iter().rposition(|&byte| byte != 0) else { return };
-        let start = if dice.chance(0.5) {
-            dice.within(0..=last)
-        } else {
-            last + 1 - dice.scale(1..=last as u64 + 1) as usize
-        };
+        let used = file.bytes.iter().rposition(|&byte| byte != 0)? + 1;
+        let start =
+            if dice.chance(0.5) { dice.index(used) } else { used - dice.scale(1..=used as u64) as usize };
         let start = start + file.bytes[start..].iter().take_while(|&&byte| byte == 0).count();
         let range = start..file.bytes.len().min(start + dice.scale(1..=4096) as usize);
-        match dice.index(if is_in_use { 4 } else { 6 }) {
-            0 => file.bytes[start] ^= 1 << dice.index(8),
-            1 => file.bytes[range].fill(0),
-            2 => file.put(start, &dice.bytes(range.len())),
-            3 => file.unreadable = range,
-            4 => file.bytes.truncate(start),
-            _ => drop((self.names.remove(&name), self.synced_names.remove(&name))),
+        let harms = [Harm::FlipBit, Harm::Zero, Harm::Garble, Harm::BadSector, Harm::Truncate, Harm::Delete];
+        let harm = dice.pick(if is_in_use { &harms[..4] } else { &harms });
+        let story = format!("{harm:?} at {range:?} of the {} bytes of {name}", file.bytes.len());
+        match harm {
+            Harm::FlipBit => file.bytes[start] ^= 1 << dice.index(8),
+            Harm::Zero => file.bytes[range].fill(0),
+            Harm::Garble => file.put(start, &dice.bytes(range.len())),
+            Harm::BadSector => file.bad_sectors.extend(sectors(range)),
+            Harm::Truncate => file.bytes.truncate(start),
+            Harm::Delete => drop((self.names.remove(&name), self.synced_names.remove(&name))),
         }
+        self.is_damaged = true;
+        Some(story)
     }
 
     fn free(&self) -> usize {
@@ -197,7 +230,7 @@ impl store::Disk for Disk {
         let file = &platter.files[platter.id_of(name)?];
         let start = file.bytes.len().min(offset as usize);
         let end = file.bytes.len().min(start.saturating_add(length));
-        if start.max(file.unreadable.start) < end.min(file.unreadable.end) {
+        if file.bad_sectors.range(sectors(start..end)).next().is_some() {
             return Err(io::Error::other("a sector is unreadable"));
         }
         Ok(file.bytes[start..end].to_vec())
@@ -217,6 +250,7 @@ impl store::Disk for Disk {
         if !fitting.is_empty() {
             let file = &mut platter.files[id];
             let end = offset + fitting.len();
+            file.remap(offset..end);
             let overwritten = file.bytes[offset.min(length_before)..end.min(length_before)].to_vec();
             file.put(offset, fitting);
             file.unsynced.push(Write {
@@ -225,9 +259,6 @@ impl store::Disk for Disk {
                 overwritten,
                 length_before,
             });
-            if offset <= file.unreadable.start && file.unreadable.end <= end {
-                file.unreadable = 0..0;
-            }
         }
         if fitting.len() < bytes.len() { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }

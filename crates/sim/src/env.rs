@@ -42,6 +42,7 @@ pub enum Moment {
     FenceAnswered,
     CopySent,
     DiskWritten,
+    Reconciling,
     Started,
 }
 

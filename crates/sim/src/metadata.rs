@@ -1,11 +1,15 @@
 //! The metadata store as its callers know it: slow, sometimes out of reach, and apt to apply a request
 //! long after its caller was told that nobody knows what became of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
-use ledger::{ClusterSettings, Incarnation, Revision, ShardId, ShardRecord};
+use ledger::meta::{MetaId, MetaReply, MetaRequest, Swap};
+use ledger::reconcile;
+use ledger::{
+    ClosedGeneration, ClusterSettings, Incarnation, Key, NodeName, Revision, Seat, ShardId, ShardRecord,
+    StorageRecord,
+};
 use metadata::MemoryStore;
 
 use crate::dice::Dice;
@@ -14,24 +18,43 @@ use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
 use crate::trace::{abridge, note};
 
-/// The lane that made a request.
+pub const METADATA: Address = Address { host: Host::Metadata, port: 0 };
+
 #[derive(Clone, Copy, Debug)]
 pub struct Caller {
-    pub lane: Address,
+    pub address: Address,
     pub incarnation: Incarnation,
-    pub id: MetaId,
+}
+
+#[derive(Debug)]
+pub enum Inquiry {
+    Broker(MetaId, Box<MetaRequest>),
+    Storage(reconcile::Question),
+}
+
+#[derive(Debug)]
+pub enum Finding {
+    Broker(MetaId, MetaReply),
+    Storage(reconcile::Answer),
 }
 
 pub struct Question {
     caller: Caller,
-    request: MetaRequest,
+    inquiry: Inquiry,
     /// False once the caller has been told "unknown".
     is_awaited: bool,
 }
 
 pub struct Answer {
     pub caller: Caller,
-    pub reply: MetaReply,
+    pub finding: Finding,
+}
+
+/// A change that repair has made to a closed generation's record.
+pub struct Rewritten {
+    pub key: Key,
+    pub before: ClosedGeneration,
+    pub after: ClosedGeneration,
 }
 
 pub struct Metadata {
@@ -39,78 +62,135 @@ pub struct Metadata {
     dice: Dice,
     /// The chance that a caller hears "unknown" from a store that is up.
     pub flakiness: f64,
+    /// The generations that were opened with a seat on a disk that was already lost.
+    pub born_lame: Vec<Key>,
     /// How far each watch has been told.
     watches: BTreeMap<Socket, Revision>,
-}
-
-impl Question {
-    pub fn new(caller: Caller, request: MetaRequest) -> Box<Self> {
-        Box::new(Self { caller, request, is_awaited: true })
-    }
 }
 
 pub fn is_in_touch(env: &Env, host: Host) -> bool {
     env.network.reaches(host, Host::Metadata) && env.network.reaches(Host::Metadata, host)
 }
 
+pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
+    let latency = env.network.latency();
+    env.agenda.after(latency, Event::Question(Box::new(Question { caller, inquiry, is_awaited: true })));
+}
+
+/// Keeps a watch's list of the keys that it has told of. A broken watch starts again from a snapshot,
+/// and must then itself report the keys that are missing, which this returns.
+pub fn follow<K: Ord>(
+    known: &mut BTreeSet<K>,
+    seen: impl Iterator<Item = (K, bool)>,
+    is_snapshot: bool,
+) -> BTreeSet<K> {
+    let mut gone = if is_snapshot { std::mem::take(known) } else { BTreeSet::new() };
+    for (key, exists) in seen {
+        gone.remove(&key);
+        _ = if exists { known.insert(key) } else { known.remove(&key) };
+    }
+    gone
+}
+
 impl Metadata {
     pub fn new(settings: ClusterSettings, dice: Dice, flakiness: f64) -> Self {
-        Self { store: MemoryStore::new(settings), dice, flakiness, watches: BTreeMap::new() }
+        Self {
+            store: MemoryStore::new(settings),
+            dice,
+            flakiness,
+            born_lame: Vec::new(),
+            watches: BTreeMap::new(),
+        }
     }
 
-    pub fn on_question(&mut self, env: &mut Env, mut question: Box<Question>) {
-        let (caller, host) = (question.caller, question.caller.lane.host);
-        let is_heard = env.network.reaches(host, Host::Metadata);
+    pub fn on_question(&mut self, env: &mut Env, mut question: Box<Question>) -> Option<Rewritten> {
+        let (caller, host) = (question.caller, question.caller.address.host);
         if question.is_awaited && (!is_in_touch(env, host) || self.dice.chance(self.flakiness)) {
-            let answer = Box::new(Answer { caller, reply: MetaReply::Unknown });
-            env.agenda.after(self.dice.millis(1..=2_000), Event::Answer(answer));
+            let finding = match &question.inquiry {
+                Inquiry::Broker(id, _) => Finding::Broker(*id, MetaReply::Unknown),
+                Inquiry::Storage(question) => Finding::Storage(reconcile::Answer::Unknown(question.key())),
+            };
+            env.agenda
+                .after(self.dice.millis(1..=2_000), Event::Answer(Box::new(Answer { caller, finding })));
             question.is_awaited = false;
             match self.dice.index(3) {
-                0 if is_heard => probe::reached("fault: metadata reply lost"),
+                0 if env.network.reaches(host, Host::Metadata) => {
+                    probe::reached("fault: metadata reply lost")
+                }
                 1 => {
                     probe::reached("fault: metadata request applies late");
-                    return env.agenda.after(self.dice.millis(1..=8_000), Event::Question(question));
+                    env.agenda.after(self.dice.millis(1..=8_000), Event::Question(question));
+                    return None;
                 }
-                _ => return probe::reached("fault: metadata request lost"),
+                _ => {
+                    probe::reached("fault: metadata request lost");
+                    return None;
+                }
             }
         }
-        let reply = self.apply(env, caller, question.request);
-        if question.is_awaited {
-            let latency = env.network.latency();
-            env.agenda.after(latency, Event::Answer(Box::new(Answer { caller, reply })));
-        }
-    }
-
-    fn apply(&mut self, env: &mut Env, caller: Caller, request: MetaRequest) -> MetaReply {
-        let host = caller.lane.host;
-        let reply = self.store.request(&host.name(), request.clone());
+        let revision = self.store.revision();
+        let finding = match &question.inquiry {
+            Inquiry::Broker(id, request) => {
+                Finding::Broker(*id, self.store.request(&host.name(), (**request).clone()))
+            }
+            Inquiry::Storage(question) => Finding::Storage(self.store.answer(&host.name(), question)),
+        };
         if env.trace.is_in_words() {
             note!(
                 env,
-                "metadata runs {:?} of {host}: {}",
-                caller.id,
-                abridge(&format!("{request:?} -> {reply:?}"))
+                "metadata runs for {host}: {}",
+                abridge(&format!("{:?} -> {finding:?}", question.inquiry))
             );
         }
-        match (&request, &reply) {
-            (MetaRequest::Swap(swap), MetaReply::Swapped(_)) => {
-                env.checker.on_swap(swap);
-                env.pass(Moment::SwapApplied, host);
-            }
-            (MetaRequest::Trim(trim), MetaReply::Done) => env.checker.on_trim(trim),
-            _ => {}
+        if question.is_awaited {
+            let latency = env.network.latency();
+            env.agenda.after(latency, Event::Answer(Box::new(Answer { caller, finding })));
         }
+        (self.store.revision() > revision).then(|| self.on_written(env, host, question.inquiry))?
+    }
+
+    fn on_written(&mut self, env: &mut Env, author: Host, inquiry: Inquiry) -> Option<Rewritten> {
         self.notify(env);
-        reply
+        match inquiry {
+            Inquiry::Broker(_, request) => match *request {
+                MetaRequest::Swap(swap) => self.on_swapped(env, author, &swap),
+                MetaRequest::Trim(trim) => env.checker.on_trim(&trim),
+                _ => {}
+            },
+            Inquiry::Storage(reconcile::Question::Rewrite { shard, before, after }) => {
+                let key = Key { shard, generation: after.id };
+                env.checker.on_rewrite(key, &after);
+                env.pass(Moment::Reconciling, author);
+                return Some(Rewritten { key, before: before.value, after: *after });
+            }
+            Inquiry::Storage(_) => {}
+        }
+        None
+    }
+
+    fn on_swapped(&mut self, env: &mut Env, author: Host, swap: &Swap) {
+        let was_open = env.checker.open_generation(swap.shard);
+        env.checker.on_swap(swap);
+        let open = env.checker.open_generation(swap.shard);
+        let is_lost = |seat: &Seat| self.storage(&seat.node).is_some_and(|node| node.has_lost(seat.disk));
+        if open != was_open
+            && swap.record.open.iter().flat_map(|open| open.seats.iter().flatten()).any(is_lost)
+        {
+            self.born_lame.push(open);
+        }
+        env.pass(Moment::SwapApplied, author);
     }
 
     pub fn on_arrival(&mut self, env: &mut Env, socket: Socket) {
         while let Some(packet) = env.receive(socket) {
             match packet {
-                Packet::Watch(after) => {
-                    let changes = self.missed_since(after);
+                Packet::Watch => {
+                    let snapshot = match env.network.address(socket.peer()).host {
+                        Host::Broker(_) => Packet::Changes(self.store.snapshot()),
+                        node => Packet::News(self.store.first_news(&node.name())),
+                    };
                     self.watches.insert(socket, self.store.revision());
-                    env.send(socket, Packet::Changes(self.store.revision(), changes));
+                    env.send(socket, snapshot);
                 }
                 Packet::Closed => drop(self.watches.remove(&socket)),
                 _ => {}
@@ -118,32 +198,23 @@ impl Metadata {
         }
     }
 
-    /// A watch resumes where it was or, if that has been compacted away, from the records as they stand.
-    fn missed_since(&mut self, revision: Revision) -> Vec<Change> {
-        let mut changes = self.store.changes_after(revision);
-        if self.dice.chance(0.5) {
-            changes.push(Change::Following(true));
-            return changes;
-        }
-        probe::reached("fault: watch compacted");
-        let snapshot = self.store.snapshot();
-        let is_there =
-            |name| snapshot.iter().any(|now| matches!(now, Change::Broker(other, _) if other == name));
-        let gone =
-            changes.iter().filter(|change| matches!(change, Change::Broker(name, None) if !is_there(name)));
-        gone.cloned().chain(snapshot.clone()).collect()
-    }
-
     /// Call it after every write.
     pub fn notify(&mut self, env: &mut Env) {
         let revision = self.store.revision();
         let mut feeds = BTreeMap::new();
         for (&socket, told) in self.watches.iter_mut().filter(|(_, told)| **told < revision) {
-            let changes = feeds.entry(*told).or_insert_with(|| self.store.changes_after(*told));
-            if !changes.is_empty() {
-                env.send(socket, Packet::Changes(revision, changes.clone()));
-            }
-            *told = revision;
+            let after = std::mem::replace(told, revision);
+            let packet = match env.network.address(socket.peer()).host {
+                Host::Broker(_) => {
+                    let changes = feeds.entry(after).or_insert_with(|| self.store.changes_after(after));
+                    (!changes.is_empty()).then(|| Packet::Changes(changes.clone()))
+                }
+                node => {
+                    let news = self.store.news_after(&node.name(), after);
+                    (!news.is_empty()).then_some(Packet::News(news))
+                }
+            };
+            packet.into_iter().for_each(|packet| env.send(socket, packet));
         }
     }
 
@@ -152,6 +223,12 @@ impl Metadata {
             return None;
         };
         Some(record?.value)
+    }
+
+    pub fn storage(&self, node: &NodeName) -> Option<StorageRecord> {
+        let request = MetaRequest::ReadStorage(node.clone());
+        let MetaReply::Storage(record) = self.store.request("operator", request) else { return None };
+        record
     }
 
     /// How long until a caller that could not get through tries again.

@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::time::Duration;
 
+use ledger::Time;
 use ledger::meta::Change;
 use ledger::protocol::{Reply, Request};
-use ledger::{Revision, Time};
+use ledger::reconcile::News;
 use pulsar_wire::Frame;
 
 use crate::agenda::Agenda;
@@ -29,9 +30,10 @@ pub enum Packet {
     Request(Request),
     Reply(Reply),
     Frame(Frame),
-    /// Asks the metadata store for what came after this revision.
-    Watch(Revision),
-    Changes(Revision, Vec<Change>),
+    /// Asks the metadata store for its records, and then for each change.
+    Watch,
+    Changes(Vec<Change>),
+    News(Vec<News>),
     Closed,
 }
 
@@ -81,6 +83,10 @@ pub struct Network {
 }
 
 impl Socket {
+    pub fn is_caller(self) -> bool {
+        self.0.is_multiple_of(2)
+    }
+
     pub fn peer(self) -> Self {
         Self(self.0 ^ 1)
     }
@@ -93,6 +99,8 @@ impl fmt::Debug for Socket {
 }
 
 impl Weather {
+    pub const FAIR: Self =
+        Self { latency_micros: 500, stall: 0.0, loss: 0.0, duplication: 0.0, reordering: 0.0 };
     pub fn draw(dice: &mut Dice) -> Self {
         Self {
             latency_micros: dice.scale(100..=20_000),
@@ -281,7 +289,7 @@ impl Network {
     }
 
     pub fn heal(&mut self, agenda: &mut Agenda<Event>) {
-        self.weather = Weather { stall: 0.0, loss: 0.0, duplication: 0.0, reordering: 0.0, ..self.weather };
+        self.weather = Weather { latency_micros: self.weather.latency_micros, ..Weather::FAIR };
         self.cuts.clear();
         self.release_parked(agenda);
         for socket in (0..self.ends.len()).map(Socket) {

@@ -49,7 +49,9 @@ impl Run {
     pub fn execute(self) -> Report {
         let mut dice = Dice::new(self.seed);
         let mut scenario = Scenario::draw(&mut dice.fork());
-        scenario.faults = self.faults.map_or(scenario.faults, Vec::from);
+        if let Some(faults) = self.faults {
+            scenario = Scenario { faults: faults.into(), drill: None, is_doomed: false, ..scenario };
+        }
         let mut world = World::new(scenario, &mut dice, self.traced);
         probe::plant(self.bug);
         let violation = catch(|| world.live());

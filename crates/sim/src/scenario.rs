@@ -8,9 +8,11 @@ use ledger::owner::LogTuning;
 use ledger::{ClusterId, ClusterSettings, Replication};
 use shard::Tuning;
 use shard::topics::TopicTuning;
+use store::reconciler;
 use strum::IntoEnumIterator;
 
 use crate::dice::Dice;
+use crate::drill::DRILLS;
 use crate::fault::Fault;
 use crate::network::Weather;
 
@@ -27,6 +29,7 @@ pub struct Scenario {
     pub topics: Vec<String>,
     pub retention: Option<Retention>,
     pub tuning: Tuning,
+    pub reconcile: reconciler::Tuning,
     pub weather: Weather,
     pub has_skew: bool,
     pub job_micros_max: u64,
@@ -38,10 +41,47 @@ pub struct Scenario {
     pub duration: Duration,
     pub strikes: u32,
     pub faults: Vec<Fault>,
+    /// One fault, and how soon the cluster must have got round it.
+    pub drill: Option<(Fault, Duration)>,
+    /// The faults end with the loss of more disks than the promise allows for.
+    pub is_doomed: bool,
 }
 
 impl Scenario {
     pub fn draw(dice: &mut Dice) -> Self {
+        let usual = Self::draw_usual(dice);
+        match dice.index(100) {
+            0..3 => usual.into_drill(dice),
+            3..7 => usual.into_doomed(),
+            _ => usual,
+        }
+    }
+
+    fn into_drill(self, dice: &mut Dice) -> Self {
+        let replication = Replication::new(dice.within(3..=5), 3, 2).expect("these are in order");
+        Self {
+            settings: ClusterSettings { replication, ..self.settings },
+            brokers: dice.within(2..=4),
+            storage_nodes: replication.seats() + 1,
+            retention: None,
+            tuning: Tuning { balance: false, ..Tuning::default() },
+            weather: Weather::FAIR,
+            has_skew: false,
+            job_micros_max: 1_000,
+            metadata_flakiness: 0.0,
+            lease: Duration::from_secs(10),
+            faults: Vec::new(),
+            drill: Some(dice.pick(&DRILLS)),
+            ..self
+        }
+    }
+
+    fn into_doomed(mut self) -> Self {
+        self.faults.retain(|fault| !fault.destroys_data());
+        Self { is_doomed: true, retention: None, ..self }
+    }
+
+    fn draw_usual(dice: &mut Dice) -> Self {
         let (seats, write_quorum, ack_quorum) = match dice.index(10) {
             0..=5 => (3, 3, 2),
             6..=8 => (dice.within(4..=5), 3, 2),
@@ -66,15 +106,24 @@ impl Scenario {
                 .collect(),
             retention: dice.chance(0.25).then(|| draw_retention(dice)),
             tuning: draw_tuning(dice),
+            reconcile: reconciler::Tuning {
+                repair_after_seconds: dice.pick(&[0, 0, 1, 60]),
+                repair_bytes_per_second: dice.pick(&[20_000, 1 << 30]),
+                scrub_every_seconds: dice.pick(&[2, 3600, 3600]),
+                scrub_bytes_per_second: dice.pick(&[200_000, 1 << 30]),
+                sweep_every_seconds: dice.within(1..=3),
+            },
             weather: Weather::draw(dice),
             has_skew: dice.chance(0.5),
             job_micros_max: dice.scale(200..=30_000),
             unread_max: dice.pick(&[2, 10, usize::MAX, usize::MAX]),
             metadata_flakiness: dice.rate(0.3),
-            lease: dice.millis(2_000..=10_000),
+            lease: dice.millis(500..=10_000),
             duration: if is_long { dice.millis(8_000..=40_000) } else { dice.millis(500..=6_000) },
             strikes: dice.scale(if is_long { 8..=60 } else { 2..=16 }) as u32,
             faults: Fault::iter().filter(|_| dice.chance(share_of_faults)).collect(),
+            drill: None,
+            is_doomed: false,
         }
     }
 }
@@ -94,12 +143,11 @@ pub fn draw_store_settings(dice: &mut Dice) -> store::Settings {
 }
 
 fn draw_retention(dice: &mut Dice) -> Retention {
-    let by_age = dice.chance(0.5);
-    Retention {
-        ttl_seconds: None,
-        age_seconds: by_age.then(|| dice.within(0..=3)),
-        bytes: (!by_age).then(|| dice.scale(1..=2_000)),
-        ..Retention::default()
+    let keep_all = Retention::default();
+    match dice.index(5) {
+        0 | 1 => Retention { age_seconds: Some(dice.within(0..=3)), ..keep_all },
+        2 | 3 => Retention { bytes: Some(dice.scale(1..=2_000)), ..keep_all },
+        _ => Retention { backlog_bytes: Some(dice.scale(100..=2_000)), ..keep_all },
     }
 }
 

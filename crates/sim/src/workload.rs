@@ -6,6 +6,7 @@ use pulsar_wire::{InitialPosition, SubType};
 use crate::client::{Client, Consumer, ConsumerPlan, Habits, Producer, ProducerPlan, Role, Temper};
 use crate::dice::Dice;
 use crate::env::Env;
+use crate::fault::Fault;
 use crate::host::{Address, Host};
 use crate::scenario::Scenario;
 
@@ -28,9 +29,12 @@ impl Workload {
         let mut clients: Vec<_> = (0..count).map(|number| self.client(number, env, scenario)).collect();
         for topic in 0..scenario.topics.len() {
             let producers = self.dice.pick(&[1, 1, 2, 3]);
-            let mut roles: Vec<_> = (0..producers).map(|number| self.producer(topic, number)).collect();
+            let mut roles: Vec<_> =
+                (0..producers).map(|number| self.producer(topic, number, scenario)).collect();
             for number in 0..self.dice.pick(&[0, 1, 1, 2, 3]) {
-                let plan = self.consumer_plan(topic, Some(format!("sub-{number}")), producers == 1);
+                let mut plan = self.consumer_plan(topic, Some(format!("sub-{number}")), producers == 1);
+                plan.may_unsubscribe =
+                    plan.starts_at == InitialPosition::Earliest && scenario.retention.is_none();
                 let consumers =
                     self.dice.pick(if plan.kind == SubType::Exclusive { &[1, 1, 2] } else { &[1, 2, 3] });
                 roles.extend((0..consumers).map(|_| Role::Consumer(Consumer::new(plan.clone()))));
@@ -79,7 +83,8 @@ impl Workload {
         Client::new(number, self.dice.fork(), temper, brokers.collect(), env)
     }
 
-    fn producer(&mut self, topic: usize, number: usize) -> Role {
+    fn producer(&mut self, topic: usize, number: usize, scenario: &Scenario) -> Role {
+        let has_true_clocks = !scenario.has_skew && !scenario.faults.contains(&Fault::JumpClock);
         let dice = &mut self.dice;
         // Only a long ledger moves on to another write set.
         let is_flood = dice.chance(0.05);
@@ -94,6 +99,7 @@ impl Workload {
             pending_max: dice.pick(&[1, 8, 100, 100]),
             send_timeout: dice.chance(0.15).then(|| dice.millis(100..=3_000)),
             damage: dice.rate(0.05),
+            delay: if has_true_clocks { dice.rate(0.5) } else { 0.0 },
             restlessness: dice.rate(0.05),
         }))
     }
@@ -112,6 +118,7 @@ impl Workload {
             starts_at: if dice.chance(0.2) { InitialPosition::Latest } else { InitialPosition::Earliest },
             queue_size: dice.pick(&[1, 4, 20, 1_000]),
             may_seek_by_time,
+            may_unsubscribe: false,
             habits: Habits {
                 receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
                 cumulative: dice.pick(&[0.0, 0.2, 1.0]),

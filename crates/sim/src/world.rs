@@ -1,25 +1,26 @@
 //! One simulated cluster with its clients: who gets each event, and the life of each process.
 
 use std::collections::BTreeMap;
+
 use std::time::Duration;
 
-use ledger::Time;
+use ledger::StorageState;
 
 use crate::broker::Broker;
 use crate::check::{Checker, ensure, violated};
 use crate::client::Client;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
-use crate::fault::Nemesis;
+use crate::fault::{Act, Nemesis};
 use crate::host::{Address, Host};
-use crate::metadata::{Metadata, is_in_touch};
+use crate::lease::Leases;
+use crate::metadata::{Answer, Finding, Metadata, Rewritten, is_in_touch};
 use crate::network::Network;
 use crate::scenario::{NAMESPACE, Scenario};
 use crate::storage::{DiskFailed, Storage};
 use crate::trace::note;
 use crate::workload::Workload;
 
-const RENEW_LEASES_EVERY: Duration = Duration::from_millis(400);
 /// How long a healed cluster may take to serve everyone. It covers a silent client's keep-alive.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Far more than any run needs: something is going round in circles.
@@ -37,8 +38,7 @@ pub struct World {
     pub events: u64,
     clients: Vec<Client>,
     workload: Workload,
-    /// When each broker that has a lease last renewed it.
-    leases: BTreeMap<usize, Time>,
+    pub leases: Leases,
 }
 
 impl World {
@@ -60,7 +60,7 @@ impl World {
             clients: workload.populate(&mut env, &scenario),
             paused: BTreeMap::new(),
             events: 0,
-            leases: BTreeMap::new(),
+            leases: Leases::default(),
             scenario,
             env,
             metadata,
@@ -73,13 +73,20 @@ impl World {
     pub fn live(&mut self) {
         self.nodes().into_iter().for_each(|host| self.start(host));
         self.renew_leases();
+        if let Some((fault, deadline)) = self.scenario.drill {
+            self.drill(fault, deadline);
+        }
         self.schedule_strike();
         self.nemesis.rage_until(self.env.now() + self.scenario.duration);
         while self.env.now() < self.nemesis.calm_at {
             self.run_for(self.nemesis.calm_at - self.env.now());
         }
+        if self.scenario.is_doomed {
+            self.lose_too_much();
+        }
         self.heal();
-        self.demand_progress("after healing");
+        self.clients.iter_mut().for_each(Client::wind_down);
+        self.demand("after healing", Self::unserved);
 
         note!(self.env, "READ-BACK");
         for host in self.nodes() {
@@ -88,36 +95,44 @@ impl World {
         }
         self.clients.iter_mut().for_each(|client| client.hang_up(&mut self.env));
         self.clients.push(self.workload.auditor(self.clients.len(), &mut self.env, &self.scenario));
-        self.demand_progress("after the last power cut");
+        self.clients.iter_mut().for_each(Client::wind_down);
+        self.demand("after the last power cut", Self::unserved);
+        self.demand("at the end", Self::unrepaired);
     }
 
-    fn demand_progress(&mut self, when: &str) {
-        self.clients.iter_mut().for_each(Client::wind_down);
+    fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
         let deadline = self.env.now() + PATIENCE;
-        while let Some(unfinished) = self.unfinished() {
+        let mut pause = Duration::from_millis(50);
+        while let Some(lack) = lack(self) {
             if self.env.now() > deadline {
                 let alerts: Vec<_> = self.brokers.iter().flat_map(Broker::alerts).collect();
-                violated!(Progress, "{when}, {unfinished}; alerts: {alerts:?}");
+                violated!(Progress, "{when}, {lack}; alerts: {alerts:?}");
             }
-            self.run_for(Duration::from_millis(100));
+            self.run_for(pause);
+            self.attend_to_alerts();
+            pause += pause / 8;
         }
     }
 
-    fn unfinished(&self) -> Option<String> {
+    fn unserved(&mut self) -> Option<String> {
         self.clients
             .iter()
             .find_map(|client| client.unfinished(&self.env))
             .or_else(|| self.env.checker.first_owed())
     }
 
-    fn run_for(&mut self, duration: Duration) {
+    pub fn run_for(&mut self, duration: Duration) {
         let limit = self.env.now() + duration;
         while let Some(event) = self.env.agenda.next_by(limit) {
             self.events += 1;
             ensure!(self.events < EVENTS_MAX, Progress, "{EVENTS_MAX} events have not been enough");
-            match self.addressee(&event).and_then(|host| self.paused.get_mut(&host)) {
+            let addressee = self.addressee(&event);
+            match addressee.and_then(|host| self.paused.get_mut(&host)) {
                 Some(waiting) => waiting.push(event),
                 None => self.dispatch(event),
+            }
+            if addressee.is_some() && addressee == self.nemesis.bad_disk.map(Host::Storage) {
+                self.renew_budget();
             }
         }
     }
@@ -126,7 +141,7 @@ impl World {
         match event {
             Event::Arrive(socket) => Some(self.env.network.address(*socket).host),
             Event::Wake(address) => Some(address.host),
-            Event::Answer(answer) => Some(answer.caller.lane.host),
+            Event::Answer(answer) => Some(answer.caller.address.host),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
         }
@@ -144,15 +159,25 @@ impl World {
             Event::Straggler(socket, packet) => env.network.enqueue(&mut env.agenda, socket, packet),
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
-                Host::Storage(node) => self.storage[node].on_wake(env),
+                Host::Storage(node) => self.storage[node].on_wake(env, port),
                 Host::Client(client) => self.clients[client].tick(env),
                 Host::Metadata => self.renew_leases(),
             },
             Event::Start(host) => self.start(host),
-            Event::Question(question) => self.metadata.on_question(env, question),
+            Event::Question(question) => {
+                if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {
+                    self.check_release(key, &before, &after);
+                }
+            }
             Event::Answer(answer) => {
-                let Host::Broker(broker) = answer.caller.lane.host else { unreachable!("only brokers ask") };
-                self.brokers[broker].on_answer(env, *answer);
+                let Answer { caller, finding } = *answer;
+                let number = caller.address.host.number();
+                match finding {
+                    Finding::Broker(id, reply) => self.brokers[number].on_answer(env, caller, id, reply),
+                    Finding::Storage(answer) => {
+                        self.storage[number].on_answer(env, caller.incarnation, answer)
+                    }
+                }
             }
             Event::Work(node, work) => {
                 if let Err(DiskFailed) = self.storage[node].on_work(env, *work) {
@@ -182,17 +207,18 @@ impl World {
             .collect()
     }
 
+    pub fn is_running(&self, host: Host) -> bool {
+        match host {
+            Host::Broker(broker) => self.brokers[broker].record.is_some(),
+            Host::Storage(node) => self.storage[node].is_running(),
+            Host::Client(_) | Host::Metadata => true,
+        }
+    }
+
     /// A node announces itself before it serves, so it waits for the metadata store.
     fn start(&mut self, host: Host) {
-        let is_startable = match host {
-            Host::Broker(broker) => self.brokers[broker].record.is_none(),
-            Host::Storage(node) => {
-                !(self.storage[node].is_running()
-                    || self.nemesis.lost == Some(node) && self.nemesis.lost_is_dead)
-            }
-            Host::Client(_) | Host::Metadata => false,
-        };
-        if !is_startable {
+        let is_dead = self.nemesis.lost_is_dead && self.nemesis.lost.map(Host::Storage) == Some(host);
+        if is_dead || self.is_running(host) {
             return;
         }
         self.env.network.plug_in(&mut self.env.agenda, host);
@@ -201,14 +227,17 @@ impl World {
         }
         if let Host::Broker(broker) = host {
             self.brokers[broker].start(&mut self.env, &self.scenario);
-            self.announce(broker);
         } else if let Host::Storage(node) = host {
             match self.storage[node].start(&mut self.env, &self.scenario) {
                 Ok(record) => drop(self.metadata.store.register_storage(&host.name(), record)),
                 Err(DiskFailed) => return self.on_disk_failed(node),
             }
-            self.metadata.notify(&mut self.env);
+            if self.nemesis.lost == Some(node) {
+                self.apply(Act::SetState(node, StorageState::Lost));
+            }
+            self.storage[node].tend_watch(&mut self.env, true);
         }
+        self.announce(host);
         self.env.pass(Moment::Started, host);
     }
 
@@ -229,50 +258,5 @@ impl World {
         for event in self.paused.remove(&host).unwrap_or_default() {
             self.env.soon(&mut self.nemesis.dice, 2_000, event);
         }
-    }
-
-    fn announce(&mut self, broker: usize) {
-        let record = self.brokers[broker].record.clone().expect("a running broker has a record");
-        self.metadata.store.put_broker(&Host::Broker(broker).name(), record);
-        self.metadata.notify(&mut self.env);
-        self.leases.insert(broker, self.env.now());
-    }
-
-    pub fn expire_lease(&mut self, broker: usize) {
-        note!(self.env, "the lease of {} ends", Host::Broker(broker));
-        self.leases.remove(&broker);
-        self.metadata.store.expire_broker(&Host::Broker(broker).name());
-        self.metadata.notify(&mut self.env);
-    }
-
-    pub fn retire(&mut self, broker: usize) -> Option<()> {
-        self.brokers[broker].record.as_mut()?.leaving = true;
-        self.announce(broker);
-        Some(())
-    }
-
-    fn renew_leases(&mut self) {
-        let now = self.env.now();
-        for number in 0..self.brokers.len() {
-            let (host, broker) = (Host::Broker(number), &mut self.brokers[number]);
-            let is_awake = broker.record.is_some() && !self.paused.contains_key(&host);
-            if !(is_awake && is_in_touch(&self.env, host)) {
-                if is_awake && self.nemesis.dice.chance(0.3) {
-                    broker.lose_watches(&mut self.env);
-                }
-                if self.leases.get(&number).is_some_and(|&renewed| now - renewed > self.scenario.lease) {
-                    self.expire_lease(number);
-                }
-            } else if broker.record.as_ref().is_some_and(|record| record.leaving)
-                // With nobody to take its shards, it would wait for ever; its supervisor does not.
-                && (broker.owns_nothing() || self.nemesis.dice.chance(0.15))
-            {
-                self.crash(host, false);
-                self.expire_lease(number);
-            } else if self.leases.insert(number, now).is_none() {
-                self.announce(number);
-            }
-        }
-        self.env.agenda.after(RENEW_LEASES_EVERY, Event::Wake(Address { host: Host::Metadata, port: 0 }));
     }
 }

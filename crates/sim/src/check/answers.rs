@@ -21,6 +21,7 @@ impl Checker {
         self.step();
         let line = Line { broker, socket };
         match command {
+            _ if self.has_forgiven => {}
             Command::ProducerSuccess(success) => self.on_producer_success(line, success),
             Command::SendReceipt(receipt) => self.on_send_receipt(line, receipt),
             Command::Message(message) => {
@@ -146,6 +147,11 @@ impl Checker {
             !attachment.is_too_old(stored),
             RightAnswer,
             "{name}: a reader of the latest gets {position:?}"
+        );
+        ensure!(
+            attachment.is_ordered() || stored.deliver_at.is_none_or(|due| due <= self.wall_millis),
+            RightAnswer,
+            "{name}: {position:?} is delivered before its time"
         );
         if let Some(overtaken) = attachment.overtaken(topic, subscription, message, ordinal) {
             let skipped = topic.log[overtaken].position;

@@ -106,7 +106,10 @@ impl Attachment {
         let key = topic.log[ordinal].key;
         let must_precede = |earlier: &Ordinal| match self.kind {
             SubType::Exclusive | SubType::Failover => true,
-            SubType::KeyShared => topic.log[*earlier].key == key && !self.delivered.contains(earlier),
+            SubType::KeyShared => {
+                let stored = &topic.log[*earlier];
+                stored.key == key && stored.deliver_at.is_none() && !self.delivered.contains(earlier)
+            }
             SubType::Shared => false,
         };
         let is_owed = |&earlier: &Ordinal| self.is_owed(subscription, earlier, &topic.log[earlier]);

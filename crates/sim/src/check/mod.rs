@@ -6,6 +6,7 @@
 mod answers;
 mod attachment;
 mod ledgers;
+mod records;
 mod requests;
 mod seats;
 mod subscription;
@@ -15,10 +16,10 @@ mod violation;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use ledger::meta::{Retention, Swap, Trim};
+use ledger::meta::Retention;
 use ledger::protocol::Append;
-use ledger::{ClusterSettings, Incarnation, LedgerId, Payload, Position};
-use pulsar_wire::Metadata;
+use ledger::{ClosedGeneration, ClusterSettings, Incarnation, Key, LedgerId, Payload, Position};
+use pulsar_wire::{MessageId, Metadata};
 
 use self::attachment::Attachment;
 use self::ledgers::Ledgers;
@@ -52,6 +53,8 @@ struct Publisher {
 
 pub struct Checker {
     now: Step,
+    /// What a true wall clock shows.
+    pub wall_millis: i64,
     ledgers: Ledgers,
     topics: Vec<Topic>,
     subscriptions: BTreeMap<(usize, String), Subscription>,
@@ -61,12 +64,17 @@ pub struct Checker {
     /// Each producer name, with the id of the one producer that may have it.
     names: BTreeMap<String, u64>,
     retention: Option<Retention>,
+    /// The closed generations' records, as they stand.
+    closed: BTreeMap<Key, ClosedGeneration>,
+    /// An operator has accepted a loss, so the true logs and cursors are no longer known.
+    has_forgiven: bool,
 }
 
 impl Checker {
     pub fn new(settings: ClusterSettings, topics: &[String], retention: Option<Retention>) -> Self {
         Self {
             now: 0,
+            wall_millis: 0,
             ledgers: Ledgers::new(settings.replication),
             topics: topics.iter().map(|name| Topic::new(name, settings.shards)).collect(),
             subscriptions: BTreeMap::new(),
@@ -74,6 +82,8 @@ impl Checker {
             publishers: BTreeMap::new(),
             attachments: BTreeMap::new(),
             names: BTreeMap::new(),
+            closed: BTreeMap::new(),
+            has_forgiven: false,
             retention,
         }
     }
@@ -91,6 +101,9 @@ impl Checker {
     pub fn on_append(&mut self, broker: Incarnation, append: &Append) {
         let now = self.step();
         self.ledgers.note_append(now, broker, append);
+        if self.has_forgiven {
+            return;
+        }
         for entry in append.entries.iter().filter(|entry| entry.ledger != LedgerId::STATE) {
             let chain = (append.shard, entry.ledger);
             if !self.topics.iter().any(|topic| topic.chain() == Some(chain)) {
@@ -111,66 +124,31 @@ impl Checker {
         topic.unwrap_or_else(|| violated!(RightAnswer, "{payload:?} is written, but no producer sent it"))
     }
 
-    /// A swap has applied in the metadata store.
-    pub fn on_swap(&mut self, swap: &Swap) {
-        let now = self.step();
-        let Some(generation) = self.ledgers.note_swap(now, swap) else { return };
-        for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard) {
-            let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
-            topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));
-        }
-    }
-
-    /// A trim has applied in the metadata store.
-    pub fn on_trim(&mut self, trim: &Trim) {
-        for index in 0..self.topics.len() {
-            let topic = &self.topics[index];
-            let first = topic.log.iter().position(|stored| stored.position.generation == trim.generation);
-            if let (Some(first), Some((shard, ledger))) = (first, topic.chain())
-                && shard == trim.shard
-                && trim.ledgers.contains(&ledger)
-                && let Err(reason) = self.expire(index, first)
-            {
-                let name = &self.topics[index].name;
-                violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
-            }
-        }
-    }
-
-    /// A broker treats an entry as gone, so its whole ledger is, and every earlier one. That is decided
-    /// in the state ledger, and a client can see it before the metadata store does. Fails if retention
-    /// could not rightly have let them go.
-    fn expire(&mut self, index: usize, ordinal: Ordinal) -> Result<(), String> {
-        let topic = &mut self.topics[index];
-        let generation = topic.log[ordinal].position.generation;
-        let retention = self.retention.ok_or("no retention policy lets it go")?;
-        if generation == self.ledgers.open_generation(topic.shard) {
-            return Err("its generation is still open".into());
-        }
-        let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
-        let left: usize = topic.log[end..].iter().map(|stored| stored.payload.bytes.len()).sum();
-        if retention.bytes.is_some_and(|limit| (left as u64) < limit) {
-            return Err(format!("that would leave only {left} bytes"));
-        }
-        for (ordinal, stored) in topic.log[..end].iter_mut().enumerate().filter(|(_, stored)| !stored.trimmed)
-        {
-            let mut subscriptions = self.subscriptions.iter().filter(|((topic, _), _)| *topic == index);
-            if let Some(((_, name), _)) = subscriptions.find(|(_, each)| each.protects(ordinal, stored)) {
-                return Err(format!("{name} has not acked {:?}", stored.position));
-            }
-            stored.trimmed = true;
-        }
-        Ok(())
-    }
-
     /// A producer's sends below `sequence_id` have timed out, and it will not repeat them.
     pub fn on_abandon(&mut self, topic: usize, producer: &str, sequence_id: u64) {
         self.topics[topic].senders.entry(producer.to_owned()).or_default().abandoned_below = sequence_id;
     }
 
+    pub fn forgive(&mut self) {
+        self.has_forgiven = true;
+        self.subscriptions.clear();
+        self.topics.iter_mut().for_each(|topic| (topic.log, topic.last_since_loss) = Default::default());
+    }
+
+    /// A client has got a receipt. After a loss, that is all that there is to go by.
+    pub fn on_receipt_heard(&mut self, topic: usize, id: MessageId, sent_after_loss: bool) {
+        let last = &mut self.topics[topic].last_since_loss;
+        *last = (*last).max(position_of(id.ledger, id.entry).filter(|_| sent_after_loss));
+    }
+
+    pub fn has_forgiven(&self) -> bool {
+        self.has_forgiven
+    }
+
     /// The topic's last entry, unless it has none left.
     pub fn end_of(&self, topic: usize) -> Option<Position> {
-        self.topics[topic].log.last().filter(|last| !last.trimmed).map(|last| last.position)
+        let topic = &self.topics[topic];
+        topic.log.last().filter(|last| !last.trimmed).map(|last| last.position).or(topic.last_since_loss)
     }
 
     /// A message that some subscription has still to deliver, or to have acked.
@@ -181,6 +159,10 @@ impl Checker {
             let (_, owed) = entries.find(|(ordinal, stored)| subscription.owed(*ordinal, stored) != 0)?;
             Some(format!("{name} of {} is still owed {:?}", topic.name, owed.position))
         })
+    }
+
+    pub fn written(&self, chain: ledgers::Chain, position: Position) -> Option<&Payload> {
+        self.ledgers.written(chain, position).map(|written| &written.payload)
     }
 
     pub fn entries_logged(&self) -> usize {

@@ -1,6 +1,8 @@
 //! What the checker learns when a client's request reaches a broker.
 
-use pulsar_wire::{Ack, AckType, Body, Command, Frame, InitialPosition, Seek, SendMessage, Subscribe};
+use pulsar_wire::{
+    Ack, AckType, Body, Command, Frame, InitialPosition, Seek, SendMessage, Subscribe, Unsubscribe,
+};
 
 use super::attachment::{Attachment, unacked_in};
 use super::subscription::{Messages, Subscription};
@@ -12,6 +14,7 @@ impl Checker {
     pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
         let now = self.step();
         match &frame.command {
+            _ if self.has_forgiven => {}
             Command::Producer(producer) => {
                 let (topic, producer_id) = (self.topic_named(&producer.topic), producer.producer_id);
                 self.await_answer(socket, producer.request_id, Asked::Producer { topic, producer_id });
@@ -27,6 +30,13 @@ impl Checker {
             }
             Command::Ack(ack) => self.on_ack(socket, ack),
             Command::Seek(seek) => self.on_seek(socket, seek),
+            // Clients do this only where the subscription will be made again from the earliest message.
+            &Command::Unsubscribe(Unsubscribe { consumer_id, request_id, .. }) => {
+                self.on_seek(
+                    socket,
+                    &Seek { consumer_id, request_id, message_id: None, publish_time: Some(0) },
+                );
+            }
             Command::GetLastMessageId(request) => {
                 let topic = self.attachments[&(socket, request.consumer_id)].topic;
                 self.await_answer(socket, request.request_id, Asked::LastMessageId { topic });

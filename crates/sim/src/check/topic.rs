@@ -20,6 +20,7 @@ pub struct Stored {
     pub messages: u32,
     pub key: Option<u8>,
     pub publish_time: u64,
+    pub deliver_at: Option<i64>,
     pub written_at: Step,
     pub logged_at: Step,
     pub trimmed: bool,
@@ -42,6 +43,7 @@ pub struct Topic {
     pub ledger: Option<LedgerId>,
     pub log: Vec<Stored>,
     pub senders: BTreeMap<String, Sender>,
+    pub last_since_loss: Option<Position>,
 }
 
 pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
@@ -58,7 +60,14 @@ impl Stored {
 impl Topic {
     pub fn new(name: &str, shards: u32) -> Self {
         let shard = ShardId::of_topic(name, shards);
-        Self { name: name.to_owned(), shard, ledger: None, log: Vec::new(), senders: BTreeMap::new() }
+        Self {
+            name: name.to_owned(),
+            shard,
+            ledger: None,
+            log: Vec::new(),
+            senders: BTreeMap::new(),
+            last_since_loss: None,
+        }
     }
 
     pub fn chain(&self) -> Option<Chain> {
@@ -131,6 +140,7 @@ impl Topic {
                 messages: metadata.message_count(),
                 key: metadata.routing_key().map(|key| key[0]),
                 publish_time: metadata.publish_time,
+                deliver_at: metadata.deliver_at,
                 written_at: written.at,
                 logged_at: now,
                 trimmed: false,

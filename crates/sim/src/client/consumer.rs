@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use ledger::Position;
 use pulsar_wire::{
     Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, InitialPosition, Message, MessageId,
-    Redeliver, Seek, SubType, Subscribe,
+    Redeliver, Seek, SubType, Subscribe, Unsubscribe,
 };
 
 use super::{Session, Wish};
@@ -24,6 +24,8 @@ pub struct ConsumerPlan {
     pub queue_size: u32,
     /// Seeking by time has one right answer only where publish times never fall.
     pub may_seek_by_time: bool,
+    /// Where a subscription that is made again is just like one that has sought to the start.
+    pub may_unsubscribe: bool,
     pub habits: Habits,
 }
 
@@ -154,7 +156,7 @@ impl Consumer {
             (Command::Message(message), Some(body)) if !self.is_seeking => {
                 self.on_message(session, message, body)
             }
-            (Command::Error(_), _) if self.is_seeking => return Wish::Reattach,
+            (Command::Error(_) | Command::Success(_), _) if self.is_seeking => return Wish::Reattach,
             _ => {}
         }
         Wish::Stay
@@ -197,6 +199,10 @@ impl Consumer {
         }
         if let Some(bookmark) = self.bookmark.filter(|_| session.dice.chance(habits.seek)) {
             self.seek(session, bookmark);
+        } else if self.plan.may_unsubscribe && session.dice.chance(habits.seek / 2.0) {
+            let (request_id, force) = (session.request_id(), session.dice.chance(0.5));
+            session.send(Unsubscribe { consumer_id, request_id, force });
+            self.is_seeking = true;
         }
         if session.dice.chance(habits.restlessness) { Wish::Reattach } else { Wish::Stay }
     }

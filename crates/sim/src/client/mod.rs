@@ -210,7 +210,10 @@ impl Client {
             (Phase::Attaching { socket, request_id, .. }, command)
                 if links::request_of(&command) == Some(request_id) =>
             {
-                if matches!(command, Command::Error(_)) {
+                if let Command::Error(refusal) = &command {
+                    if let Role::Producer(producer) = &mut self.handlers[index].role {
+                        producer.on_refused(env, refusal);
+                    }
                     return self.back_off(env, index);
                 }
                 self.handlers[index].phase = Phase::Attached { socket };

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::Time;
-use pulsar_wire::{Body, Command, Frame, Metadata, SendMessage, ServerError};
+use pulsar_wire::{Body, Command, ErrorResponse, Frame, Metadata, SendMessage, ServerError};
 
 use super::{Session, Wish};
 use crate::check::ensure;
@@ -31,12 +31,16 @@ pub struct ProducerPlan {
     /// The chance that a send is damaged on its way.
     pub damage: f64,
     pub restlessness: f64,
+    /// The chance that a message asks to be delivered later.
+    pub delay: f64,
 }
 
 struct Pending {
     send: SendMessage,
     body: Body,
     since: Time,
+    /// An operator had accepted a loss by then, so its receipt is good again.
+    is_after_loss: bool,
 }
 
 pub struct Producer {
@@ -79,6 +83,19 @@ impl Producer {
         request.into()
     }
 
+    /// After an accepted loss a generated name may be unknown, and the application makes a new producer.
+    pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
+        if refusal.error() == ServerError::ProducerFenced {
+            ensure!(
+                env.checker.has_forgiven(),
+                RightAnswer,
+                "a shared producer is refused for good: {refusal:?}"
+            );
+            self.name = None;
+            self.pending.clear();
+        }
+    }
+
     pub(super) fn on_attached(&mut self, session: &mut Session, answer: &Command) -> Wish {
         if let Command::ProducerSuccess(success) = answer {
             self.name.get_or_insert_with(|| success.producer_name.clone());
@@ -115,11 +132,16 @@ impl Producer {
         self.plan.entries -= 1;
         let highest_sequence_id = batch_size.map_or(0, |_| self.next_sequence_id - 1);
         let key = [session.dice.within(0..=KEYS - 1)];
+        let now = START.0 + session.env.now().0 / 1000;
         let metadata = Metadata {
             producer_name: self.name.as_ref().expect("it has attached"),
             sequence_id,
             highest_sequence_id,
-            publish_time: START.0 + session.env.now().0 / 1000,
+            publish_time: now,
+            deliver_at: session
+                .dice
+                .chance(self.plan.delay)
+                .then(|| (now + session.dice.scale(1..=2_000)) as i64),
             batch_size,
             partition_key: Some(&key),
             ..Default::default()
@@ -133,7 +155,12 @@ impl Producer {
             ..Default::default()
         };
         let body = Body::compose(&metadata, &session.dice.bytes(length));
-        self.pending.push_back(Pending { send, body, since: session.env.now() });
+        self.pending.push_back(Pending {
+            send,
+            body,
+            since: session.env.now(),
+            is_after_loss: session.env.checker.has_forgiven(),
+        });
     }
 
     fn transmit(&self, session: &mut Session, first: usize) {
@@ -158,7 +185,8 @@ impl Producer {
                     "{receipt:?} comes while {} has no receipt",
                     oldest.sequence_id
                 );
-                self.pending.pop_front();
+                let is_after_loss = self.pending.pop_front().is_some_and(|sent| sent.is_after_loss);
+                session.env.checker.on_receipt_heard(self.plan.topic, receipt.message_id, is_after_loss);
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             Command::SendError(_) => return Wish::Reattach,

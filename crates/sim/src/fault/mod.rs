@@ -4,16 +4,17 @@
 //! [`Moment`], and hit the node that has it. Anything goes, with one limit, which is the promise's own:
 //! one disk at a time may be bad, and it counts as bad until it has caught up.
 
+mod bad_disk;
 mod plot;
 
 use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move};
-use ledger::{ShardId, StorageState, Time};
+use ledger::{GenerationId, Incarnation, ShardId, StorageState, Time};
 use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 use crate::dice::Dice;
-use crate::disk::Platter;
+
 use crate::env::{Event, Moment};
 use crate::host::Host;
 use crate::network::{Cut, Packet};
@@ -57,6 +58,8 @@ pub enum Fault {
     ResetConnection,
     MetadataOutage,
     JumpClock,
+    /// One disk after another goes bad, each the moment that the last has caught up.
+    SpoilDisksInTurn,
     StrandOwner,
     MisleadRecovery,
 }
@@ -91,11 +94,49 @@ pub struct Nemesis {
     pub lost: Option<usize>,
     /// It is also dead.
     pub lost_is_dead: bool,
+    /// The bad disk has silent damage, done during this incarnation or after it.
+    pub damaged: Option<Incarnation>,
+    /// Each shard's open generation when the disk went bad.
+    pub open_when_spoiled: Vec<GenerationId>,
+    /// Every node whose disk has ever been bad.
+    pub spoiled: Vec<usize>,
+    /// So many more disks go bad, each as soon as the budget allows.
+    spoil_in_turn: u32,
+}
+
+impl Fault {
+    pub fn destroys_data(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            CorruptDisk
+                | EmptyDisk
+                | RollBackDisk
+                | LoseStorage
+                | MisjudgeStorage
+                | SpoilDisksInTurn
+                | MisleadRecovery
+        )
+    }
 }
 
 impl Nemesis {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, calm_at: Time(0), bad_disk: None, lost: None, lost_is_dead: false }
+        Self {
+            dice,
+            calm_at: Time(0),
+            bad_disk: None,
+            lost: None,
+            lost_is_dead: false,
+            damaged: None,
+            open_when_spoiled: Vec::new(),
+            spoiled: Vec::new(),
+            spoil_in_turn: 0,
+        }
+    }
+
+    pub fn has_spoiled(&self, node: usize) -> bool {
+        self.spoiled.contains(&node)
     }
 
     pub fn rage_until(&mut self, time: Time) {
@@ -138,7 +179,10 @@ impl World {
     }
 
     fn back_up_a_disk(&mut self) {
-        if self.scenario.faults.contains(&Fault::RollBackDisk) {
+        if [Fault::RollBackDisk, Fault::SpoilDisksInTurn]
+            .iter()
+            .any(|fault| self.scenario.faults.contains(fault))
+        {
             let node = self.nemesis.bad_disk.unwrap_or(self.nemesis.dice.index(self.storage.len()));
             self.storage[node].back_up();
         }
@@ -153,7 +197,7 @@ impl World {
             Fault::PowerOffBroker => self.crash(on_broker, true),
             Fault::PauseBroker => self.pause(on_broker),
             Fault::RetireBroker => self.retire(broker)?,
-            Fault::ExpireLease => self.expire_lease(broker),
+            Fault::ExpireLease => self.expire_lease(on_either),
             Fault::MoveShard => self.plan_moves(None),
             Fault::KillStorage => self.crash(on_node, false),
             Fault::PowerOffStorage => self.crash(on_node, true),
@@ -202,6 +246,7 @@ impl World {
                 self.env.network.unplug(Host::Metadata);
                 self.later(Act::MetadataReturns);
             }
+            Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
             Fault::StrandOwner => self.strand_owner()?,
             Fault::MisleadRecovery => self.mislead_recovery()?,
             Fault::JumpClock => match on_either {
@@ -229,6 +274,8 @@ impl World {
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),
             Act::SpeedUpDisk(node) => self.storage[node].job_micros_max = self.scenario.job_micros_max,
             Act::MakeRoom(node) => self.storage[node].disk.platter().make_room(),
+            // Its disk has been replaced meanwhile.
+            Act::SetState(node, StorageState::Lost) if self.nemesis.lost != Some(node) => {}
             Act::SetState(node, state) => {
                 self.metadata.store.set_storage_state(&Host::Storage(node).name(), state);
                 self.metadata.notify(&mut self.env);
@@ -323,50 +370,5 @@ impl World {
             MetaReply::Done
         );
         self.metadata.notify(&mut self.env);
-    }
-
-    fn spoil_disk(&mut self, fault: Fault, node: usize) -> Option<()> {
-        let has_backup = |node: &usize| self.storage[*node].backup.is_some();
-        let node = match self.nemesis.bad_disk {
-            Some(bad) => bad,
-            None if fault == Fault::RollBackDisk => {
-                (node..self.storage.len()).chain(0..node).find(has_backup)?
-            }
-            None => node,
-        };
-        if self.nemesis.lost == Some(node) || (fault == Fault::RollBackDisk && !has_backup(&node)) {
-            return None;
-        }
-        self.nemesis.bad_disk = Some(node);
-        note!(self.env, "the disk of {} goes bad", Host::Storage(node));
-        if fault != Fault::CorruptDisk || self.nemesis.dice.chance(0.4) {
-            self.crash(Host::Storage(node), true);
-        }
-        let storage = &mut self.storage[node];
-        match fault {
-            Fault::CorruptDisk => {
-                for _ in 0..self.nemesis.dice.pick(&[1, 1, 3, 10]) {
-                    storage.disk.platter().corrupt(&mut self.nemesis.dice, storage.is_running());
-                }
-            }
-            Fault::RollBackDisk => *storage.disk.platter() = storage.backup.clone()?,
-            _ => *storage.disk.platter() = Platter::default(),
-        }
-        Some(())
-    }
-
-    fn lose_storage(&mut self, node: usize, is_dead: bool) -> Option<()> {
-        let node = self.nemesis.bad_disk.unwrap_or(node);
-        if self.nemesis.lost.is_some() {
-            return None;
-        }
-        note!(self.env, "{} is given up", Host::Storage(node));
-        (self.nemesis.bad_disk, self.nemesis.lost, self.nemesis.lost_is_dead) =
-            (Some(node), Some(node), is_dead);
-        if is_dead {
-            self.stop(Host::Storage(node), true);
-        }
-        self.later(Act::SetState(node, StorageState::Lost));
-        Some(())
     }
 }

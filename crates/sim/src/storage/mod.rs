@@ -1,12 +1,19 @@
 //! A storage process: the real [`Node`] on a faulty disk, with its jobs run in any order, at any pace.
 
+mod inspection;
+mod reconciling;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::protocol::Reply;
-use ledger::{DiskId, Incarnation, StorageRecord, StorageState};
+use ledger::protocol::{Reply, Request, Room};
+use ledger::reconcile::Answer;
+use ledger::{ClusterId, DiskId, Incarnation, Presence, Seat, StorageRecord, StorageState};
+use store::reconciler::{Input, Progress};
 use store::{ConnectionId, Done, Job, Node, OpenError, Output, Setup};
 
+pub use self::inspection::Inspection;
+use self::reconciling::Reconciling;
 use crate::agenda::Alarm;
 use crate::check::{Word, violated};
 use crate::clock::Clock;
@@ -50,6 +57,7 @@ struct Process {
     /// Sockets whose next frame is an append that the node has no room for.
     throttled: Vec<Socket>,
     word: Word,
+    reconciling: Reconciling,
 }
 
 impl Storage {
@@ -60,6 +68,25 @@ impl Storage {
 
     pub fn host(&self) -> Host {
         Host::Storage(self.number)
+    }
+
+    pub fn seat(&self) -> Option<&Seat> {
+        Some(self.process.as_ref()?.node.seat())
+    }
+
+    pub fn progress(&self) -> Option<Progress> {
+        Some(self.process.as_ref()?.reconciling.progress())
+    }
+
+    pub fn presence(&self) -> Option<Presence> {
+        let node = &self.process.as_ref()?.node;
+        let free_bytes = node
+            .status()
+            .free_bytes
+            .checked_ilog2()
+            .filter(|_| node.status().room == Room::Ample)
+            .map_or(0, |bits| 1 << bits);
+        Some(Presence { incarnation: node.seat().incarnation, free_bytes })
     }
 
     pub fn is_running(&self) -> bool {
@@ -87,6 +114,7 @@ impl Storage {
             sockets: BTreeSet::new(),
             throttled: Vec::new(),
             word: Word::default(),
+            reconciling: Reconciling::new(self.host(), &seat, scenario),
         });
         self.drain(env);
         Ok(StorageRecord {
@@ -101,8 +129,8 @@ impl Storage {
 
     /// What a killed process wrote stays in the page cache, and still needs a sync.
     pub fn stop(&mut self, env: &mut Env, loses_power: bool) {
-        if let Some(Process { sockets, throttled, .. }) = self.process.take() {
-            env.abandon(sockets, loses_power);
+        if let Some(Process { sockets, throttled, reconciling, .. }) = self.process.take() {
+            env.abandon(sockets.into_iter().chain(reconciling.sockets()), loses_power);
             throttled.into_iter().for_each(|socket| env.agenda.at(env.now(), Event::Arrive(socket)));
         }
         self.disk.platter().set_fuse(None);
@@ -112,13 +140,22 @@ impl Storage {
         }
     }
 
-    /// Copies the disk as a power cut would leave it.
     pub fn back_up(&mut self) {
-        let backup = self.backup.insert(self.disk.platter().clone());
-        backup.lose_power(&mut self.dice);
-        backup.take_newly_synced();
-        backup.make_room();
-        backup.set_fuse(None);
+        self.backup = Some(self.copy_disk());
+    }
+
+    pub fn inspect(&mut self, cluster: ClusterId) -> Inspection {
+        Inspection::new(cluster, self.host().name(), self.copy_disk())
+    }
+
+    /// The disk as a power cut would leave it.
+    fn copy_disk(&mut self) -> Platter {
+        let mut copy = self.disk.platter().clone();
+        copy.lose_power(&mut self.dice);
+        copy.take_newly_synced();
+        copy.make_room();
+        copy.set_fuse(None);
+        copy
     }
 
     fn report_synced(&mut self, env: &mut Env) {
@@ -143,10 +180,7 @@ impl Storage {
         let Some(process) = &mut self.process else { return env.refuse(socket) };
         let (now, connection) = (self.clock.read(env.now()).time, ConnectionId(socket.0 as u64));
         loop {
-            let is_append = matches!(
-                env.network.peek(socket),
-                Some(Packet::Request(ledger::protocol::Request::Append { .. }))
-            );
+            let is_append = matches!(env.network.peek(socket), Some(Packet::Request(Request::Append { .. })));
             if is_append && !process.node.accepts_appends() {
                 probe::reached("storage: stops reading appends");
                 process.throttled.push(socket);
@@ -154,6 +188,7 @@ impl Storage {
             }
             match env.receive(socket) {
                 None => break,
+                Some(packet) if socket.is_caller() => process.reconciling.on_packet(env, now, socket, packet),
                 Some(Packet::Open) => drop(process.sockets.insert(socket)),
                 Some(Packet::Request(request)) => {
                     process.word.on_request(socket, &request);
@@ -169,11 +204,28 @@ impl Storage {
         self.drain(env);
     }
 
-    pub fn on_wake(&mut self, env: &mut Env) {
-        if let Some(process) = &mut self.process
-            && process.alarm.rings(env.now())
+    pub fn on_wake(&mut self, env: &mut Env, port: u16) {
+        let Some(process) = &mut self.process else { return };
+        match port {
+            reconciling::PORT if process.reconciling.alarm.rings(env.now()) => process.reconciling.wake(),
+            0 if process.alarm.rings(env.now()) => process.node.tick(self.clock.read(env.now()).time),
+            _ => return,
+        }
+        self.drain(env);
+    }
+
+    pub fn on_answer(&mut self, env: &mut Env, incarnation: Incarnation, answer: Answer) {
+        if let Some(process) =
+            self.process.as_mut().filter(|process| process.node.seat().incarnation == incarnation)
         {
-            process.node.tick(self.clock.read(env.now()).time);
+            process.reconciling.handle(self.clock.read(env.now()).time, Input::Answer(answer));
+            self.drain(env);
+        }
+    }
+
+    pub fn tend_watch(&mut self, env: &mut Env, is_in_touch: bool) {
+        if let Some(process) = &mut self.process {
+            process.reconciling.tend_watch(env, self.clock.read(env.now()).time, is_in_touch);
             self.drain(env);
         }
     }
@@ -208,7 +260,10 @@ impl Storage {
         let host = self.host();
         let process = self.process.as_mut().expect("only a process has output");
         let incarnation = process.node.seat().incarnation;
-        while let Some(output) = process.node.poll() {
+        loop {
+            let Some(output) = process.node.poll() else {
+                if process.reconciling.flush(env, &self.clock, &mut process.node) { continue } else { break }
+            };
             match output {
                 Output::Reply(connection, reply) => {
                     if matches!(reply, Reply::Fenced(_)) {
@@ -223,7 +278,10 @@ impl Storage {
                     let delay = self.dice.micros(self.job_micros_max / 20..=self.job_micros_max);
                     env.agenda.after(delay, Event::Work(self.number, work));
                 }
-                Output::Chore(..) => unreachable!("no chore is asked for"),
+                Output::Chore(id, result) => {
+                    note!(env, "{host} ends a chore: {result:?}");
+                    process.reconciling.on_chore(self.clock.read(env.now()).time, id, result);
+                }
             }
         }
         if process.node.accepts_appends() {

@@ -1,0 +1,117 @@
+//! The checks on what changes in the metadata store, and on what is deleted.
+
+use std::collections::BTreeMap;
+
+use ledger::meta::{Swap, Trim};
+use ledger::{ClosedGeneration, Key, ShardId};
+use store::Chore;
+
+use super::topic::Ordinal;
+use super::{Checker, ensure, violated};
+use crate::host::Host;
+
+impl Checker {
+    pub fn closed(&self) -> &BTreeMap<Key, ClosedGeneration> {
+        &self.closed
+    }
+
+    pub fn open_generation(&self, shard: ShardId) -> Key {
+        Key { shard, generation: self.ledgers.open_generation(shard) }
+    }
+
+    /// A swap has applied in the metadata store.
+    pub fn on_swap(&mut self, swap: &Swap) {
+        let now = self.step();
+        let Some(generation) = self.ledgers.note_swap(now, swap) else { return };
+        self.closed.extend(swap.closed.clone().map(|closed| (Key { shard: swap.shard, generation }, closed)));
+        for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !self.has_forgiven) {
+            let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
+            topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));
+        }
+    }
+
+    /// A trim has applied in the metadata store.
+    pub fn on_trim(&mut self, trim: &Trim) {
+        let key = Key { shard: trim.shard, generation: trim.generation };
+        let closed = self.closed.get_mut(&key).expect("a trim that writes has a record");
+        closed.ledgers.retain(|ledger, _| !trim.ledgers.contains(ledger));
+        if closed.ledgers.is_empty() {
+            self.closed.remove(&key);
+        }
+        for index in 0..self.topics.len() {
+            let topic = &self.topics[index];
+            let first = topic.log.iter().position(|stored| stored.position.generation == trim.generation);
+            if let (Some(first), Some((shard, ledger))) = (first, topic.chain())
+                && shard == trim.shard
+                && trim.ledgers.contains(&ledger)
+                && let Err(reason) = self.expire(index, first)
+            {
+                let name = &self.topics[index].name;
+                violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
+            }
+        }
+    }
+
+    /// A broker treats an entry as gone, so its whole ledger is, and every earlier one. That is decided
+    /// in the state ledger, and a client can see it before the metadata store does. Fails if retention
+    /// could not rightly have let them go.
+    pub(super) fn expire(&mut self, index: usize, ordinal: Ordinal) -> Result<(), String> {
+        let topic = &mut self.topics[index];
+        let generation = topic.log[ordinal].position.generation;
+        let retention = self.retention.ok_or("no retention policy lets it go")?;
+        if generation == self.ledgers.open_generation(topic.shard) {
+            return Err("its generation is still open".into());
+        }
+        let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
+        let left: usize = topic.log[end..].iter().map(|stored| stored.payload.bytes.len()).sum();
+        if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| (left as u64) < limit) {
+            return Err(format!("that would leave only {left} bytes"));
+        }
+        for (ordinal, stored) in topic.log[..end].iter_mut().enumerate().filter(|(_, stored)| !stored.trimmed)
+        {
+            let mut subscriptions = self
+                .subscriptions
+                .iter()
+                .filter(|((topic, _), _)| *topic == index && retention.backlog_bytes.is_none());
+            if let Some(((_, name), _)) = subscriptions.find(|(_, each)| each.protects(ordinal, stored)) {
+                return Err(format!("{name} has not acked {:?}", stored.position));
+            }
+            stored.trimmed = true;
+        }
+        Ok(())
+    }
+
+    /// Repair has changed a record. It may change who holds a generation, but not what is in it.
+    pub fn on_rewrite(&mut self, key: Key, after: &ClosedGeneration) {
+        let before = self.closed.insert(key, after.clone());
+        ensure!(
+            before.is_some_and(|before| before.ledgers == after.ledgers),
+            NeverLost,
+            "repair changes the ledgers of {key}"
+        );
+        let holders: Vec<_> = after.seats.iter().flatten().map(|holder| &holder.node).collect();
+        let has_twin = |(seat, node): (usize, &_)| holders[..seat].contains(node);
+        ensure!(!holders.iter().enumerate().any(has_twin), Durable, "one node gets two seats of {key}");
+    }
+
+    /// A node may delete only what no record gives it.
+    pub fn on_chore(&self, node: Host, chore: &Chore) {
+        let (key, kept) = match chore {
+            Chore::Drop(key) => (key, &[][..]),
+            Chore::Reclaim(key, kept) => (key, &kept[..]),
+            _ => return,
+        };
+        ensure!(
+            key.generation < self.ledgers.open_generation(key.shard),
+            Durable,
+            "{node} deletes from the open {key}"
+        );
+        let held =
+            self.closed.get(key).filter(|closed| closed.holders().any(|holder| holder.node == node.name()));
+        if let Some(ledger) =
+            held.and_then(|closed| closed.ledgers.keys().find(|ledger| !kept.contains(ledger)))
+        {
+            violated!(Durable, "{node} deletes ledger {ledger} of {key}, which it is a holder of");
+        }
+    }
+}

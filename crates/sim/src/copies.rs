@@ -1,0 +1,191 @@
+//! The checks on repair, and the budget of bad disks. They read the disks themselves, and believe
+//! no node's account of what it holds.
+
+use ledger::{ClosedGeneration, Holder, Key, Position, SeatSet, ShardId, StorageState};
+use store::Disk;
+
+use crate::check::ensure;
+use crate::host::Host;
+use crate::storage::Inspection;
+use crate::world::World;
+
+impl World {
+    fn closed_generations(&self) -> impl Iterator<Item = (Key, &ClosedGeneration)> {
+        self.env.checker.closed().iter().map(|(&key, closed)| (key, closed))
+    }
+
+    pub fn inspect(&mut self, node: usize) -> Inspection {
+        self.storage[node].inspect(self.scenario.settings.id)
+    }
+
+    /// The first entry of these seats that the disk cannot give.
+    fn lack(
+        &self,
+        disk: &mut Inspection,
+        key: Key,
+        closed: &ClosedGeneration,
+        seats: SeatSet,
+    ) -> Option<String> {
+        let replication = self.scenario.settings.replication.for_seats(closed.seats.len());
+        for (&ledger, extent) in &closed.ledgers {
+            let mut read = (0, Vec::new());
+            for entry in (0..extent.entries)
+                .filter(|&entry| !replication.write_set(ledger, entry).and(seats).is_empty())
+            {
+                if closed
+                    .lost
+                    .get(&ledger)
+                    .is_some_and(|lost| lost.iter().any(|range| range.contains(&entry)))
+                {
+                    continue;
+                }
+                if entry - read.0 >= read.1.len() as u64 {
+                    read = (entry, disk.read(key, ledger, entry));
+                }
+                let written = self
+                    .env
+                    .checker
+                    .written((key.shard, ledger), Position { generation: key.generation, entry });
+                if read.1.get((entry - read.0) as usize) != written {
+                    return Some(format!("lacks entry {entry} of ledger {ledger} of {key}"));
+                }
+            }
+        }
+        None
+    }
+
+    /// The first entry that a node should have as a holder of these generations, and has not.
+    fn lack_of(&mut self, node: usize, matters: impl Fn(&Self, Key) -> bool) -> Option<String> {
+        let mut disk = self.inspect(node);
+        let me = Holder { node: Host::Storage(node).name(), disk: disk.disk_id() };
+        let mut generations = self.closed_generations().filter(|&(key, _)| matters(self, key));
+        let lack =
+            generations.find_map(|(key, closed)| self.lack(&mut disk, key, closed, seats_of(closed, &me)));
+        Some(format!("{} {}", me.node, lack?))
+    }
+
+    /// Repair has changed a record. Whoever it took out was released on the word of these seats.
+    pub fn check_release(&mut self, key: Key, before: &ClosedGeneration, after: &ClosedGeneration) {
+        let releases_extras = after.extra_holders.len() < before.extra_holders.len();
+        for (seat, holder) in after.seats.iter().enumerate() {
+            let has_moved = *holder != before.seats[seat];
+            if has_moved || releases_extras {
+                probe::reached(if has_moved {
+                    "repair: a seat moves"
+                } else {
+                    "repair: extra holders are released"
+                });
+                let Some(holder) = holder else {
+                    crate::check::violated!(Durable, "repair leaves {key} an empty seat")
+                };
+                let node = Host::named(&holder.node).number();
+                // It may have been true when it was said.
+                if !self.nemesis.has_spoiled(node) {
+                    let mut disk = self.inspect(node);
+                    let lack = self.lack(&mut disk, key, after, SeatSet::from_iter([seat]));
+                    ensure!(
+                        lack.is_none(),
+                        Durable,
+                        "a holder is released, but {} {}",
+                        holder.node,
+                        lack.unwrap_or_default()
+                    );
+                }
+            }
+        }
+    }
+
+    /// What the cluster has still to do before every closed generation has all its copies, and no more.
+    pub fn unrepaired(&mut self) -> Option<String> {
+        let running: Vec<_> =
+            (0..self.storage.len()).filter(|&node| self.nemesis.lost != Some(node)).collect();
+        for &node in &running {
+            let progress = self.storage[node].progress();
+            if !progress.is_some_and(|progress| {
+                progress.caught_up && progress.behind == 0 && progress.scrub_passes > 0
+            }) {
+                return Some(format!("{} has not caught up: {progress:?}", Host::Storage(node)));
+            }
+        }
+        let disks: Vec<_> =
+            running.iter().filter_map(|&node| Some(self.storage[node].seat()?.holder())).collect();
+        for (key, closed) in self.closed_generations() {
+            let held = closed.seats.iter().flatten().filter(|holder| disks.contains(holder)).count();
+            if held < closed.seats.len().min(disks.len())
+                || (held == closed.seats.len() && !closed.extra_holders.is_empty())
+            {
+                return Some(format!("{key} is not repaired: {closed:?}"));
+            }
+        }
+        running
+            .iter()
+            .find_map(|&node| self.stray_on(node))
+            .or_else(|| running.iter().find_map(|&node| self.lack_of(node, |_, _| true)))
+    }
+
+    fn stray_on(&self, node: usize) -> Option<String> {
+        let name = Host::Storage(node).name();
+        let named =
+            self.closed_generations().filter(|(_, closed)| closed.named().any(|holder| holder.node == name));
+        let open =
+            (0..self.scenario.settings.shards).map(|shard| self.env.checker.open_generation(ShardId(shard)));
+        let wanted: Vec<_> = named.map(|(key, _)| key).chain(open).map(|key| format!("{key}.data")).collect();
+        let mut files = self.storage[node].disk.list().ok()?.into_iter().map(|(file, _)| file);
+        Some(format!(
+            "{name} still keeps {}",
+            files.find(|file| file.ends_with(".data") && !wanted.contains(file))?
+        ))
+    }
+
+    /// Whether another disk may go bad now. After an old or an empty disk an operator would go by the
+    /// node's own word, so that is what counts. Silent damage and a lost node have no such word.
+    pub fn has_recovered(&mut self, node: usize) -> bool {
+        let name = Host::Storage(node).name();
+        let open =
+            (0..self.scenario.settings.shards).filter_map(|shard| self.metadata.shard(ShardId(shard))?.open);
+        let mut open_seats = open.flat_map(|open| open.seats).flatten();
+        if self.nemesis.lost == Some(node) {
+            let is_declared =
+                self.metadata.storage(&name).is_some_and(|record| record.state == StorageState::Lost);
+            let is_named =
+                self.closed_generations().any(|(_, closed)| closed.named().any(|holder| holder.node == name));
+            return is_declared && !is_named && !open_seats.any(|seat| seat.node == name);
+        }
+        let Some(progress) = self.storage[node].progress().filter(|progress| progress.caught_up) else {
+            return false;
+        };
+        match self.nemesis.damaged {
+            None => {
+                let is_old = |world: &Self, key: Key| {
+                    key.generation <= world.nemesis.open_when_spoiled[key.shard.0 as usize]
+                };
+                let me = self.storage[node].seat().expect("it runs").holder();
+                let names_earlier_disk = |closed: &ClosedGeneration| {
+                    closed.seats.iter().flatten().any(|holder| holder.node == name && *holder != me)
+                };
+                let stale = self
+                    .closed_generations()
+                    .find(|&(key, closed)| is_old(self, key) && names_earlier_disk(closed));
+                let lack = stale
+                    .map(|(key, _)| format!("{key} names its earlier disk"))
+                    .or_else(|| self.lack_of(node, is_old));
+                ensure!(
+                    lack.is_none(),
+                    RightAnswer,
+                    "it says that it has caught up, but {}",
+                    lack.unwrap_or_default()
+                );
+                true
+            }
+            Some(incarnation) => {
+                let has_restarted =
+                    self.storage[node].seat().is_some_and(|seat| seat.incarnation != incarnation);
+                has_restarted && progress.scrub_passes > 0 && progress.behind == 0
+            }
+        }
+    }
+}
+
+fn seats_of(closed: &ClosedGeneration, holder: &Holder) -> SeatSet {
+    (0..closed.seats.len()).filter(|&seat| closed.seats[seat].as_ref() == Some(holder)).collect()
+}

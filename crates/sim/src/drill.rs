@@ -1,0 +1,82 @@
+//! Failure detection. Under random faults any takeover is fair, however late or needless. So some
+//! seeds begin with a drill: one fault in a healthy cluster, with a deadline and no false alarms.
+
+use std::time::Duration;
+
+use ledger::{ShardId, ShardRecord};
+
+use crate::check::ensure;
+use crate::fault::Fault;
+use crate::host::Host;
+use crate::network::Cut;
+use crate::trace::note;
+use crate::world::World;
+
+/// Each fault, with how soon every shard that it hits must be writing a new generation without the victim.
+pub const DRILLS: [(Fault, Duration); 8] = [
+    (Fault::KillBroker, Duration::from_millis(100)),
+    (Fault::RetireBroker, Duration::from_millis(1_500)),
+    (Fault::PauseBroker, Duration::from_millis(2_500)),
+    (Fault::PowerOffBroker, Duration::from_millis(2_500)),
+    (Fault::KillStorage, Duration::from_millis(1_200)),
+    (Fault::PauseStorage, Duration::from_millis(2_000)),
+    (Fault::PowerOffStorage, Duration::from_millis(2_000)),
+    (Fault::CutMetadata, Duration::ZERO),
+];
+
+const WARM_UP: Duration = Duration::from_millis(1_200);
+/// Longer than any successor waits.
+const VIGIL: Duration = Duration::from_secs(6);
+
+impl World {
+    pub fn drill(&mut self, fault: Fault, deadline: Duration) {
+        self.run_for(WARM_UP);
+        let before = self.records();
+        let Some((_, record)) = before.first() else { return };
+        let owner = Host::named(&record.owner.name);
+        let Some(seat) = record.open.iter().flat_map(|open| open.seats.iter().flatten()).next() else {
+            return;
+        };
+        let hits_storage = matches!(fault, Fault::KillStorage | Fault::PauseStorage | Fault::PowerOffStorage);
+        let victim = if hits_storage { Host::named(&seat.node) } else { owner };
+        note!(self.env, "DRILL {fault:?} of {victim}");
+        probe::reached("fault: one alone, as a drill with a deadline");
+        match fault {
+            Fault::KillBroker | Fault::KillStorage => self.stop(victim, false),
+            Fault::PowerOffBroker | Fault::PowerOffStorage => self.stop(victim, true),
+            Fault::PauseBroker | Fault::PauseStorage => drop(self.paused.insert(victim, Vec::new())),
+            Fault::RetireBroker => _ = self.retire(victim.number()),
+            // Nobody can reach it, so nobody's lease is better than another's.
+            _ => self.env.network.cut(Cut { from: vec![Host::Metadata], to: self.nodes() }),
+        }
+
+        self.run_for(deadline);
+        for (shard, record) in self.records().into_iter().filter(|_| fault != Fault::CutMetadata) {
+            let old = before.iter().find(|(other, _)| *other == shard).map(|(_, old)| old);
+            let seats = record.open.iter().flat_map(|open| open.seats.iter().flatten());
+            let mut names = seats.map(|seat| &seat.node).chain([&record.owner.name]);
+            let is_recovering = old.is_some_and(|old| old.epoch < record.epoch && old.open == record.open);
+            ensure!(
+                old.is_none() || !(is_recovering || names.any(|name| *name == victim.name())),
+                Detection,
+                "{deadline:?} after {fault:?} of {victim}, shard {shard} is still {record:?}"
+            );
+        }
+
+        self.run_for(VIGIL);
+        for (shard, old) in before {
+            let claims = self.metadata.shard(shard).map_or(0, |record| record.epoch.0) - old.epoch.0;
+            let needed = u64::from(old.owner.name == victim.name() && fault != Fault::CutMetadata);
+            ensure!(
+                claims == needed,
+                Detection,
+                "{fault:?} of {victim} causes {claims} claims of shard {shard}"
+            );
+        }
+    }
+
+    fn records(&self) -> Vec<(ShardId, ShardRecord)> {
+        let shards = (0..self.scenario.settings.shards).map(ShardId);
+        shards.filter_map(|shard| Some((shard, self.metadata.shard(shard)?))).collect()
+    }
+}
