@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs.
 
-.PHONY: build test soak replay model fuzz fuzz-guided demo drills lint tools
+.PHONY: build bench test soak replay model fuzz fuzz-guided demo drills lint tools
 
 ## Build target/release/ledgerline.
 build: tools
@@ -43,6 +43,11 @@ demo: build
 ## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
 drills: build
 	target/release/ledgerline drill $(DRILLS)
+
+## Find the highest rate within the latency gate, and print it for each server core.
+bench: build
+	@scripts/provide python
+	@scripts/bench headline
 
 ## Check the formatting, and deny every clippy warning.
 lint: tools

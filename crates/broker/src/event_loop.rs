@@ -15,6 +15,9 @@ use crate::handle::{REPORT_INTERVAL, Report};
 use crate::ports::{Outside, Peer, Ports};
 use crate::throttle::Throttle;
 
+/// A consumer that grants fewer than this at a time would run dry while its deliveries gather.
+const FEW_PERMITS: u32 = 64;
+
 pub struct EventLoop {
     lane: Lane,
     outside: Outside,
@@ -49,9 +52,10 @@ impl EventLoop {
             if let Some(fatal) = self.lane.fatal() {
                 return Err(fatal.clone().into());
             }
-            self.outside.pace.judge(self.now.time);
+            let ended = self.clock.time();
+            self.outside.pace.count_turn(began, ended);
             if !network.has_work() {
-                thread::sleep(began + self.outside.pace.turn_interval() - self.clock.time());
+                thread::sleep(began + self.outside.pace.turn_interval - ended);
             }
         }
     }
@@ -116,6 +120,9 @@ impl EventLoop {
                 Ok(Some((frame, length))) => {
                     consumed += length;
                     self.outside.pace.count_frame();
+                    if matches!(&frame.command, Command::Flow(flow) if flow.permits < FEW_PERMITS) {
+                        network.hurry(id);
+                    }
                     self.feed(network, Input::Client(client, frame));
                 }
                 Err(error) => {
@@ -168,6 +175,8 @@ impl EventLoop {
             let Some(closed) = self.outside.broken_links.pop_front() else { break };
             self.feed(network, closed);
         }
+        // Storage first, so that the disks work while the clients are written to.
+        self.outside.links.values().for_each(|&id| network.flush_one(id));
         network.flush();
         if self.lane.accepts_publishes() {
             self.throttle.release_some(network);

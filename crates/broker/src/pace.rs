@@ -3,6 +3,7 @@
 //! Waking up, and each packet, cost many times what a message does. So a busy lane spaces its turns out and
 //! lets deliveries gather. A quiet one has nothing to wait for, and does not.
 
+use std::mem;
 use std::time::Duration;
 
 use ledger::Time;
@@ -19,46 +20,53 @@ const BUSY_FRAMES_PER_MILLI: u128 = 5;
 pub struct Pacing {
     /// A busy lane begins its turns at least this far apart.
     pub turn_micros: u64,
-    /// A busy lane lets a stream of deliveries gather for this long.
+    /// A lane that is never idle lets deliveries gather for this long; a half-idle one, for half as long.
     pub delivery_micros: u64,
 }
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { turn_micros: 500, delivery_micros: 5000 }
+        Self { turn_micros: 1000, delivery_micros: 14_000 }
     }
 }
 
 pub struct Pace {
     pacing: Pacing,
-    window_from: Time,
+    window: Window,
+    pub turn_interval: Duration,
+    pub delivery_patience: Duration,
+}
+
+#[derive(Default)]
+struct Window {
+    from: Time,
     frames: u128,
-    is_busy: bool,
+    worked: Duration,
 }
 
 impl Pace {
     pub fn new(pacing: Pacing, now: Time) -> Self {
-        Self { pacing, window_from: now, frames: 0, is_busy: false }
+        let window = Window { from: now, ..Window::default() };
+        Self { pacing, window, turn_interval: Duration::ZERO, delivery_patience: Duration::ZERO }
     }
 
     pub fn count_frame(&mut self) {
-        self.frames += 1;
+        self.window.frames += 1;
     }
 
-    pub fn judge(&mut self, now: Time) {
-        let window = now - self.window_from;
-        if window >= WINDOW {
-            self.is_busy = self.frames >= BUSY_FRAMES_PER_MILLI * window.as_millis();
-            (self.window_from, self.frames) = (now, 0);
+    pub fn count_turn(&mut self, began: Time, ended: Time) {
+        self.window.worked += ended - began;
+        let length = ended - self.window.from;
+        if length < WINDOW {
+            return;
         }
-    }
-
-    pub fn turn_interval(&self) -> Duration {
-        Duration::from_micros(if self.is_busy { self.pacing.turn_micros } else { 0 })
-    }
-
-    pub fn delivery_patience(&self) -> Duration {
-        Duration::from_micros(if self.is_busy { self.pacing.delivery_micros } else { 0 })
+        let Window { frames, worked, .. } =
+            mem::replace(&mut self.window, Window { from: ended, ..Window::default() });
+        let is_busy = frames >= BUSY_FRAMES_PER_MILLI * length.as_millis();
+        let if_busy = |micros| Duration::from_micros(if is_busy { micros } else { 0 });
+        self.turn_interval = if_busy(self.pacing.turn_micros);
+        self.delivery_patience =
+            if_busy(self.pacing.delivery_micros).mul_f64(worked.div_duration_f64(length).min(1.0));
     }
 }
 
@@ -71,8 +79,8 @@ mod tests {
         let mut pace = Pace::new(Pacing::default(), Time(0));
         let mut waits_after = |frames: u32, until_millis: u64| {
             (0..frames).for_each(|_| pace.count_frame());
-            pace.judge(Time(until_millis * 1000));
-            !(pace.turn_interval() + pace.delivery_patience()).is_zero()
+            pace.count_turn(Time(until_millis * 1000 - 500), Time(until_millis * 1000));
+            !(pace.turn_interval + pace.delivery_patience).is_zero()
         };
         assert!(!waits_after(100, 100));
         assert!(waits_after(1000, 200));

@@ -61,7 +61,7 @@ impl Clients for Ports<'_> {
         let encode = |output: &mut Vec<u8>| pulsar_wire::encode(command, body, output);
         match command {
             Command::Message(_) | Command::AckResponse(_) => {
-                self.network.write_unhurried(id, self.outside.pace.delivery_patience(), encode);
+                self.network.write_unhurried(id, self.outside.pace.delivery_patience, encode);
             }
             _ => self.network.write(id, encode),
         }

@@ -15,6 +15,11 @@ const SPARE_BYTES_MAX: usize = 16 << 20;
 /// This much fills a packet, so waiting for more would save nothing.
 const GATHERED_BYTES_MAX: usize = 60 << 10;
 
+/// After this many frames that found no company, the peer is probably waiting for each before it asks for
+/// the next. Then only one frame in `RETRY_GATHERING` waits, to see whether that has changed.
+const LONELY_WRITES_MAX: u32 = 4;
+const RETRY_GATHERING: u32 = 16;
+
 #[derive(Default)]
 pub(crate) struct Output {
     buffer: Vec<u8>,
@@ -27,14 +32,17 @@ pub(crate) struct Output {
     gathering: bool,
     /// The unhurried frames since the last write.
     frames: u32,
-    /// The last write carried several. Otherwise the peer may well send one request at a time, and waiting
-    /// for company would only slow it down.
-    is_stream: bool,
+    /// How many writes in a row have carried just one.
+    lonely_writes: u32,
     /// The owner awaits [`Event::Drained`] at this many queued bytes.
     drained_at: Option<usize>,
 }
 
 impl Output {
+    fn expects_company(&self) -> bool {
+        self.lonely_writes < LONELY_WRITES_MAX || self.lonely_writes.is_multiple_of(RETRY_GATHERING)
+    }
+
     fn queued(&self) -> usize {
         self.buffer.len() - self.written
     }
@@ -80,7 +88,7 @@ impl<T> Network<T> {
     ) {
         let Some(output) = self.append(id, encode) else { return };
         output.frames = output.frames.saturating_add(1);
-        if patience.is_zero() || !output.is_stream || output.queued() >= GATHERED_BYTES_MAX {
+        if patience.is_zero() || !output.expects_company() || output.queued() >= GATHERED_BYTES_MAX {
             self.queue_write(id);
         } else if !mem::replace(&mut output.gathering, true) {
             self.gathering.push_back((Instant::now() + patience, id));
@@ -126,24 +134,40 @@ impl<T> Network<T> {
     pub fn flush(&mut self) {
         self.queue_gathered();
         let mut dirty = mem::take(&mut self.dirty);
-        for id in dirty.drain(..) {
-            let Some(connection) = self.connections.get_mut(id) else { continue };
-            connection.output.dirty = false;
-            connection.output.is_stream = mem::take(&mut connection.output.frames) > 1;
-            if let Err(error) = connection.transmit() {
-                self.fail(id, error);
-                continue;
-            }
-            let output = &mut connection.output;
-            let queued = output.queued();
-            if queued == 0 {
-                self.spares.give(mem::take(&mut output.buffer));
-            }
-            if output.drained_at.take_if(|level| queued <= *level).is_some() {
-                self.events.push_back(Event::Drained(id));
-            }
-        }
+        dirty.drain(..).for_each(|id| self.flush_one(id));
         self.dirty = dirty;
+    }
+
+    /// Gives a connection this turn's write now, ahead of the others.
+    pub fn flush_one(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        if !mem::take(&mut connection.output.dirty) {
+            return;
+        }
+        if let Err(error) = connection.transmit() {
+            return self.fail(id, error);
+        }
+        let output = &mut connection.output;
+        match mem::take(&mut output.frames) {
+            0 => {}
+            1 => output.lonely_writes = output.lonely_writes.wrapping_add(1),
+            _ => output.lonely_writes = 0,
+        }
+        let queued = output.queued();
+        if queued == 0 {
+            self.spares.give(mem::take(&mut output.buffer));
+        }
+        if output.drained_at.take_if(|level| queued <= *level).is_some() {
+            self.events.push_back(Event::Drained(id));
+        }
+    }
+
+    /// Ends any wait for company, and has the next few frames not wait either.
+    pub fn hurry(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.output.lonely_writes = LONELY_WRITES_MAX;
+            self.queue_write(id);
+        }
     }
 
     pub(crate) fn queue_write(&mut self, id: ConnectionId) {

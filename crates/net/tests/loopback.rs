@@ -98,6 +98,7 @@ fn only_a_stream_of_unhurried_frames_waits_and_a_hurried_one_ends_the_wait() {
         network.queued_bytes(sender)
     };
     let (moment, hour) = (Duration::from_millis(1), Duration::from_secs(3600));
+    network.hurry(sender);
     assert_eq!([1, 1, 2].map(|frames| left_after(&mut network, frames, hour)), [0, 0, 0]);
 
     let mut left = left_after(&mut network, 2, moment);

@@ -25,6 +25,11 @@ use crate::schedule::Schedule;
 /// The longest that a turn sleeps, and so the precision of all that is not a send.
 const TICK: Nanos = 5 * MILLISECOND;
 
+/// A thread with messages this close together naps between turns instead of waiting on its sockets. On one
+/// machine, a server that writes to a waiting thread pays for waking it, which it would not over a network.
+/// The nap is counted in every latency.
+const BEAT: Nanos = 250_000;
+
 struct Topic {
     number: u32,
     check: TopicCheck,
@@ -125,6 +130,9 @@ impl<'a> Worker<'a> {
         let flushed = clock.now();
         for due in self.taken.drain(..) {
             self.recorder.sent(due, flushed);
+        }
+        if self.next_send().is_some_and(|due| due < self.now + BEAT) {
+            std::thread::sleep(std::time::Duration::from_nanos((self.now + BEAT).saturating_sub(flushed)));
         }
         Ok(())
     }
