@@ -18,6 +18,7 @@ mod error;
 mod hub;
 mod latency;
 mod port;
+mod reads;
 mod reconcile;
 mod relay;
 mod server;

@@ -4,22 +4,22 @@
 //! Memory is bounded by not reading: a connection is paused while the node is behind with appends, while
 //! it has many reads waiting, or while it leaves its replies unread.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::Time;
-use ledger::protocol::{self, Class, Read, Reply, Request};
+use ledger::protocol::{self, Class, Reply, Request};
 use net::{ConnectionId, Event, Network};
 use store::{Done, Job};
 
 use crate::crowd::Crowd;
 use crate::hub::{Hub, Mail, node_id};
+use crate::reads::Reads;
 
-/// For each connection. Each read may bring a few megabytes.
-const READS_RUNNING_MAX: usize = 32;
-const READS_WAITING_MAX: usize = 4096;
+/// No read starts for a connection that has this much still to be sent.
+const ANSWERS_BYTES_MAX: usize = 512 << 10;
 const CONGESTED_BYTES: usize = 8 << 20;
 /// Reports and status come unasked, so a peer that never reads is hung up on in the end.
 const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
@@ -31,8 +31,6 @@ const SLEEP_MAX: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Peer {
     has_greeted: bool,
-    reads_waiting: VecDeque<Read>,
-    reads_running: usize,
 }
 
 enum Input {
@@ -54,6 +52,7 @@ pub struct Port {
     deadline: Time,
     commit: Option<Job>,
     crowd: Crowd,
+    reads: Reads,
 }
 
 /// A commit that is due.
@@ -77,6 +76,7 @@ impl Port {
             deadline: Time(0),
             commit: None,
             crowd: Crowd::default(),
+            reads: Reads::default(),
         }
     }
 
@@ -89,16 +89,18 @@ impl Port {
             match event {
                 Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),
                 Event::Readable(id) => self.read(id),
-                Event::Drained(id) => self.start_reads(id),
+                Event::Drained(_) => {}
                 Event::Closed { id, .. } => self.inputs.push(Input::Closed(id)),
             }
         }
+        self.start_reads();
         let commit = self.call_node();
         // On a busy node the replies to heartbeats and barriers share a packet with those of the commit.
         if !commit.as_ref().is_some_and(|commit| commit.is_paced) {
             self.network.flush();
         }
         self.resume();
+        self.start_reads();
         Ok(commit)
     }
 
@@ -113,8 +115,10 @@ impl Port {
 
     fn call_node(&mut self) -> Option<Commit> {
         for input in &self.inputs {
-            if let Input::Request(_, request) = input {
-                self.crowd.count(request);
+            match input {
+                Input::Request(_, request) => self.crowd.count(request),
+                Input::Closed(id) => self.reads.closed(*id),
+                Input::Pass(..) | Input::Done(_) => {}
             }
         }
         let class = self.class;
@@ -160,9 +164,9 @@ impl Port {
             self.paused.insert(id);
             self.network.pause(id);
         }
-        let (class, inputs) = (self.class, &mut self.inputs);
+        let (class, inputs, reads) = (self.class, &mut self.inputs, &mut self.reads);
         self.network.read(id, |network, bytes| {
-            decode(class, network, id, bytes, inputs).unwrap_or_else(|reason| {
+            decode(class, network, id, bytes, inputs, reads).unwrap_or_else(|reason| {
                 tracing::warn!(peer = ?network.peer(id), reason, "closing a connection");
                 network.write(id, |output| protocol::encode(&Reply::Unwelcome(reason), output));
                 network.close(id);
@@ -170,15 +174,12 @@ impl Port {
                 0
             })
         });
-        self.start_reads(id);
     }
 
     fn must_pause(&mut self, id: ConnectionId) -> bool {
         let Some(peer) = self.network.state(id) else { return false };
         let is_behind = peer.has_greeted && !self.accepts_appends;
-        is_behind
-            || peer.reads_waiting.len() >= READS_WAITING_MAX
-            || self.network.is_congested(id, CONGESTED_BYTES)
+        is_behind || self.reads.is_flooded_by(id) || self.network.is_congested(id, CONGESTED_BYTES)
     }
 
     fn resume(&mut self) {
@@ -191,16 +192,9 @@ impl Port {
         }
     }
 
-    fn start_reads(&mut self, id: ConnectionId) {
-        if self.network.is_congested(id, CONGESTED_BYTES) {
-            return;
-        }
-        let Some(peer) = self.network.state(id) else { return };
-        let count = peer.reads_waiting.len().min(READS_RUNNING_MAX - peer.reads_running);
-        if count > 0 {
-            peer.reads_running += count;
-            self.inputs.push(Input::Request(id, Request::Read(peer.reads_waiting.drain(..count).collect())));
-        }
+    fn start_reads(&mut self) {
+        let started = self.reads.start(|id| !self.network.is_congested(id, ANSWERS_BYTES_MAX));
+        self.inputs.extend(started.into_iter().map(|(id, reads)| Input::Request(id, Request::Read(reads))));
     }
 
     fn reply(&mut self, id: ConnectionId, reply: &Reply) {
@@ -208,9 +202,8 @@ impl Port {
         if matches!(reply, Reply::Unwelcome(_)) || self.network.queued_bytes(id) > ABANDONED_BYTES {
             self.network.close(id);
             self.inputs.push(Input::Closed(id));
-        } else if let (Reply::Read(results), Some(peer)) = (reply, self.network.state(id)) {
-            peer.reads_running -= results.len();
-            self.start_reads(id);
+        } else if let Reply::Read(results) = reply {
+            self.reads.answered(id, results.len());
         }
     }
 }
@@ -222,6 +215,7 @@ fn decode(
     id: ConnectionId,
     bytes: &[u8],
     inputs: &mut Vec<Input>,
+    reads: &mut Reads,
 ) -> Result<usize, String> {
     let mut consumed = 0;
     while let Some(peer) = network.state(id) {
@@ -242,7 +236,7 @@ fn decode(
             }
             (hello @ Request::Hello(_), false) => inputs.push(Input::Request(id, hello)),
             (Request::Hello(_), true) | (_, false) => return Err("a connection opens with one hello".into()),
-            (Request::Read(reads), true) => peer.reads_waiting.extend(reads),
+            (Request::Read(more), true) => reads.receive(id, more),
             (request, true) => inputs.push(Input::Request(id, request)),
         }
         consumed += length;

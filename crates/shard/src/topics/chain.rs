@@ -126,14 +126,20 @@ impl Chain {
         let index = self.index_of(offsets.start);
         let (link, first) = (self.links[index], self.first_of(index));
         let entries = offsets.start - first..offsets.end.min(link.end) - first;
-        let mean = link.bytes / (link.end - first) + 1;
-        let expected = mean.saturating_mul(entries.end - entries.start).saturating_mul(2);
+        let expected =
+            self.mean_bytes(offsets.start).saturating_mul(entries.end - entries.start).saturating_mul(2);
         Span {
             generation: link.generation,
             ledger,
             entries,
             bytes_max: expected.min(bytes_max.into()) as u32,
         }
+    }
+
+    /// The size of an entry of the ledger that holds `offset`, rounded up.
+    pub fn mean_bytes(&self, offset: Offset) -> u64 {
+        let index = self.index_of(offset);
+        self.links[index].bytes / (self.links[index].end - self.first_of(index)) + 1
     }
 
     fn index_of(&self, offset: Offset) -> usize {

@@ -8,6 +8,7 @@
 
 mod acknowledge;
 mod agenda;
+mod backlog_pace;
 mod chain;
 mod consumers;
 mod deduplication;

@@ -9,6 +9,7 @@ use ledger::{Now, Time};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::backlog_pace::BacklogPace;
 use crate::port::{ClientId, Clients};
 
 /// Everything that one call on a shard's topics may touch.
@@ -35,6 +36,9 @@ pub struct TopicTuning {
     pub read_budget_bytes: usize,
     /// The size of one read.
     pub read_bytes: u32,
+    /// How fast a lane that takes publishes reads backlogs, counting 512 bytes more for each entry. It goes
+    /// faster if that is under four times the publishes' own rate.
+    pub backlog_bytes_per_second: u64,
     /// How long an ack without a receipt may wait for others to share its write.
     pub ack_delay_millis: u64,
     /// A Shared or Key_Shared consumer gets no more while it has this many entries unacked.
@@ -60,7 +64,8 @@ impl Default for TopicTuning {
         Self {
             tail_cache_bytes: 64 << 20,
             read_budget_bytes: 128 << 20,
-            read_bytes: 1 << 20,
+            read_bytes: 256 << 10,
+            backlog_bytes_per_second: 100_000_000,
             ack_delay_millis: 80,
             unacked_entries_max: 50_000,
             parked_entries_max: 10_000,
@@ -110,6 +115,7 @@ pub struct Shared {
     /// How many the cluster has.
     pub(super) shards: u32,
     pub(super) stats: TopicStats,
+    pub(super) backlog_pace: BacklogPace,
     pub(super) retention: BTreeMap<SmolStr, Retention>,
     /// When each connection was sent a ping that it has not answered yet.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
@@ -129,6 +135,7 @@ impl Shared {
             hang_up: Vec::new(),
             tuning,
             stats: TopicStats::default(),
+            backlog_pace: BacklogPace::default(),
             retention: BTreeMap::new(),
             unanswered_pings: BTreeMap::new(),
             plain_clients: BTreeSet::new(),

@@ -6,19 +6,20 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledger::Payload;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId};
+use ledger::{Payload, Time};
 
 use super::{Round, SubscriptionId};
 use crate::port::Clients;
+use crate::topics::backlog_pace::weight;
 use crate::topics::chain::Offset;
 use crate::topics::reads::{Reader, Reads};
 use crate::topics::window::{Stored, Window};
 use crate::topics::{Context, SubscriptionKey};
 
 /// A reader that is further behind than either of these is catching up.
-const TAIL_ENTRIES: u64 = 4096;
+const TAIL_BYTES: u64 = 128 << 10;
 const TAIL_MILLIS: u64 = 60_000;
 
 /// Any shard of the lane may give budget back, so a subscription that found none just looks again.
@@ -29,6 +30,8 @@ pub struct Fetcher {
     pub window: Window,
     /// The read in flight, and the bytes that are reserved for it.
     read: Option<(ReadId, u32)>,
+    /// When the next read of a backlog may start, once that has been booked.
+    turn: Option<Time>,
 }
 
 impl Fetcher {
@@ -52,7 +55,17 @@ impl Fetcher {
         let span =
             chain.span(round.ledger, offsets.start..offsets.end.min(cached), cx.shared.tuning.read_bytes);
         let age = cx.now.wall.0.saturating_sub(chain.link_of(offsets.start).newest.0);
-        let (class, budget) = if chain.end() - offsets.start > TAIL_ENTRIES || age > TAIL_MILLIS {
+        let mean_bytes = chain.mean_bytes(offsets.start);
+        let behind_bytes = (chain.end() - offsets.start - 1).saturating_mul(mean_bytes);
+        let (class, budget) = if behind_bytes > TAIL_BYTES || age > TAIL_MILLIS {
+            let entries =
+                (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
+            let turn = self.turn_for(weight(entries, entries * mean_bytes), cx);
+            if turn > cx.now.time {
+                probe::reached("dispatch: a backlog waits for its turn");
+                round.alarm = round.alarm.min(turn);
+                return;
+            }
             (Class::Backlog, cx.shared.tuning.read_budget_bytes / 2)
         } else {
             (Class::Tail, cx.shared.tuning.read_budget_bytes)
@@ -62,10 +75,16 @@ impl Fetcher {
             round.alarm = round.alarm.min(cx.now.time + BUDGET_RETRY);
             return;
         }
+        self.turn = None;
         let reserved = span.bytes_max;
         cx.shared.stats.read_bytes += reserved as usize;
         let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
         self.read = Some((round.reads.start(reader, offsets.start, span, class, cx.log), reserved));
+    }
+
+    fn turn_for(&mut self, weight: u64, cx: &mut Context<impl Log, impl Clients>) -> Time {
+        let (rate, shared) = (cx.shared.tuning.backlog_bytes_per_second, &mut *cx.shared);
+        *self.turn.get_or_insert_with(|| shared.backlog_pace.book(cx.now.time, weight, rate, &shared.stats))
     }
 
     pub fn on_read(&mut self, first: Offset, payloads: Vec<Payload>, total: &mut usize) {
