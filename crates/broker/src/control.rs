@@ -116,7 +116,7 @@ impl IdleLane {
         let port = first.checked_add(index).filter(|_| first != 0);
         let port = port.ok_or(Error::Ports { port: first, threads: config.threads.get() })?;
         let mut network = Network::new()?;
-        network.listen(bind("listen", SocketAddr::new(config.listen.ip(), port))?)?;
+        network.listen(bind("listen", SocketAddr::new(config.listen.ip(), port))?, net::Callers::Anyone)?;
         let (handle, inbox) = LaneHandle::new(network.waker());
         Ok(Self { index, network, handle, inbox })
     }

@@ -7,10 +7,12 @@ use std::thread;
 
 use ledger::{Now, Time, protocol};
 use net::{Clock, ConnectionId, Event, Network};
-use pulsar_wire::{Command, DEFAULT_MAX_FRAME, NO_REQUEST, ServerError};
+use pulsar_wire::{Command, DEFAULT_MAX_FRAME, Frame, NO_REQUEST, ServerError};
+use security::Judgement;
 use shard::{ClientId, Clients, Input, Lane, LinkId};
 
 use crate::Error;
+use crate::doorman::Doorman;
 use crate::handle::{REPORT_INTERVAL, Report};
 use crate::ports::{Outside, Peer, Ports};
 use crate::throttle::Throttle;
@@ -22,6 +24,7 @@ pub struct EventLoop {
     lane: Lane,
     outside: Outside,
     throttle: Throttle,
+    doorman: Option<Doorman>,
     clock: Clock,
     now: Now,
     report_due: Time,
@@ -30,7 +33,8 @@ pub struct EventLoop {
 impl EventLoop {
     pub fn new(lane: Lane, outside: Outside, clock: Clock) -> Self {
         let now = clock.now();
-        Self { lane, outside, throttle: Throttle::default(), clock, now, report_due: now.time }
+        let doorman = net::credentials::installed().map(Doorman::new);
+        Self { lane, outside, throttle: Throttle::default(), doorman, clock, now, report_due: now.time }
     }
 
     pub fn run(
@@ -100,7 +104,7 @@ impl EventLoop {
 
     /// Returns the bytes consumed.
     fn read_client(&mut self, network: &mut Network<Peer>, id: ConnectionId, bytes: &[u8]) -> usize {
-        let (client, mut consumed) = (ClientId(id.0), 0);
+        let mut consumed = 0;
         // Deliveries alone stop short of this, so only replies that go unread can reach it.
         let unread_replies = self.outside.limits.client_queue_bytes * 2 + DEFAULT_MAX_FRAME;
         while network.state(id).is_some() {
@@ -123,19 +127,37 @@ impl EventLoop {
                     if matches!(&frame.command, Command::Flow(flow) if flow.permits < FEW_PERMITS) {
                         network.hurry(id);
                     }
-                    self.feed(network, Input::Client(client, frame));
+                    self.admit(network, id, frame);
                 }
                 Err(error) => {
                     tracing::warn!(peer = ?network.peer(id), %error, "closing a client's connection");
                     self.outside.stats.malformed_frames += 1;
                     let reason = Command::error(NO_REQUEST, ServerError::NotAllowed, error.to_string());
-                    network.write(id, |output| pulsar_wire::encode(&reason, None, output));
-                    network.close(id);
-                    self.feed(network, Input::ClientClosed(client));
+                    self.carry_out(network, id, Judgement::AnswerAndClose(reason));
                 }
             }
         }
         consumed
+    }
+
+    fn admit(&mut self, network: &mut Network<Peer>, id: ConnectionId, frame: Frame) {
+        if let Some(doorman) = &mut self.doorman {
+            match doorman.judge(id, &frame.command, self.now) {
+                Judgement::Allow => network.trust(id),
+                judgement => return self.carry_out(network, id, judgement),
+            }
+        }
+        self.feed(network, Input::Client(ClientId(id.0), frame));
+    }
+
+    fn carry_out(&mut self, network: &mut Network<Peer>, id: ConnectionId, judgement: Judgement) {
+        if let Judgement::Answer(answer) | Judgement::AnswerAndClose(answer) = &judgement {
+            network.write(id, |output| pulsar_wire::encode(answer, None, output));
+        }
+        if matches!(judgement, Judgement::AnswerAndClose(_)) {
+            network.close(id);
+            self.feed(network, Input::ClientClosed(ClientId(id.0)));
+        }
     }
 
     /// Returns the bytes consumed.
@@ -166,6 +188,11 @@ impl EventLoop {
 
     fn end_turn(&mut self, network: &mut Network<Peer>) {
         self.now = self.clock.now();
+        let reviewed =
+            self.doorman.as_mut().map(|doorman| doorman.review(self.now, |id| network.state(id).is_some()));
+        for (id, judgement) in reviewed.into_iter().flatten() {
+            self.carry_out(network, id, judgement);
+        }
         for id in self.throttle.due_for_keep_alive(network, self.now.time) {
             Ports { network, outside: &mut self.outside }.send(ClientId(id.0), &Command::Pong, None);
             self.feed(network, Input::Client(ClientId(id.0), Command::Pong.into()));

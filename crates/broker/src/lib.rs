@@ -5,6 +5,7 @@
 
 mod config;
 mod control;
+mod doorman;
 mod error;
 mod event_loop;
 mod handle;

@@ -58,7 +58,9 @@ impl Ports<'_> {
 impl Clients for Ports<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
         let id = ConnectionId(client.0);
-        let encode = |output: &mut Vec<u8>| pulsar_wire::encode(command, body, output);
+        let secured = net::credentials::installed().and_then(|_| crate::doorman::with_tls_url(command));
+        let encode =
+            |output: &mut Vec<u8>| pulsar_wire::encode(secured.as_ref().unwrap_or(command), body, output);
         match command {
             Command::Message(_) | Command::AckResponse(_) => {
                 self.network.write_unhurried(id, self.outside.pace.delivery_patience, encode);

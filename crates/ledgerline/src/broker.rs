@@ -33,5 +33,14 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    Ok(::broker::run(args.sources.load(args)?)?)
+    Ok(::broker::run(args.sources.load(defaults(), args)?)?)
+}
+
+fn defaults() -> toml::Table {
+    toml::toml! {
+        listen = "127.0.0.1:6650"
+        http = "127.0.0.1:8080"
+        advertise = "127.0.0.1"
+        etcd = ["http://127.0.0.1:2379"]
+    }
 }

@@ -4,8 +4,10 @@ mod admin;
 mod broker;
 pub mod cluster;
 mod drill;
+mod exposure;
 mod meta;
 mod process;
+mod security;
 mod settings;
 mod standalone;
 mod storage;
@@ -40,6 +42,9 @@ enum Command {
     Storage(storage::Args),
     /// Run a member of the metadata store: etcd, let vote only when its disk can do no harm.
     Meta(meta::Args),
+    /// Make a cluster's certificates, and tokens for its clients.
+    #[command(subcommand)]
+    Security(security::Command),
     /// Show or set how long a namespace keeps its messages.
     #[command(subcommand)]
     Retention(admin::retention::Command),
@@ -49,7 +54,7 @@ enum Command {
 pub fn main() -> ExitCode {
     let command = Command::parse();
     process::prepare();
-    let outcome = match command {
+    let outcome = process::install_credentials().and_then(|()| match command {
         Command::Standalone(args) => standalone::run(&args),
         Command::Cluster(command) => cluster::run(command),
         Command::Produce(args) => bench::produce::run(args),
@@ -58,9 +63,10 @@ pub fn main() -> ExitCode {
         Command::Drill(args) => drill::run(&args),
         Command::Broker(args) => broker::run(&args),
         Command::Storage(args) => storage::run(&args),
+        Command::Security(command) => security::run(command),
         Command::Meta(args) => meta::run(&args),
         Command::Retention(command) => admin::retention::run(&command),
-    };
+    });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

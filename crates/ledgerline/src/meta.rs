@@ -40,5 +40,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    Ok(metadata::member::run(args.sources.load(args)?)?)
+    Ok(metadata::member::run(args.sources.load(defaults(), args)?)?)
+}
+
+fn defaults() -> toml::Table {
+    toml::toml! {
+        listen = "127.0.0.1:2379"
+        peer_listen = "127.0.0.1:2380"
+        http = "127.0.0.1:2381"
+    }
 }

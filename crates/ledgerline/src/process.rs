@@ -34,3 +34,12 @@ fn abort_on_panic() {
         std::process::abort();
     }));
 }
+
+/// Tools find their credentials in the environment: a host's folder for operators' commands, or the
+/// client's for `produce`, `consume` and `bench`.
+pub fn install_credentials() -> anyhow::Result<()> {
+    if let Some(dir) = std::env::var_os("LEDGERLINE_CREDENTIALS") {
+        net::credentials::install(dir.as_ref())?;
+    }
+    Ok(())
+}

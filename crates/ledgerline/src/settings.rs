@@ -11,8 +11,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
+use crate::exposure::Exposure;
+
 /// Where settings come from, besides a subcommand's own flags.
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct Sources {
     /// A TOML file whose keys are these flags' names, with `_` for `-`. Flags win over it.
     #[arg(long, value_name = "FILE")]
@@ -20,14 +22,24 @@ pub struct Sources {
     /// Sets any key, also one that has no flag; write SECTION.KEY for one in a section. Repeatable.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Setting>,
+    /// This host's folder from `ledgerline security init`. Turns on TLS and authentication on every port.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<String>,
+    /// Allows listening beyond loopback without credentials.
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl Sources {
-    /// Builds a node's configuration. `flags` serializes to the keys that were given as flags.
-    pub fn load<Config: DeserializeOwned>(&self, flags: &impl Serialize) -> Result<Config> {
-        let mut table = self.config.as_deref().map(read).transpose()?.unwrap_or_default();
+    /// Builds a node's configuration, and installs its credentials. `flags` serializes to the keys that were given as flags.
+    pub fn load<Config: DeserializeOwned>(&self, defaults: Table, flags: &impl Serialize) -> Result<Config> {
+        let mut table = defaults;
+        table.extend(self.config.as_deref().map(read).transpose()?.unwrap_or_default());
         table.extend(Table::try_from(flags)?);
+        table.extend(self.credentials.as_deref().map(|dir| ("credentials".into(), dir.into())));
+        table.extend(self.insecure.then(|| ("insecure".into(), true.into())));
         self.set.iter().for_each(|setting| setting.apply(&mut table));
+        Exposure::take(&mut table)?.install()?;
         interpret(table).with_context(|| match &self.config {
             Some(file) => format!("in {} or the flags", file.display()),
             None => "in the flags (no --config file was given)".to_owned(),
@@ -111,7 +123,8 @@ mod tests {
         let config = tempfile::NamedTempFile::new()?;
         std::fs::write(&config, file)?;
         let set = set.iter().map(|setting| setting.parse().unwrap()).collect();
-        Sources { config: Some(config.path().into()), set }.load(&Flags { name: None, threads: Some(2) })
+        Sources { config: Some(config.path().into()), set, ..Sources::default() }
+            .load(Table::new(), &Flags { name: None, threads: Some(2) })
     }
 
     #[test]

@@ -14,6 +14,7 @@ use toml::{Table, toml};
 
 use crate::cluster::RoleSetting;
 use crate::cluster::manifest::{Role, get};
+use crate::exposure::Exposure;
 use crate::settings::interpret;
 
 /// Few, because one broker owns them all, and must recover each at every start.
@@ -101,6 +102,7 @@ impl Args {
             etcd = []
         });
         self.set.iter().for_each(|set| set.apply(role, &mut table));
+        Exposure::take(&mut table)?.install()?;
         interpret(table).with_context(|| format!("in --set {}", role.name()))
     }
 }

@@ -53,6 +53,15 @@ pub fn run(args: &Args) -> Result<()> {
     match &args.command {
         Some(Command::Drain(args)) => drain::run(args),
         Some(Command::Forget(args)) => forget::run(args),
-        None => Ok(::storage::run(args.sources.load(args)?)?),
+        None => Ok(::storage::run(args.sources.load(defaults(), args)?)?),
+    }
+}
+
+fn defaults() -> toml::Table {
+    toml::toml! {
+        listen = "127.0.0.1:3181"
+        http = "127.0.0.1:8000"
+        advertise = "127.0.0.1"
+        etcd = ["http://127.0.0.1:2379"]
     }
 }

@@ -8,16 +8,32 @@ use mio::{Interest, Registry, Token};
 
 use crate::ConnectionId;
 use crate::output::Output;
+use crate::tls::Tls;
 
-/// A connected stream, and the only type that touches one: encryption belongs here.
+/// A connected stream, encrypted if the process has credentials.
 #[derive(Debug)]
 pub struct Socket {
     stream: TcpStream,
+    tls: Option<Box<Tls>>,
 }
 
 impl Socket {
-    pub(crate) fn new(stream: TcpStream) -> Self {
-        Self { stream }
+    pub(crate) fn new(stream: TcpStream, tls: Option<Box<Tls>>) -> Self {
+        Self { stream, tls }
+    }
+
+    pub(crate) fn peer_is_node(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.peer_is_node())
+    }
+
+    /// Whether a caller has yet to show who it is.
+    pub(crate) fn is_stranger(&self) -> bool {
+        self.tls.is_some() && !self.peer_is_node()
+    }
+
+    /// Whether bytes that were taken by a write, or are part of a handshake, have not reached the kernel.
+    pub(crate) fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
     }
 
     pub(crate) fn register(&mut self, registry: &Registry, id: ConnectionId) -> io::Result<()> {
@@ -39,8 +55,12 @@ impl Socket {
     }
 
     /// Zero means that nothing has arrived. The end of the stream is an error.
-    pub(crate) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        match self.stream.read(buffer) {
+    pub(crate) fn read(&mut self, buffer: &mut [u8], has_ended: &mut bool) -> io::Result<usize> {
+        let outcome = match &mut self.tls {
+            Some(tls) => tls.read(&mut self.stream, buffer, has_ended),
+            None => self.stream.read(buffer),
+        };
+        match outcome {
             Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other side")),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result,
@@ -49,6 +69,9 @@ impl Socket {
 
     /// Zero means that the kernel has no room.
     pub(crate) fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if let Some(tls) = &mut self.tls {
+            return tls.write(&mut self.stream, bytes);
+        }
         match self.stream.write(bytes) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
             result => result,
@@ -60,12 +83,21 @@ pub(crate) struct Connection<T> {
     pub state: T,
     /// `None` while the peer's name is being resolved.
     pub socket: Option<Socket>,
-    /// While connecting: the addresses to try if this one fails.
-    pub fallbacks: Option<Vec<SocketAddr>>,
+    /// While connecting.
+    pub dialling: Option<Dialling>,
+    /// Its place among the callers that have not authenticated.
+    pub stranger: Option<u64>,
     /// What the reader has left: part of a frame, or whatever followed a pause.
     pub unread: Vec<u8>,
     pub reading: Reading,
     pub output: Output,
+}
+
+pub(crate) struct Dialling {
+    /// `host:port`, which the peer's certificate must match.
+    pub name: String,
+    /// The addresses to try if this one fails.
+    pub fallbacks: Vec<SocketAddr>,
 }
 
 #[derive(Default)]
@@ -82,11 +114,16 @@ pub(crate) struct Reading {
 }
 
 impl<T> Connection<T> {
+    pub fn has_output(&self) -> bool {
+        self.output.queued() > 0 || self.socket.as_ref().is_some_and(Socket::has_unsent)
+    }
+
     pub fn new(state: T) -> Self {
         Self {
             state,
             socket: None,
-            fallbacks: None,
+            dialling: None,
+            stranger: None,
             unread: Vec::new(),
             reading: Reading::default(),
             output: Output::default(),

@@ -11,7 +11,8 @@ use std::thread;
 use mio::Waker;
 use mio::net::TcpStream;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Dialling};
+use crate::tls::Tls;
 use crate::{ConnectionId, Network, Socket};
 
 type Resolved = (String, io::Result<Vec<SocketAddr>>);
@@ -47,6 +48,7 @@ impl<T> Network<T> {
     pub fn connect(&mut self, address: &str, state: T) -> ConnectionId {
         let mut connection = Connection::new(state);
         connection.output.blocked = true;
+        connection.dialling = Some(Dialling { name: address.to_owned(), fallbacks: Vec::new() });
         let id = self.connections.insert(connection);
         if let Ok(address) = address.parse() {
             self.dial(id, vec![address], ErrorKind::AddrNotAvailable.into());
@@ -74,12 +76,16 @@ impl<T> Network<T> {
 
     /// Calls the first address that can be called. With none left, the connection fails with the last error.
     fn dial(&mut self, id: ConnectionId, mut addresses: Vec<SocketAddr>, mut last_error: io::Error) {
-        let Some(connection) = self.connections.get_mut(id) else { return };
+        let Some(Connection { socket: slot, dialling: Some(dialling), .. }) = self.connections.get_mut(id)
+        else {
+            return;
+        };
         while !addresses.is_empty() {
-            let socket = TcpStream::connect(addresses.remove(0)).map(Socket::new);
+            let stream = TcpStream::connect(addresses.remove(0));
+            let socket = stream.and_then(|stream| Ok(Socket::new(stream, Tls::call(&dialling.name)?)));
             match socket.and_then(|mut socket| socket.register(self.poll.registry(), id).map(|()| socket)) {
                 Ok(socket) => {
-                    (connection.socket, connection.fallbacks) = (Some(socket), Some(addresses));
+                    (*slot, dialling.fallbacks) = (Some(socket), addresses);
                     return;
                 }
                 Err(error) => last_error = error,
@@ -92,14 +98,12 @@ impl<T> Network<T> {
     pub(crate) fn finish_dial(&mut self, id: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(id) else { return false };
         let Some(socket) = &connection.socket else { return false };
-        if connection.fallbacks.is_none() {
-            return true;
-        }
+        let Some(dialling) = &mut connection.dialling else { return true };
         if let Some(error) = socket.error() {
-            let fallbacks = connection.fallbacks.take().unwrap_or_default();
+            let fallbacks = std::mem::take(&mut dialling.fallbacks);
             self.dial(id, fallbacks, error);
             return false;
         }
-        connection.fallbacks.take_if(|_| socket.peer().is_ok()).is_some()
+        connection.dialling.take_if(|_| socket.peer().is_ok()).is_some()
     }
 }

@@ -42,6 +42,7 @@ impl<T> Network<T> {
             self.fail(id, error);
         }
         self.scratch = scratch;
+        self.vet(id);
         self.queue_read(id);
     }
 
@@ -109,7 +110,7 @@ impl<T> Network<T> {
 impl<T> Connection<T> {
     fn receive(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(socket) = &mut self.socket else { return Ok(0) };
-        let count = socket.read(buffer)?;
+        let count = socket.read(buffer, &mut self.reading.ended)?;
         // A short read has emptied the socket, which saves the read that would only say so.
         self.reading.arrived = count == buffer.len() || (self.reading.ended && count > 0);
         Ok(count)

@@ -8,7 +8,7 @@
 //! use net::{Event, Network};
 //!
 //! let mut network = Network::new()?;
-//! network.listen(net::bind("127.0.0.1:7000")?)?;
+//! network.listen(net::bind("127.0.0.1:7000")?, net::Callers::Nodes)?;
 //! loop {
 //!     network.wait(None)?;
 //!     while let Some(event) = network.next_event() {
@@ -26,18 +26,24 @@
 //! # }
 //! ```
 
+pub mod call;
 mod clock;
 mod connection;
+pub mod credentials;
 mod dial;
+mod https;
 mod input;
 mod listener;
 mod network;
 mod output;
 pub mod status;
+mod strangers;
 mod table;
+mod tls;
 
 pub use clock::Clock;
 pub use connection::Socket;
+pub use credentials::Callers;
 pub use listener::bind;
 pub use mio::Waker;
 pub use network::{Event, Network};

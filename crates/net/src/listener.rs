@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use socket2::{Domain, Type};
 
-use crate::Socket;
+use crate::tls::Tls;
+use crate::{Callers, Socket};
 
 /// When a broker dies, thousands of clients call its successor at once. The kernel caps this at
 /// `net.core.somaxconn`.
@@ -30,17 +31,22 @@ pub(crate) struct Listener {
     /// When to call `accept` next. The kernel will not remind us of callers that are already waiting.
     pub due: Option<Instant>,
     failing: bool,
+    callers: Callers,
 }
 
 impl Listener {
-    pub fn new(socket: mio::net::TcpListener) -> Self {
-        Self { socket, due: None, failing: false }
+    pub fn new(socket: mio::net::TcpListener, callers: Callers) -> Self {
+        Self { socket, due: None, failing: false, callers }
     }
 
     pub fn accept(&mut self) -> Option<Socket> {
         loop {
-            match self.socket.accept() {
-                Ok((stream, _)) => return Some(Socket::new(stream)),
+            match self
+                .socket
+                .accept()
+                .and_then(|(stream, _)| Ok(Socket::new(stream, Tls::accept(self.callers)?)))
+            {
+                Ok(socket) => return Some(socket),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     (self.due, self.failing) = (None, false);
                     return None;

@@ -15,8 +15,9 @@ use crate::dial::Resolver;
 use crate::input::SCRATCH_BYTES;
 use crate::listener::Listener;
 use crate::output::Spares;
+use crate::strangers::Strangers;
 use crate::table::Table;
-use crate::{ConnectionId, Socket};
+use crate::{Callers, ConnectionId, Socket};
 
 const WAKER: Token = Token(usize::MAX);
 const LISTENER: Token = Token(usize::MAX - 1);
@@ -53,6 +54,7 @@ pub struct Network<T = ()> {
     pub(crate) scratch: Vec<u8>,
     pub(crate) spares: Spares,
     pub(crate) resolver: Resolver,
+    pub(crate) strangers: Strangers,
     /// Lent out while it is walked.
     readiness: Option<Events>,
     listener: Option<Listener>,
@@ -74,6 +76,7 @@ impl<T> Network<T> {
             scratch: vec![0; SCRATCH_BYTES],
             spares: Spares::default(),
             resolver: Resolver::new(),
+            strangers: Strangers::default(),
             readiness: None,
             listener: None,
         })
@@ -85,17 +88,21 @@ impl<T> Network<T> {
     }
 
     /// Accepts from a socket made by [`bind`](crate::bind), in place of any earlier one.
-    pub fn listen(&mut self, socket: TcpListener) -> io::Result<()> {
+    pub fn listen(&mut self, socket: TcpListener, callers: Callers) -> io::Result<()> {
         let mut socket = mio::net::TcpListener::from_std(socket);
         self.poll.registry().register(&mut socket, LISTENER, Interest::READABLE)?;
-        self.listener = Some(Listener::new(socket));
+        self.listener = Some(Listener::new(socket, callers));
         Ok(())
     }
 
     pub fn adopt(&mut self, mut socket: Socket, state: T) -> ConnectionId {
         let id = self.connections.insert(Connection::new(state));
         match socket.register(self.poll.registry(), id) {
-            Ok(()) => self.connections.get_mut(id).expect("just inserted").socket = Some(socket),
+            Ok(()) => {
+                let connection = self.connections.get_mut(id).expect("just inserted");
+                connection.stranger = socket.is_stranger().then(|| self.strangers.arrive(id));
+                connection.socket = Some(socket);
+            }
             Err(error) => self.fail(id, error),
         }
         id
@@ -107,6 +114,8 @@ impl<T> Network<T> {
         if let Some(connection) = self.connections.get_mut(id) {
             connection.unread = unread;
             connection.reading.interrupted = true;
+            // Decrypted bytes may be waiting, of which the kernel knows nothing.
+            connection.reading.arrived = true;
             self.queue_read(id);
         }
         id
@@ -114,13 +123,13 @@ impl<T> Network<T> {
 
     /// Gives up a connection that has nothing queued, without closing it.
     pub fn release(&mut self, id: ConnectionId) -> Option<Socket> {
-        let mut socket = self.connections.remove(id)?.socket?;
+        let mut socket = self.remove(id)?.socket?;
         socket.deregister(self.poll.registry()).ok().map(|()| socket)
     }
 
     /// Offers the kernel what is queued, once, and closes.
     pub fn close(&mut self, id: ConnectionId) -> Option<T> {
-        let Some(mut connection) = self.connections.remove(id) else {
+        let Some(mut connection) = self.remove(id) else {
             // It may have failed a moment ago. An owner that has closed it expects no news of it.
             self.events.retain(|event| !matches!(event, Event::Closed { id: failed, .. } if *failed == id));
             return None;
@@ -131,8 +140,12 @@ impl<T> Network<T> {
         Some(connection.state)
     }
 
+    fn remove(&mut self, id: ConnectionId) -> Option<Connection<T>> {
+        self.connections.remove(id).inspect(|connection| self.strangers.leave(connection.stranger))
+    }
+
     pub(crate) fn fail(&mut self, id: ConnectionId, error: io::Error) {
-        if let Some(Connection { state, .. }) = self.connections.remove(id) {
+        if let Some(Connection { state, .. }) = self.remove(id) {
             self.events.push_back(Event::Closed { id, state, error });
         }
     }
@@ -163,6 +176,7 @@ impl<T> Network<T> {
         }
         self.readiness = Some(readiness);
         self.events.extend(self.readable.drain(..).map(Event::Readable));
+        self.expel_overdue_strangers();
         self.accept();
         Ok(())
     }
@@ -198,8 +212,12 @@ impl<T> Network<T> {
         if self.has_work() {
             return Some(Duration::ZERO);
         }
-        let accept_due = self.listener.as_ref().and_then(|listener| listener.due);
-        let due = accept_due.into_iter().chain(self.gathering.front().map(|&(due, _)| due));
+        let accept_due =
+            self.listener.as_ref().and_then(|listener| listener.due).filter(|_| self.strangers.room() > 0);
+        let due = accept_due
+            .into_iter()
+            .chain(self.strangers.deadline())
+            .chain(self.gathering.front().map(|&(due, _)| due));
         due.map(|due| due.saturating_duration_since(Instant::now())).chain(timeout).min()
     }
 
@@ -214,7 +232,8 @@ impl<T> Network<T> {
         }
         connection.reading.ended |= event.is_read_closed() || event.is_error();
         connection.reading.arrived |= event.is_readable() || connection.reading.ended;
-        if event.is_writable() && std::mem::take(&mut connection.output.blocked) {
+        if event.is_writable() {
+            connection.output.blocked = false;
             self.queue_write(id);
         }
         self.queue_read(id);
@@ -223,7 +242,8 @@ impl<T> Network<T> {
     fn accept(&mut self) {
         let Some(listener) = &mut self.listener else { return };
         if listener.due.is_some_and(|due| due <= Instant::now()) {
-            let callers = std::iter::from_fn(|| listener.accept()).take(ACCEPTS_PER_TURN);
+            let callers =
+                std::iter::from_fn(|| listener.accept()).take(ACCEPTS_PER_TURN.min(self.strangers.room()));
             self.events.extend(callers.map(Event::Incoming));
         }
     }

@@ -43,7 +43,7 @@ impl Output {
         self.lonely_writes < LONELY_WRITES_MAX || self.lonely_writes.is_multiple_of(RETRY_GATHERING)
     }
 
-    fn queued(&self) -> usize {
+    pub fn queued(&self) -> usize {
         self.buffer.len() - self.written
     }
 }
@@ -171,9 +171,9 @@ impl<T> Network<T> {
     }
 
     pub(crate) fn queue_write(&mut self, id: ConnectionId) {
-        let Some(Connection { output, .. }) = self.connections.get_mut(id) else { return };
-        if !output.dirty && !output.blocked && output.queued() > 0 {
-            output.dirty = true;
+        let Some(connection) = self.connections.get_mut(id) else { return };
+        if !connection.output.dirty && !connection.output.blocked && connection.has_output() {
+            connection.output.dirty = true;
             self.dirty.push(id);
         }
     }
@@ -182,10 +182,10 @@ impl<T> Network<T> {
 impl<T> Connection<T> {
     pub fn transmit(&mut self) -> io::Result<()> {
         let (Some(socket), output) = (&mut self.socket, &mut self.output) else { return Ok(()) };
-        if output.queued() > 0 {
+        if output.queued() > 0 || socket.has_unsent() {
             output.written += socket.write(&output.buffer[output.written..])?;
             // A short write has filled the socket, which saves the write that would only say so.
-            output.blocked = output.queued() > 0;
+            output.blocked = output.queued() > 0 || socket.has_unsent();
         }
         // Moving the rest only once it is the smaller part keeps the cost linear.
         if output.written >= output.queued() {

@@ -51,7 +51,11 @@ pub fn router(status: Arc<dyn Status>) -> Router {
 
 /// Serves on a socket made by [`bind`](crate::bind), until the future is dropped.
 pub async fn serve(listener: TcpListener, router: Router) -> io::Result<()> {
-    axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    match crate::credentials::installed() {
+        Some(credentials) => crate::https::serve(listener, router, credentials).await,
+        None => axum::serve(listener, router).await,
+    }
 }
 
 async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {

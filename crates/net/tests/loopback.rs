@@ -10,7 +10,7 @@ fn listening() -> (Network, SocketAddr) {
     let listener = net::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut network = Network::new().unwrap();
-    network.listen(listener).unwrap();
+    network.listen(listener, net::Callers::Anyone).unwrap();
     (network, address)
 }
 

@@ -82,7 +82,7 @@ impl Server {
 
     /// Starts answering. Every connection arrives at the write class, and its hello may send it on.
     pub fn start(&mut self, listener: TcpListener) -> Result<(), Error> {
-        self.networks[Class::Write as usize].listen(listener)?;
+        self.networks[Class::Write as usize].listen(listener, net::Callers::Nodes)?;
         for (class, network) in CLASSES.into_iter().zip(std::mem::take(&mut self.networks)) {
             let mut port = Port::new(class, self.hub.clone(), network);
             if class == Class::Write {

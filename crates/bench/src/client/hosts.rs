@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use crate::clock::{Nanos, SECOND};
 
 const SCHEME: &str = "pulsar://";
+const TLS_SCHEME: &str = "pulsar+ssl://";
 const DEFAULT_PORT: u16 = 6650;
 /// How long a host that has failed is passed over, as long as another has not.
 const QUARANTINE: Nanos = 5 * SECOND;
@@ -18,7 +19,15 @@ pub struct Hosts {
 impl Hosts {
     pub fn parse(service_url: &str) -> Result<Self> {
         let advice = || format!("{service_url:?} is not a service URL; write {SCHEME}host:port,host:port");
-        let hosts = service_url.strip_prefix(SCHEME).with_context(advice)?.split(',');
+        let is_secured = net::credentials::installed().is_some();
+        ensure!(
+            service_url.starts_with(TLS_SCHEME) == is_secured,
+            "a {TLS_SCHEME} URL needs LEDGERLINE_CREDENTIALS to name a folder of credentials, and any other needs it unset"
+        );
+        let hosts = service_url
+            .strip_prefix(if is_secured { TLS_SCHEME } else { SCHEME })
+            .with_context(advice)?
+            .split(',');
         let hosts: Vec<_> = hosts.map(|host| (address(host), 0)).collect();
         ensure!(hosts.iter().all(|(address, _)| !address.starts_with(':')), advice());
         Ok(Self { turn: rand::random_range(0..hosts.len()), hosts })

@@ -95,7 +95,15 @@ impl Links {
     fn open(&mut self, pool: Pool, address: &str) -> ConnectionId {
         let id = self.network.connect(address, ());
         let client_version = concat!("ledgerline-", env!("CARGO_PKG_VERSION")).to_owned();
-        let connect = Connect { client_version, protocol_version: PROTOCOL_VERSION, ..Connect::default() };
+        let auth_data = net::credentials::client_token().map(Into::into);
+        let auth_method_name = auth_data.as_ref().map(|_| "token".to_owned());
+        let connect = Connect {
+            client_version,
+            protocol_version: PROTOCOL_VERSION,
+            auth_data,
+            auth_method_name,
+            ..Connect::default()
+        };
         self.send(id, &connect.into(), None);
         let sockets = &mut self.pools[pool.0];
         sockets.open += 1;

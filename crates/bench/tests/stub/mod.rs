@@ -46,7 +46,7 @@ impl Stub {
             let (urls, stop) = (urls.clone(), Arc::clone(&stop));
             thread::spawn(move || {
                 let mut network = Network::new().unwrap();
-                network.listen(listener).unwrap();
+                network.listen(listener, net::Callers::Anyone).unwrap();
                 let (topics, names, producers, consumers) = Default::default();
                 let mut lane = Lane { index, urls, fault, sends: 0, topics, names, producers, consumers };
                 while !stop.load(Relaxed) {

@@ -57,8 +57,7 @@ async fn storage_node(etcd: &Client, name: &str) -> Result<StorageRecord> {
 /// Fetches a page from a storage node's HTTP port.
 async fn fetch(node: &StorageRecord, path: &str, patience: Duration) -> Result<Vec<u8>> {
     let host = node.address.rsplit_once(':').map_or("", |(host, _)| host);
-    let request = ureq::get(format!("http://{host}:{}{path}", node.http_port));
-    let request = request.config().proxy(None).timeout_global(Some(patience)).build();
-    let call = || request.call()?.into_body().into_with_config().read_to_vec();
+    let url = format!("http://{host}:{}{path}", node.http_port);
+    let call = move || net::call::get(&url, patience);
     Ok(tokio::task::spawn_blocking(call).await??)
 }

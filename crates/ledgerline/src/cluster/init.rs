@@ -13,6 +13,8 @@ use toml::{Table, Value};
 
 use super::layout::{Layout, MOST_BROKER_THREADS, Place};
 use super::manifest::{Manifest, Node, Role};
+use crate::exposure::Exposure;
+use crate::security::host_dir;
 use crate::settings::{Setting, interpret};
 
 const LOOPBACK: &str = "127.0.0.1";
@@ -57,6 +59,12 @@ pub struct Args {
     /// Separate machines, as JSON: {"meta": ["a"], "storage": ["b", "c", "d"], "broker": ["e"]}
     #[arg(long, value_name = "FILE")]
     hosts: Option<PathBuf>,
+    /// Secures the cluster with the folder that `ledgerline security init` made for its hosts.
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// Lets the nodes on --hosts listen without credentials.
+    #[arg(long, conflicts_with = "credentials")]
+    insecure: bool,
     /// Sets a key in the configuration of every node of a role. Repeatable.
     #[arg(long, value_name = "ROLE:KEY=VALUE")]
     set: Vec<RoleSetting>,
@@ -76,7 +84,8 @@ fn write(args: &Args) -> Result<Manifest> {
     args.check_quorums(&layout)?;
     let configs: Vec<_> = layout.places.iter().map(|place| args.config(&dir, &layout, place)).collect();
     for (place, config) in layout.places.iter().zip(&configs) {
-        check_keys(place.role, config.clone()).with_context(|| format!("in --set {}", place.role.name()))?;
+        check_keys(place.role, config.clone())
+            .with_context(|| format!("in the settings of {}", place.name()))?;
     }
     check_same_cluster(&dir, &layout, &configs)?;
 
@@ -89,12 +98,14 @@ fn write(args: &Args) -> Result<Manifest> {
         fs::write(config_file(&dir, place), config.to_string())?;
         nodes.push(node);
     }
-    let manifest = Manifest { system: "ledgerline".into(), service_url: layout.service_url(), nodes };
+    let service_url = args.secured(layout.service_url());
+    let manifest = Manifest { system: "ledgerline".into(), service_url, nodes };
     manifest.write(&dir)?;
     Ok(manifest)
 }
 
-fn check_keys(role: Role, config: Table) -> Result<()> {
+fn check_keys(role: Role, mut config: Table) -> Result<()> {
+    Exposure::take(&mut config)?;
     match role {
         Role::Meta => interpret::<metadata::member::Config>(config).map(drop),
         Role::Storage => interpret::<storage::Config>(config).map(drop),
@@ -164,6 +175,12 @@ impl Args {
         if let Some(data_dir) = data_dir(dir, place) {
             put("data_dir", data_dir.display().to_string().into());
         }
+        if let Some(vault) = &self.credentials {
+            let own = host_dir(vault, &place.host);
+            put("credentials", std::path::absolute(&own).unwrap_or(own).display().to_string().into());
+        } else if self.insecure {
+            put("insecure", true.into());
+        }
         match place.role {
             Role::Meta => {
                 put("peer_listen", address(place.peer_port()));
@@ -188,10 +205,17 @@ impl Args {
         config
     }
 
+    fn secured(&self, url: String) -> String {
+        match self.credentials {
+            Some(_) => url.replacen("pulsar://", "pulsar+ssl://", 1).replacen("http://", "https://", 1),
+            None => url,
+        }
+    }
+
     fn node(&self, dir: &Path, place: &Place) -> Result<Node> {
         let program = std::env::current_exe()?.display().to_string();
         let config = config_file(dir, place).display().to_string();
-        let http = place.http_url(place.http_port());
+        let http = self.secured(place.http_url(place.http_port()));
         Ok(Node {
             name: place.name(),
             role: place.role,
@@ -261,7 +285,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let hosts = dir.path().join("hosts.json");
         fs::write(&hosts, r#"{"meta": ["a"], "storage": ["a", "b"], "broker": ["c"]}"#).unwrap();
-        let manifest = init(dir.path(), &format!("--storage 3 --hosts {}", hosts.display())).unwrap();
+        let manifest =
+            init(dir.path(), &format!("--storage 3 --insecure --hosts {}", hosts.display())).unwrap();
         let places = manifest.nodes.iter().map(|node| (node.host.as_deref().unwrap(), node.ports[0]));
         assert!(places.eq([("a", 7000), ("a", 7010), ("b", 7000), ("a", 7020), ("c", 7000)]));
     }

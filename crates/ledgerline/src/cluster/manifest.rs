@@ -69,8 +69,7 @@ impl Node {
 
 /// The page at a URL, if it answers with success.
 pub fn get(url: &str) -> Result<String> {
-    let request = ureq::get(url).config().proxy(None).timeout_global(Some(HTTP_PATIENCE)).build();
-    Ok(request.call()?.body_mut().read_to_string()?)
+    Ok(String::from_utf8(net::call::get(url, HTTP_PATIENCE)?)?)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,8 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use etcd_client::ConnectOptions;
+use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use net::credentials;
 use tokio::sync::watch;
 
 use crate::{Error, Fatal};
@@ -27,13 +28,21 @@ pub struct Endpoints {
 impl Endpoints {
     /// Makes no connection yet.
     pub async fn new(urls: &[String]) -> Result<Self, Fatal> {
-        let options = ConnectOptions::new()
+        let mut options = ConnectOptions::new()
             .with_require_leader(true)
             .with_connect_timeout(Duration::from_secs(1))
             .with_keep_alive(Duration::from_secs(10), Duration::from_secs(5));
+        if let Some(credentials) = credentials::installed() {
+            let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&credentials.authority_pem));
+            if let Some(node) = &credentials.identity {
+                tls = tls.identity(Identity::from_pem(&node.certificate_pem, &node.private_key_pem));
+            }
+            options = options.with_tls(tls);
+        }
         let mut members = Vec::new();
         for url in urls {
-            let member = etcd_client::Client::connect([url], Some(options.clone())).await;
+            let member =
+                etcd_client::Client::connect([credentials::secured(url)], Some(options.clone())).await;
             members.push(member.map_err(|error| Fatal::Endpoints(format!("{url}: {error}")))?);
         }
         if members.is_empty() {

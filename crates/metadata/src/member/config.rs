@@ -80,9 +80,9 @@ impl Config {
     }
 
     pub(super) fn advertised(&self, address: SocketAddr) -> String {
-        match &self.advertise {
+        net::credentials::secured(&match &self.advertise {
             Some(host) => format!("http://{host}:{}", address.port()),
             None => format!("http://{address}"),
-        }
+        })
     }
 }

@@ -17,8 +17,7 @@ pub async fn reports(members: &BTreeMap<String, String>) -> Vec<Report> {
     let ask = |url: &String| {
         let url = format!("{}{REPORT_PATH}", url.trim_end_matches('/'));
         tokio::task::spawn_blocking(move || {
-            let request = ureq::get(url).config().proxy(None).timeout_global(Some(REPORT_TIMEOUT)).build();
-            serde_json::from_reader::<_, Report>(request.call().ok()?.into_body().into_reader()).ok()
+            serde_json::from_slice::<Report>(&net::call::get(&url, REPORT_TIMEOUT).ok()?).ok()
         })
     };
     let asked: Vec<_> = members.iter().map(|(name, url)| (name, ask(url))).collect();

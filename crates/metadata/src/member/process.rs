@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
+use net::credentials::{self, AUTHORITY, CERTIFICATE, PRIVATE_KEY, secured};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
@@ -48,11 +49,19 @@ pub fn spawn(binary: &Path, config: &Config, start: &Start) -> Result<Child, Err
     let mut command = Command::new(binary);
     command.args(FLAGS).arg("--data-dir").arg(config.etcd_dir()).args([
         format!("--name={}", config.name),
-        format!("--listen-client-urls=http://{}", config.listen),
-        format!("--listen-peer-urls=http://{}", config.peer_listen),
+        format!("--listen-client-urls={}", secured(&format!("http://{}", config.listen))),
+        format!("--listen-peer-urls={}", secured(&format!("http://{}", config.peer_listen))),
         format!("--advertise-client-urls={}", config.advertised(config.listen)),
         format!("--initial-advertise-peer-urls={}", config.advertised(config.peer_listen)),
     ]);
+    if let Some(credentials) = credentials::installed() {
+        for side in ["", "peer-"] {
+            command.arg(format!("--{side}client-cert-auth"));
+            for (flag, file) in [("trusted-ca", AUTHORITY), ("cert", CERTIFICATE), ("key", PRIVATE_KEY)] {
+                command.arg(format!("--{side}{flag}-file")).arg(credentials.dir().join(file));
+            }
+        }
+    }
     let initial = |state: &str, members: &[(String, String)]| {
         let members: Vec<_> = members.iter().map(|(name, url)| format!("{name}={url}")).collect();
         [format!("--initial-cluster-state={state}"), format!("--initial-cluster={}", members.join(","))]

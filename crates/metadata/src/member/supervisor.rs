@@ -202,7 +202,12 @@ async fn reads(local: &Endpoints) -> bool {
 }
 
 fn local_url(config: &Config) -> String {
-    format!("http://{}", config.listen)
+    // A certificate names the host and loopback, but no other address that the member may listen on.
+    match config.listen.ip() {
+        ip if ip.is_unspecified() => format!("http://127.0.0.1:{}", config.listen.port()),
+        ip if ip.is_loopback() => format!("http://{}", config.listen),
+        _ => config.advertised(config.listen),
+    }
 }
 
 /// Proves that no earlier etcd of this member is running. One that was just killed gets a moment to go.

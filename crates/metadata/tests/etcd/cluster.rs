@@ -106,7 +106,7 @@ impl Members {
     }
 
     async fn get(&self, member: usize, path: &str) -> String {
-        let request = ureq::get(format!("http://{}{path}", self.address(member, 1)));
+        let request = net::call::ureq::get(format!("http://{}{path}", self.address(member, 1)));
         let request = request.header("connection", "close").config().proxy(None).http_status_as_error(false);
         let call = move || request.build().call().ok()?.into_body().read_to_string().ok();
         tokio::task::spawn_blocking(call).await.unwrap().unwrap_or_default()

@@ -8,9 +8,7 @@ use std::time::Duration;
 use ledger::protocol::{self, Class, Hello, Read, Reply, Request};
 use ledger::{ClusterId, NodeName};
 use store::reconciler::Input;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -53,24 +51,30 @@ async fn converse(
     queue: mpsc::Receiver<Request>,
     inputs: &mpsc::UnboundedSender<Input>,
 ) -> io::Result<Infallible> {
-    let stream = timeout(SILENCE_MAX, TcpStream::connect(address)).await??;
-    stream.set_nodelay(true)?;
-    let (reader, writer) = stream.into_split();
+    let stream = timeout(SILENCE_MAX, net::call::stream(address)).await??;
+    let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
         ended = send(writer, queue) => ended,
         ended = receive(reader, inputs) => ended,
     }
 }
 
-async fn send(mut writer: OwnedWriteHalf, mut queue: mpsc::Receiver<Request>) -> io::Result<Infallible> {
+async fn send(
+    mut writer: impl AsyncWrite + Unpin,
+    mut queue: mpsc::Receiver<Request>,
+) -> io::Result<Infallible> {
     loop {
         let mut frame = Vec::new();
         protocol::encode(&queue.recv().await.ok_or(io::ErrorKind::BrokenPipe)?, &mut frame);
         writer.write_all(&frame).await?;
+        writer.flush().await?;
     }
 }
 
-async fn receive(mut reader: OwnedReadHalf, inputs: &mpsc::UnboundedSender<Input>) -> io::Result<Infallible> {
+async fn receive(
+    mut reader: impl AsyncRead + Unpin,
+    inputs: &mpsc::UnboundedSender<Input>,
+) -> io::Result<Infallible> {
     let mut buffer = Vec::new();
     loop {
         buffer.reserve(RECEIVE_BYTES);

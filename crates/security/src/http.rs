@@ -1,0 +1,56 @@
+//! What each HTTP request needs. A path that is not listed needs the right to administer the whole
+//! cluster, so a new route is closed until someone opens it here.
+
+use percent_encoding::percent_decode_str;
+
+use crate::rights::EVERYWHERE;
+use crate::{Right, Rights};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Need {
+    Nothing,
+    /// Any of these rights in this namespace.
+    Any(String, &'static [Right]),
+}
+
+impl Need {
+    pub fn is_met_by(&self, rights: &Rights) -> bool {
+        match self {
+            Self::Nothing => true,
+            Self::Any(namespace, any) => rights.allow(namespace, any),
+        }
+    }
+}
+
+pub fn need_of(only_reads: bool, path: &str) -> Need {
+    const USE: &[Right] = &[Right::Produce, Right::Consume, Right::Admin];
+    // Decoded as the router will, and only after splitting as it does.
+    let segments: Vec<_> =
+        path.split('/').skip(1).map(|part| percent_decode_str(part).decode_utf8_lossy()).collect();
+    let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
+    let within = |tenant, namespace, rights| Need::Any(format!("{tenant}/{namespace}"), rights);
+    match segments[..] {
+        // Load balancers carry no token, and learn only what a refused connection would tell them.
+        ["ready"] if only_reads => Need::Nothing,
+        ["" | "metrics" | "caught-up"] | ["console", ..] if only_reads => {
+            Need::Any(EVERYWHERE.into(), &[Right::Observe, Right::Admin])
+        }
+        // What a client with an https:// service URL asks instead of the binary lookups.
+        ["lookup", "v2", "topic", _, tenant, namespace, _]
+        | ["admin", "v2", "persistent", tenant, namespace, _, "partitions"]
+        | ["admin", "v2", "schemas", tenant, namespace, ..]
+            if only_reads =>
+        {
+            within(tenant, namespace, USE)
+        }
+        [
+            "admin",
+            "v2",
+            "namespaces" | "persistent" | "non-persistent" | "schemas",
+            tenant,
+            namespace,
+            ..,
+        ] => within(tenant, namespace, &[Right::Admin]),
+        _ => Need::Any(EVERYWHERE.into(), &[Right::Admin]),
+    }
+}

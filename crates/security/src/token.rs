@@ -1,0 +1,93 @@
+//! JSON Web Tokens, signed with Ed25519.
+//!
+//! Nodes hold only public keys, so no node can make a token. Several keys may be trusted at once, which
+//! is how one is replaced without a moment in which clients are refused.
+
+use std::collections::BTreeMap;
+
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use ledger::WallTime;
+use serde::{Deserialize, Serialize};
+
+use crate::Rights;
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    sub: String,
+    /// Seconds since 1970.
+    exp: u64,
+    #[serde(default)]
+    rights: Rights,
+}
+
+/// What a valid token says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pass {
+    pub subject: String,
+    pub rights: Rights,
+    pub expires: WallTime,
+    key: String,
+}
+
+/// None of these repeats the token, so all are safe to log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    #[error("this cluster needs a token; ask its operator for one from `ledgerline security token`")]
+    Missing,
+    #[error("the token is malformed, or not signed by a key that this cluster trusts")]
+    Forged,
+    #[error("the token has expired; get a new one")]
+    Expired,
+}
+
+/// Signs a token with the private key that nodes know as `key`.
+pub fn issue(
+    subject: &str,
+    rights: Rights,
+    expires: WallTime,
+    key: &str,
+    private_pem: &str,
+) -> jsonwebtoken::errors::Result<String> {
+    let header = Header { kid: Some(key.into()), ..Header::new(Algorithm::EdDSA) };
+    let claims = Claims { sub: subject.into(), exp: expires.0 / 1000, rights };
+    jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ed_pem(private_pem.as_bytes())?)
+}
+
+/// The public keys that are trusted, by name.
+#[derive(Default)]
+pub struct TokenKeys(BTreeMap<String, DecodingKey>);
+
+impl TokenKeys {
+    pub fn trust(&mut self, name: &str, public_pem: &[u8]) -> jsonwebtoken::errors::Result<()> {
+        self.0.insert(name.into(), DecodingKey::from_ed_pem(public_pem)?);
+        Ok(())
+    }
+
+    pub fn verify(&self, token: &[u8], now: WallTime) -> Result<Pass, TokenError> {
+        let token = std::str::from_utf8(token).map_err(|_| TokenError::Forged)?.trim();
+        if token.is_empty() {
+            return Err(TokenError::Missing);
+        }
+        let key = jsonwebtoken::decode_header(token)
+            .ok()
+            .and_then(|header| header.kid)
+            .ok_or(TokenError::Forged)?;
+        // The algorithm is ours to choose, never the token's.
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.validate_exp = false;
+        let decoded =
+            self.0.get(&key).and_then(|public| jsonwebtoken::decode(token, public, &validation).ok());
+        let Claims { sub, exp, rights } = decoded.ok_or(TokenError::Forged)?.claims;
+        let pass = Pass { subject: sub, rights, expires: WallTime(exp.saturating_mul(1000)), key };
+        self.recheck(&pass, now).map(|()| pass)
+    }
+
+    /// Whether a pass is still good: it may have expired, or its key been retired.
+    pub fn recheck(&self, pass: &Pass, now: WallTime) -> Result<(), TokenError> {
+        match self.0.contains_key(&pass.key) {
+            false => Err(TokenError::Forged),
+            true if pass.expires <= now => Err(TokenError::Expired),
+            true => Ok(()),
+        }
+    }
+}
