@@ -46,6 +46,7 @@ impl Java {
     pub fn new(cluster: &Cluster, class: &str) -> Self {
         let log = File::options().create(true).append(true).open(cluster.dir.join("java.log")).unwrap();
         let mut java = Command::new("java");
+        java.current_dir(&cluster.dir);
         java.args(JVM_OPTIONS).args(["-cp", &CLASS_PATH, "Main", &cluster.manifest.service_url, class]);
         let mut process = java.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let (sender, replies) = mpsc::channel();

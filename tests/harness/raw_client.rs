@@ -10,8 +10,12 @@ use pulsar_wire::{
 
 use super::PATIENCE;
 
+pub trait Stream: Read + Write {}
+
+impl<S: Read + Write> Stream for S {}
+
 pub struct RawClient {
-    socket: TcpStream,
+    socket: Box<dyn Stream>,
     input: Vec<u8>,
 }
 
@@ -20,7 +24,11 @@ impl RawClient {
     pub fn open(port: u16) -> Self {
         let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Self { socket, input: Vec::new() }
+        Self::over(socket)
+    }
+
+    pub fn over(stream: impl Stream + 'static) -> Self {
+        Self { socket: Box::new(stream), input: Vec::new() }
     }
 
     pub fn connect(port: u16) -> Self {
@@ -85,7 +93,11 @@ impl RawClient {
             match self.socket.read(&mut buffer) {
                 Ok(0) => return None,
                 Ok(size) => self.input.extend(&buffer[..size]),
-                Err(error) if error.kind() == ErrorKind::ConnectionReset => return None,
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::UnexpectedEof) =>
+                {
+                    return None;
+                }
                 Err(error) => panic!("the broker neither answered nor hung up: {error}"),
             }
         }

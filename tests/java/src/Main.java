@@ -2,6 +2,7 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.apache.pulsar.client.api.PulsarClient;
@@ -45,7 +46,13 @@ public final class Main {
 
     /** A stock client takes a minute to leave a frozen broker. These settings only make it less patient. */
     private static PulsarClient connect(String serviceUrl) throws PulsarClientException {
-        return PulsarClient.builder()
+        var builder = PulsarClient.builder();
+        if (serviceUrl.startsWith("pulsar+ssl:")) {
+            builder.tlsTrustCertsFilePath("authority.pem")
+                    .enableTlsHostnameVerification(true)
+                    .authentication("org.apache.pulsar.client.impl.auth.AuthenticationToken", "file://" + Path.of("token").toAbsolutePath());
+        }
+        return builder
                 .serviceUrl(serviceUrl)
                 .keepAliveInterval(2, TimeUnit.SECONDS)
                 .connectionTimeout(2, TimeUnit.SECONDS)

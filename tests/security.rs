@@ -1,0 +1,222 @@
+//! A secured cluster, tried from outside. It is a program of its own because credentials are installed
+//! for a whole process, and the harness needs them to ask the nodes whether they are ready.
+
+#[allow(dead_code, unused_imports, reason = "it serves the other tests too")]
+mod harness;
+
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock};
+
+use harness::{Cluster, Load, PATIENCE, RawClient, assert_mentions, eventually, ledgerline, succeed};
+use pulsar_wire::{Command, Connect, Lookup, PROTOCOL_VERSION, Producer, ServerError, Subscribe};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+static VAULT: LazyLock<PathBuf> = LazyLock::new(|| {
+    let vault = new_vault("vault");
+    net::credentials::install(&vault.join("hosts/127.0.0.1")).unwrap();
+    vault
+});
+
+fn new_vault(name: &str) -> PathBuf {
+    let vault = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let _ = fs::remove_dir_all(&vault);
+    security(&vault, "init");
+    vault
+}
+
+fn security(vault: &Path, command: &str) -> String {
+    succeed(ledgerline().arg("security").args(command.split(' ')).arg("--dir").arg(vault)).trim().to_owned()
+}
+
+fn token(vault: &Path, flags: &str) -> String {
+    security(vault, &format!("token --subject test {flags}"))
+}
+
+fn secured(shape: &str) -> Cluster {
+    Cluster::up(&format!("{shape} --credentials {}", VAULT.display()))
+}
+
+/// A connection that checks the node's certificate, and has none of its own.
+fn outsider(port: u16) -> StreamOwned<ClientConnection, TcpStream> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(VAULT.join("client/authority.pem")).unwrap()).unwrap();
+    let provider = rustls::crypto::CryptoProvider::get_default().unwrap().clone();
+    let config = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let config = Arc::new(config.with_root_certificates(roots).with_no_client_auth());
+    StreamOwned::new(ClientConnection::new(config, "127.0.0.1".try_into().unwrap()).unwrap(), plain(port))
+}
+
+fn plain(port: u16) -> TcpStream {
+    let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+/// All that comes back before the node hangs up, which it must.
+fn exchange(mut stream: impl Read + Write, request: &[u8]) -> String {
+    let mut reply = Vec::new();
+    if let Err(error) = stream.write_all(request).and_then(|()| stream.read_to_end(&mut reply)) {
+        assert_ne!(error.kind(), ErrorKind::WouldBlock, "the node did not hang up");
+    }
+    String::from_utf8_lossy(&reply).into_owned()
+}
+
+fn http_request(path: &str, token: &str) -> Vec<u8> {
+    format!("GET {path} HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer {token}\r\n\r\n")
+        .into()
+}
+
+fn http_status(port: u16, path: &str, token: &str) -> String {
+    exchange(outsider(port), &http_request(path, token)).split(' ').nth(1).unwrap_or("none").to_owned()
+}
+
+fn connect(port: u16, token: &str) -> (RawClient, Command) {
+    let mut client = RawClient::over(outsider(port));
+    let auth_data = Some(token.to_owned().into());
+    let reply = client.ask(Connect { protocol_version: PROTOCOL_VERSION, auth_data, ..Default::default() });
+    (client, reply)
+}
+
+#[track_caller]
+fn assert_error(reply: &Command, expected: ServerError) {
+    assert!(matches!(reply, Command::Error(error) if error.error() == expected), "{reply:?}");
+}
+
+#[test]
+fn the_java_client_works_over_tls_through_a_broker_kill_and_a_lost_disk() {
+    let mut cluster = secured("--meta 3 --storage 3 --brokers 2");
+    let token = token(&VAULT, "--allow public/default=produce,consume");
+    fs::write(cluster.dir.join("token"), &token).unwrap();
+    fs::copy(VAULT.join("client/authority.pem"), cluster.dir.join("authority.pem")).unwrap();
+    let mut load = Load::start(&cluster);
+    cluster.kill("broker-0");
+    load.advance();
+    cluster.start("broker-0");
+    cluster.kill("storage-0");
+    cluster.wipe("storage-0");
+    cluster.start("storage-0");
+    let caught_up = cluster.node("storage-0").ready_url.replace("ready", "caught-up");
+    eventually("the emptied node has refilled itself", || net::call::get(&caught_up, PATIENCE).is_ok());
+    load.finish(&mut cluster);
+
+    let signature = token.rsplit('.').next().unwrap();
+    for node in &cluster.manifest.nodes {
+        let said = cluster.log(&node.name) + &node.command.join(" ");
+        assert!(!said.contains(signature) && !said.contains("PRIVATE KEY"), "{} shows a secret", node.name);
+    }
+}
+
+#[test]
+fn no_port_serves_a_missing_expired_forged_or_misplaced_token() {
+    let cluster = secured("--meta 1 --storage 3 --brokers 1");
+    let everything = "--allow *=produce,consume,admin";
+    let (expired, forged) =
+        (token(&VAULT, &format!("{everything} --valid-for 0s")), token(&new_vault("rival"), everything));
+    let misplaced = token(&VAULT, "--allow other/place=produce,consume,admin");
+    let good = token(&VAULT, everything);
+
+    for node in &cluster.manifest.nodes {
+        for &port in &node.ports {
+            let in_the_clear = exchange(plain(port), &http_request("/metrics", &good));
+            assert!(!in_the_clear.contains("200 OK"), "{}:{port} answers without TLS", node.name);
+            if node.ready_url.contains(&format!(":{port}/")) {
+                let statuses = ["", &expired, &forged, &misplaced, &good]
+                    .map(|token| http_status(port, "/metrics", token));
+                assert_eq!(statuses, ["401", "401", "401", "403", "200"], "{}", node.name);
+                assert_eq!(http_status(port, "/ready", ""), "200");
+            } else if !node.name.starts_with("broker") {
+                // No token at all opens etcd or a storage port: the handshake itself fails.
+                let mut stream = outsider(port);
+                let outcome =
+                    stream.write_all(&http_request("/version", &good)).and_then(|()| stream.read(&mut [0]));
+                assert!(
+                    outcome.is_err() && stream.conn.process_new_packets().is_err(),
+                    "{}:{port}",
+                    node.name
+                );
+            }
+        }
+    }
+
+    let port = cluster.node("broker-0").ports[0];
+    for token in ["", &expired, &forged] {
+        let (mut client, reply) = connect(port, token);
+        assert_error(&reply, ServerError::Authentication);
+        assert_eq!(client.next(), None);
+    }
+    assert_error(&RawClient::over(outsider(port)).ask(Lookup::default()), ServerError::Authentication);
+    let (mut client, _) = connect(port, &misplaced);
+    assert_error(
+        &client.ask(Producer { topic: "t".into(), ..Default::default() }),
+        ServerError::Authorization,
+    );
+    assert_error(
+        &client.ask(Subscribe { topic: "t".into(), ..Default::default() }),
+        ServerError::Authorization,
+    );
+    let (mut client, _) = connect(port, &good);
+    client.attach_producer("t");
+    client.publish(0);
+
+    let (mut short_lived, _) = connect(port, &token(&VAULT, &format!("{everything} --valid-for 3s")));
+    while short_lived.next().is_some() {}
+}
+
+#[test]
+fn strangers_are_turned_out_and_keep_nobody_else_out() {
+    let cluster = secured("--meta 1 --storage 3 --brokers 1");
+    let broker = cluster.node("broker-0").ports;
+    let ports = [broker[0], broker[1], cluster.node("storage-0").ports[0]];
+    let good = token(&VAULT, "--allow *=produce,observe");
+    for port in ports {
+        let silent: Vec<_> = (0..600).map(|_| plain(port)).collect();
+        let (mut client, _) = connect(broker[0], &good);
+        let last = client.attach_producer(&format!("crowd-{port}"));
+        client.publish((last + 1) as u64);
+        assert_eq!(http_status(broker[1], "/metrics", &good), "200");
+        silent.into_iter().for_each(|socket| assert_eq!(exchange(socket, b""), ""));
+    }
+    // A frame of 4 MiB is lawful, but not from a stranger.
+    let long_frame = [&[0, 0x40, 0, 0][..], &[0; 100_000]].concat();
+    assert_eq!(exchange(outsider(broker[0]), &long_frame), "");
+}
+
+#[test]
+fn a_rotated_key_is_trusted_at_once_and_a_retired_one_ends_its_connections() {
+    // Its own copy of the vault, since the other tests' tokens must stay good.
+    let vault = VAULT.with_file_name("rotating");
+    let _ = fs::remove_dir_all(&vault);
+    succeed(std::process::Command::new("cp").arg("-r").arg(&*VAULT).arg(&vault));
+    let cluster = Cluster::up(&format!("--meta 1 --storage 3 --brokers 1 --credentials {}", vault.display()));
+    let port = cluster.node("broker-0").ports[0];
+    let is_taken = |token: &str| matches!(connect(port, token).1, Command::Connected(_));
+
+    let old = token(&vault, "--allow *=produce");
+    let (mut old_client, _) = connect(port, &old);
+    security(&vault, "rotate-key");
+    let new = token(&vault, "--allow *=produce");
+    eventually("the new key is trusted", || is_taken(&new));
+    assert!(is_taken(&old));
+
+    security(&vault, "retire-keys");
+    assert_error(&old_client.next().unwrap(), ServerError::Authentication);
+    assert!(is_taken(&new) && !is_taken(&old));
+}
+
+#[test]
+fn a_node_refuses_an_open_address_without_credentials() {
+    let cluster = Cluster::init("--meta 1 --storage 3 --brokers 1");
+    for node in ["meta-0", "storage-0", "broker-0"] {
+        for flag in ["--listen", "--http"] {
+            assert_mentions(
+                &cluster.refusal_of(node, &[flag, "0.0.0.0:1"]),
+                &["--credentials", "--insecure"],
+            );
+        }
+    }
+}
