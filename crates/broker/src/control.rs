@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::event_loop::EventLoop;
 use crate::handle::LaneHandle;
+use crate::operator::Desk;
 use crate::pace::Pace;
 use crate::ports::{Outside, Peer};
 use crate::shutdown::{self, Signals};
@@ -34,11 +35,13 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let overview = Arc::new(Overview::new(config.name.clone()));
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
-    tokio::spawn(net::status::serve(http, net::status::router(overview.clone())));
+    let desk = Arc::new(Desk::new(overview.clone()));
+    let routes = net::status::router(overview.clone()).merge(admin::router(desk.clone()));
+    tokio::spawn(net::status::serve(http, routes));
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, membership) = tokio::select! {
-        started = start(config, http_port, &overview, failures) => started?,
+        started = start(config, http_port, &overview, &desk, failures) => started?,
         () = signals.next() => return Ok(()),
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads, "the broker has joined");
@@ -64,6 +67,7 @@ async fn start(
     config: &Config,
     http_port: u16,
     overview: &Arc<Overview>,
+    desk: &Desk,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Membership), Error> {
     let client = config.etcd.connect(None).await?;
@@ -86,6 +90,7 @@ async fn start(
     for lane in lanes {
         lane.spawn(config, me.clone(), client.settings(), membership.clone(), failures.clone())?;
     }
+    desk.open(client.clone(), handles.clone());
     overview.started(me.incarnation, client.settings(), handles.clone());
 
     let overview = Arc::clone(overview);

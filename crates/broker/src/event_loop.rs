@@ -208,6 +208,7 @@ impl EventLoop {
         if self.lane.accepts_publishes() {
             self.throttle.release_some(network);
         }
+        self.lane.admin_outcomes().for_each(|(id, outcome)| self.outside.lane.answer(id, outcome));
         self.outside.stats.turns += 1;
         if self.now.time >= self.report_due {
             self.report_due = self.now.time + REPORT_INTERVAL;

@@ -1,14 +1,19 @@
 //! How the control thread reaches a lane, and learns how it is doing, without ever waiting for its loop.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use net::Waker;
+use shard::admin::{Outcome, Request, RequestId};
 use shard::{Input, LaneStats};
+use tokio::sync::oneshot;
 
 /// A lane that lets this much pile up is beyond recovery, and the process ends.
 const INBOX_BATCHES: usize = 1 << 16;
+
+const ASKERS_MAX: usize = 4096;
 
 pub const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,13 +40,14 @@ struct Shared {
     inbox: SyncSender<Vec<Input>>,
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
+    askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
 }
 
 impl LaneHandle {
     pub fn new(waker: Arc<Waker>) -> (Self, Receiver<Vec<Input>>) {
         let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
         let report = Mutex::new((Instant::now(), Report::default()));
-        (Self(Arc::new(Shared { inbox, waker, report })), receiver)
+        (Self(Arc::new(Shared { inbox, waker, report, askers: Mutex::default() })), receiver)
     }
 
     pub fn send(&self, inputs: Vec<Input>) {
@@ -51,6 +57,21 @@ impl LaneHandle {
             // The lane has ended, and has told the control thread why.
             Err(TrySendError::Disconnected(_)) => {}
         }
+    }
+
+    /// Passes on an operator's request, unless too many are unanswered: then `asker` is dropped.
+    pub fn ask(&self, id: RequestId, request: Request, asker: oneshot::Sender<Outcome>) {
+        let mut askers = self.0.askers.lock().expect("a panic ends the process");
+        if askers.len() < ASKERS_MAX {
+            askers.insert(id, asker);
+            self.send(vec![Input::Admin(id, request)]);
+        }
+    }
+
+    pub fn answer(&self, id: RequestId, outcome: Outcome) {
+        let asker = self.0.askers.lock().expect("a panic ends the process").remove(&id);
+        // The HTTP client may have given up.
+        asker.and_then(|asker| asker.send(outcome).ok());
     }
 
     pub fn publish(&self, report: Report) {

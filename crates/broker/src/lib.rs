@@ -10,6 +10,7 @@ mod error;
 mod event_loop;
 mod handle;
 mod metrics;
+mod operator;
 mod pace;
 mod ports;
 mod shutdown;

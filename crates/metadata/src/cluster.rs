@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::meta::Retention;
-use ledger::{ClusterSettings, NodeName, Revision, StorageRecord, StorageState};
+use ledger::{BrokerRecord, ClusterSettings, NodeName, Revision, StorageRecord, StorageState};
 
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{Error, key};
@@ -66,6 +66,12 @@ async fn update_storage(
 pub async fn storage_nodes(store: &impl Store) -> Result<BTreeMap<NodeName, StorageRecord>, Error> {
     let items = store.list(key::STORAGE.into()).await?;
     items.iter().map(|item| Ok((item.key[key::STORAGE.len()..].into(), item.decode()?))).collect()
+}
+
+/// The brokers that are running.
+pub async fn brokers(store: &impl Store) -> Result<BTreeMap<NodeName, BrokerRecord>, Error> {
+    let items = store.list(key::BROKERS.into()).await?;
+    items.iter().map(|item| Ok((item.key[key::BROKERS.len()..].into(), item.decode()?))).collect()
 }
 
 /// The storage nodes that are running.

@@ -1,5 +1,6 @@
 //! What a broker decides: ownership, topics, deduplication, subscriptions and dispatch, without I/O.
 
+pub mod admin;
 mod lane;
 pub mod port;
 pub mod topics;

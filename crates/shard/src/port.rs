@@ -4,6 +4,8 @@ use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request};
 use pulsar_wire::{Body, Command, Frame};
 
+use crate::admin;
+
 /// A client's connection. A driver never uses an id twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
@@ -25,6 +27,8 @@ pub enum Input {
     LinkClosed(LinkId),
     Meta(MetaId, MetaReply),
     Change(Change),
+    /// For the lane that would serve the topic's shard. It is answered in [`Lane::admin_outcomes`](crate::Lane::admin_outcomes).
+    Admin(admin::RequestId, admin::Request),
 }
 
 /// The way to the clients. Anything sent to a closed connection is dropped.

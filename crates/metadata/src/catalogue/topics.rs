@@ -84,7 +84,7 @@ pub async fn partitions(store: &impl Store, topic: &str, may_create: bool) -> Re
 }
 
 /// Checks that clients may attach to a topic, and lists it if it is new. Returns the policies in force.
-pub(super) async fn admit(store: &impl Store, admission: &Admission) -> Result<Policies, Failure> {
+pub async fn admit(store: &impl Store, admission: &Admission) -> Result<Policies, Failure> {
     let Admission { topic, may_create, .. } = admission;
     if let Some((parent, index)) = partition_of(topic)
         && let Standing { partitions: Some(count), policies, .. } = Standing::of(store, parent).await?

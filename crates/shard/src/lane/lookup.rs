@@ -70,7 +70,7 @@ impl Lane {
         clients.send(lookup.client, &answer, None);
     }
 
-    fn destination(&self, shard: ShardId) -> Option<(LookupOutcome, &Member)> {
+    pub(super) fn destination(&self, shard: ShardId) -> Option<(LookupOutcome, &Member)> {
         let directory = &self.directory;
         let me = directory.member(directory.me());
         if self.holding(shard).is_some_and(|holding| holding.epoch().is_some()) {

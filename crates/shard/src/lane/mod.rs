@@ -4,6 +4,7 @@
 //! only mark shards as touched; [`Lane::flush`] then does each shard's work once and sends each storage
 //! node one frame, which is where the cost of a message gets shared across topics.
 
+mod admin;
 mod attach;
 mod balancer;
 mod catalogue;
@@ -123,6 +124,7 @@ impl Lane {
             Input::Storage(link, reply) => self.on_storage(link, reply, out),
             Input::LinkClosed(link) => self.links.closed(link, &mut self.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
+            Input::Admin(id, request) => self.administer(id, request, out),
             Input::Change(change) => self.on_change(change, out),
         }
     }

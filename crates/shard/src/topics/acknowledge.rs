@@ -3,10 +3,11 @@
 use ledger::log::Log;
 use pulsar_wire::{
     Ack, AckResponse, AckType, ConsumerStatsResponse, GetLastMessageIdResponse, MessageId, Redeliver,
-    ServerError, SubType,
+    ServerError,
 };
 
 use super::consumers::{NOT_ATTACHED, not_attached};
+use super::report::kind_name;
 use super::turns::Step;
 use super::{Context, Route, Serial, Topics};
 use crate::port::{ClientId, Clients};
@@ -144,13 +145,14 @@ impl Topics {
         let mut response = ConsumerStatsResponse { request_id, ..ConsumerStatsResponse::default() };
         if let Some(&key) = self.consumers.get(&route) {
             let (subscription, chain) = self.table.subscription(key);
-            response.unacked_messages = subscription.unacked_by(route);
+            let consumer = subscription
+                .consumers
+                .iter()
+                .find(|consumer| consumer.route == route)
+                .expect("a routed consumer is attached");
+            response.unacked_messages = subscription.unacked_by(consumer);
             response.backlog = subscription.cursor.unacked_before(chain.end());
-            response.sub_type = match subscription.kind {
-                SubType::KeyShared => "Key_Shared".into(),
-                kind => format!("{kind:?}"),
-            };
-            let consumer = subscription.consumer(route);
+            response.sub_type = kind_name(subscription.kind).into();
             response.consumer_name = consumer.name.to_string();
             response.available_permits = consumer.permits.total().max(0).cast_unsigned();
             response.blocked_on_unacked = consumer.unacked >= cx.shared.tuning.unacked_entries_max;

@@ -27,6 +27,7 @@ pub struct Agenda {
     sweep_at: Time,
     retry_held_at: Time,
     housekeeping_at: Time,
+    kept_house_at: Time,
 }
 
 impl Agenda {
@@ -38,6 +39,7 @@ impl Agenda {
             sweep_at: Time::NEVER,
             retry_held_at: Time::NEVER,
             housekeeping_at,
+            kept_house_at: housekeeping_at,
         }
     }
 
@@ -79,7 +81,8 @@ impl Topics {
         if now >= self.agenda.housekeeping_at {
             self.agenda.housekeeping_at =
                 now + Duration::from_millis(cx.shared.tuning.retention_interval_millis.max(1));
-            self.keep_house(cx);
+            let elapsed = now - std::mem::replace(&mut self.agenda.kept_house_at, now);
+            self.keep_house(elapsed, cx);
         }
         if now >= self.agenda.retry_held_at {
             self.agenda.retry_held_at = Time::NEVER;
@@ -120,6 +123,7 @@ impl Topics {
             has_expired_any: false,
         };
         let mut found = Vec::new();
+        let before = (round.cx.shared.stats.delivered_messages, round.cx.shared.stats.delivered_bytes);
         let mut wanted = chain.end();
         for subscription in &mut topic.subscriptions {
             if subscription.search.is_some() {
@@ -137,6 +141,8 @@ impl Topics {
             self.writer.touch(topic, cx.now);
         }
         self.load += deliveries;
+        topic.meter.totals.messages_out += cx.shared.stats.delivered_messages - before.0;
+        topic.meter.totals.bytes_out += cx.shared.stats.delivered_bytes - before.1;
         self.agenda.set_alarm(topic, alarm);
 
         trim_tail(topic, wanted, cx.shared);

@@ -8,11 +8,12 @@ use pulsar_wire::{
 
 use super::chain::{Chain, Offset};
 use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
-use super::seek::Search;
+use super::seek::{Asker, Search};
 use super::state::Record;
 use super::subscription::{Consumer, Subscription, are_valid, sticky_ranges};
 use super::turns::Step;
 use super::{Attachment, Context, Route, Serial, SubscriptionKey, Topics};
+use crate::admin::Outcome;
 use crate::port::{ClientId, Clients};
 
 impl Topics {
@@ -151,6 +152,13 @@ impl Topics {
         self.writer.when_durable(Step::Reply(route.client, Success { request_id }.into()));
     }
 
+    /// A reader's subscription goes with its last consumer, unless it is being kept.
+    pub(super) fn evict_consumers(&mut self, key: SubscriptionKey, cx: &mut Context<impl Log, impl Clients>) {
+        for route in self.table.subscription(key).0.routes().collect::<Vec<_>>() {
+            self.evict(route.client, Attachment::Consumer(route.id), cx);
+        }
+    }
+
     /// Removes a subscription that has no consumers, if it is still there.
     pub(super) fn remove_subscription(
         &mut self,
@@ -159,8 +167,12 @@ impl Topics {
     ) {
         let Some(mut subscription) = self.table[key.ledger].remove_subscription(key.id) else { return };
         subscription.fetcher.cancel(&mut self.reads, cx);
-        if let Some((client, request_id)) = subscription.search.and_then(|search| search.asker) {
-            cx.clients.send(client, &not_attached(request_id), None);
+        match subscription.search.and_then(|search| search.asker) {
+            Some(Asker::Client(client, request_id)) => {
+                cx.clients.send(client, &not_attached(request_id), None)
+            }
+            Some(Asker::Operator(id)) => cx.shared.outcomes.push((id, Outcome::NoSubscription)),
+            None => {}
         }
         if subscription.durable {
             self.writer.record(key.ledger, &Record::Unsubscribed(key.id), cx.now);

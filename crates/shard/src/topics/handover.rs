@@ -4,6 +4,7 @@ use pulsar_wire::{AckResponse, CloseConsumer, CloseProducer, Command, NO_REQUEST
 
 use super::turns::Step;
 use super::{Attachment, Shared, Topics};
+use crate::admin::Outcome;
 use crate::port::{ClientId, Clients};
 
 const MOVED: &str = "the topic has moved to another broker; try again";
@@ -30,9 +31,8 @@ impl Topics {
             topic.tail.clear(&mut shared.stats.tail_cache_bytes);
             for subscription in &mut topic.subscriptions {
                 subscription.fetcher.release(&mut shared.stats.read_bytes);
-                if let Some((client, request_id)) = subscription.search.take().and_then(|search| search.asker)
-                {
-                    clients.send(client, &moved(request_id), None);
+                if let Some(asker) = subscription.search.take().and_then(|search| search.asker) {
+                    give_up(asker.success(), None, clients, shared);
                 }
                 // Given a hint, the Java client reconnects so fast that a reader can lose a queued message.
                 let hint = next_url.filter(|_| subscription.durable);
@@ -45,7 +45,7 @@ impl Topics {
                 }
             }
         }
-        shared.stats.topics -= self.table.len();
+        shared.stats.topics -= self.table.live();
         shared.stats.producers -= self.producers.len();
         shared.stats.consumers -= self.consumers.len();
     }
@@ -63,6 +63,8 @@ fn give_up(step: Step, next_url: Option<&str>, clients: &mut impl Clients, share
         Step::ProducerAttached { route, request_id, .. }
         | Step::ConsumerAttached { route, request_id, .. }
         | Step::LastMessageId { route, request_id } => (route.client, moved(request_id)),
+        Step::Outcome(id, Outcome::Done) => return shared.outcomes.push((id, Outcome::Interrupted)),
+        Step::Outcome(id, _) => return shared.outcomes.push((id, Outcome::NotNow)),
         Step::Dismiss(client, attachment) => return dismiss(client, attachment, next_url, clients, shared),
         _ => return,
     };

@@ -12,7 +12,7 @@ use ledger::{GenerationId, LedgerId, WallTime};
 use super::chain::{Link, Offset, Start};
 use super::producers::GENERATED;
 use super::state::Record;
-use super::topic::Topic;
+use super::topic::{Life, Topic};
 use super::turns::Step;
 use super::{Context, SubscriptionKey, Topics};
 use crate::port::Clients;
@@ -22,11 +22,16 @@ const CROWDED_NAMES: usize = 10_000;
 const CROWDED_MEMORY: Duration = Duration::from_secs(300);
 
 impl Topics {
-    pub(super) fn keep_house(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+    pub(super) fn keep_house(&mut self, elapsed: Duration, cx: &mut Context<impl Log, impl Clients>) {
         self.turns.shrink();
         let mut wants_roll = false;
         for ledger in self.table.ledgers() {
             self.table[ledger].shrink();
+            if self.table[ledger].life != Life::Live {
+                wants_roll |= self.clear_away(ledger, cx);
+                continue;
+            }
+            self.table[ledger].meter.sample(elapsed);
             self.drop_lost_readers(ledger, cx);
             self.forget_producers(ledger, cx);
             let retention = cx.shared.retention.get(self.table[ledger].name.namespace()).copied();
@@ -40,6 +45,15 @@ impl Topics {
             probe::reached("retention: asks for a roll");
             cx.log.request_roll();
         }
+    }
+
+    /// Trims a deleted topic's chain until nothing is left. Returns whether that takes a roll.
+    fn clear_away(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) -> bool {
+        let topic = &self.table[ledger];
+        if topic.life == Life::Deleted && topic.chain.links().is_empty() {
+            self.table.free(ledger);
+        }
+        self.apply_retention(ledger, Retention { age_seconds: Some(0), ..Retention::default() }, cx)
     }
 
     fn drop_lost_readers(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {

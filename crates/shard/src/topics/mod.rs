@@ -14,9 +14,11 @@ mod consumers;
 mod deduplication;
 mod handover;
 mod housekeeping;
+mod operator;
 mod producers;
 mod publish;
 mod reads;
+mod report;
 mod rivals;
 mod seek;
 mod shared;
@@ -44,7 +46,7 @@ pub use self::shared::{Attachment, Context, Shared, TopicStats, TopicTuning};
 use self::state::Writer;
 use self::subscription::SubscriptionId;
 use self::takeover::Phase;
-use self::topic::Table;
+use self::topic::{Life, Table};
 use self::turns::{Step, Turns};
 use crate::port::{ClientId, Clients};
 
@@ -196,6 +198,8 @@ impl Topics {
                 Step::LastMessageId { route, request_id } => self.last_message_id(route, request_id, cx),
                 Step::Redeliver { route, serial, request } => self.redeliver(route, serial, &request),
                 Step::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),
+                Step::Outcome(id, outcome) => cx.shared.outcomes.push((id, outcome)),
+                Step::Deleted(ledger) => self.table[ledger].life = Life::Deleted,
                 Step::Wake(ledger) => self.agenda.wake(&mut self.table[ledger]),
             }
         }

@@ -85,6 +85,8 @@ impl Topics {
         let topic = &mut self.table[publish.ledger];
         let offset = topic.chain.push(position, body.bytes.len(), cx.now.wall);
         topic.last_batch_size = summary.batch_size;
+        topic.meter.totals.messages_in += u64::from(summary.messages());
+        topic.meter.totals.bytes_in += body.bytes.len() as u64;
         topic.names.store(publish.name, publish.stamp, &body);
         topic.tail.push(offset, Stored { body, summary }, &mut stats.tail_cache_bytes);
         self.writer.touch(topic, cx.now);

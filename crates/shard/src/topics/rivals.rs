@@ -36,6 +36,13 @@ impl Request {
         }
     }
 
+    pub fn topic(&self) -> &str {
+        match self {
+            Self::Producer(request, _) => &request.topic,
+            Self::Consumer(request) => &request.topic,
+        }
+    }
+
     pub fn attachment(&self) -> Attachment {
         match self {
             Self::Producer(request, _) => Attachment::Producer(request.producer_id),
@@ -250,7 +257,7 @@ impl Topics {
         cx: &mut Context<impl Log, impl Clients>,
     ) -> LedgerId {
         self.table.find(&name).unwrap_or_else(|| {
-            let ledger = self.table.add(name.clone());
+            let ledger = self.table.create(name.clone());
             self.writer.record(ledger, &Record::Created(name), cx.now);
             cx.shared.stats.topics += 1;
             ledger

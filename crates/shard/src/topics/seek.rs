@@ -16,23 +16,40 @@ use super::consumers::not_attached;
 use super::state::Record;
 use super::subscription::{Round, Subscription};
 use super::turns::Step;
-use super::{Attachment, Context, Route, SubscriptionKey, Topics};
+use super::{Context, Route, SubscriptionKey, Topics};
+use crate::admin::{Outcome, RequestId};
 use crate::port::{ClientId, Clients};
 
 /// How long a reader's cursor waits for it after a seek. Clients back off for at most a minute.
 const READER_GRACE: Duration = Duration::from_secs(120);
+
+/// Who waits for a seek.
+#[derive(Clone, Copy, Debug)]
+pub enum Asker {
+    Client(ClientId, u64),
+    Operator(RequestId),
+}
+
+impl Asker {
+    pub fn success(self) -> Step {
+        match self {
+            Self::Client(client, request_id) => Step::Reply(client, Success { request_id }.into()),
+            Self::Operator(id) => Step::Outcome(id, Outcome::Done),
+        }
+    }
+}
 
 /// A binary search for the first entry that was published at or after a time.
 #[derive(Debug)]
 pub struct Search {
     time: WallTime,
     candidates: Range<Offset>,
-    /// The connection and request to answer. A reader that starts in the past has none.
-    pub asker: Option<(ClientId, u64)>,
+    /// A reader that starts in the past has none.
+    pub asker: Option<Asker>,
 }
 
 impl Search {
-    pub fn new(time: WallTime, chain: &Chain, asker: Option<(ClientId, u64)>) -> Box<Self> {
+    pub fn new(time: WallTime, chain: &Chain, asker: Option<Asker>) -> Box<Self> {
         Box::new(Self { time, candidates: chain.start().offset..chain.end(), asker })
     }
 }
@@ -81,11 +98,11 @@ impl Topics {
                     Err(next) => (next, [].as_slice()),
                 };
                 subscription.search = None;
-                self.move_cursor(key, offset, unacked, (client, request.request_id), cx);
+                self.move_cursor(key, offset, unacked, Asker::Client(client, request.request_id), cx);
             }
             (None, Some(time)) => {
                 subscription.search =
-                    Some(Search::new(WallTime(time), chain, Some((client, request.request_id))));
+                    Some(Search::new(WallTime(time), chain, Some(Asker::Client(client, request.request_id))));
                 self.agenda.wake(&mut self.table[key.ledger]);
             }
             _ => refuse(ServerError::NotAllowed, "a seek needs a message id or a publish time"),
@@ -109,19 +126,17 @@ impl Topics {
     }
 
     /// `unacked`, unless it is empty, names the messages of the first batch that are wanted.
-    fn move_cursor(
+    pub(super) fn move_cursor(
         &mut self,
         key: SubscriptionKey,
         offset: Offset,
         unacked: &[i64],
-        (client, request_id): (ClientId, u64),
+        asker: Asker,
         cx: &mut Context<impl Log, impl Clients>,
     ) {
         let subscription = self.table.subscription(key).0;
         subscription.kept_until = cx.now.time + READER_GRACE;
-        for route in subscription.routes().collect::<Vec<_>>() {
-            self.evict(route.client, Attachment::Consumer(route.id), cx);
-        }
+        self.evict_consumers(key, cx);
         let subscription = self.table.subscription(key).0;
         subscription.reset(offset);
         if !unacked.is_empty() {
@@ -131,6 +146,6 @@ impl Topics {
             self.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
             self.writer.touch(&mut self.table[key.ledger], cx.now);
         }
-        self.writer.when_durable(Step::Reply(client, Success { request_id }.into()));
+        self.writer.when_durable(asker.success());
     }
 }

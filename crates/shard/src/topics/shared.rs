@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::backlog_pace::BacklogPace;
+use crate::admin::{Outcome, RequestId};
 use crate::port::{ClientId, Clients};
 
 /// Everything that one call on a shard's topics may touch.
@@ -111,6 +112,8 @@ pub struct Shared {
     pub detached: Vec<(ClientId, Attachment)>,
     /// Connections that the lane must close, because their clients cannot be told in any other way.
     pub hang_up: Vec<ClientId>,
+    /// The answers to an operator's requests.
+    pub outcomes: Vec<(RequestId, Outcome)>,
     pub(super) tuning: TopicTuning,
     /// How many the cluster has.
     pub(super) shards: u32,
@@ -133,6 +136,7 @@ impl Shared {
             shards,
             detached: Vec::new(),
             hang_up: Vec::new(),
+            outcomes: Vec::new(),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),

@@ -109,7 +109,7 @@ impl Topics {
     }
 
     fn start_replay(&mut self, table: Table, writer: Writer, cx: &mut Context<impl Log, impl Clients>) {
-        cx.shared.stats.topics += table.len();
+        cx.shared.stats.topics += table.live();
         (self.table, self.writer, self.phase) = (table, writer, Phase::Replaying);
         for ledger in self.table.ledgers() {
             self.replay_from(ledger, self.table[ledger].checkpoint, cx);

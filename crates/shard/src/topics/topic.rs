@@ -8,14 +8,28 @@ use rustc_hash::FxHashMap;
 
 use super::chain::{Chain, Offset};
 use super::deduplication::Names;
+use super::report::Meter;
 use super::subscription::{Subscription, SubscriptionId};
 use super::window::Window;
 use super::{Route, SubscriptionKey};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Life {
+    Live,
+    /// Deleted, but some of its entries may not be confirmed yet.
+    Dying,
+    /// All that is left is a chain to trim.
+    Deleted,
+    /// Its ledger id can go to a new topic, which carries on from the same offset.
+    Free,
+}
 
 #[derive(Debug)]
 pub struct Topic {
     pub ledger: LedgerId,
     pub name: TopicName,
+    pub life: Life,
+    pub meter: Meter,
     /// Confirmed entries only.
     pub chain: Chain,
     /// The batch size of the last entry, which the last message id needs.
@@ -60,6 +74,13 @@ impl Topic {
         Some(&mut self.subscriptions[index])
     }
 
+    pub fn subscription_keys(&self) -> Vec<SubscriptionKey> {
+        self.subscriptions
+            .iter()
+            .map(|subscription| SubscriptionKey { ledger: self.ledger, id: subscription.id })
+            .collect()
+    }
+
     pub fn subscription_named(&self, name: &str) -> Option<&Subscription> {
         self.subscriptions.iter().find(|subscription| subscription.name == name)
     }
@@ -85,11 +106,13 @@ pub fn reserve_sparingly<T>(list: &mut Vec<T>) {
     }
 }
 
-/// Ledger ids count from 1 in the order in which the topics were created.
+/// Ledger ids count from 1, without gaps.
 #[derive(Debug, Default)]
 pub struct Table {
     topics: Vec<Topic>,
+    /// The live ones.
     by_name: FxHashMap<TopicName, LedgerId>,
+    free: Vec<LedgerId>,
 }
 
 impl Table {
@@ -103,6 +126,10 @@ impl Table {
 
     pub fn len(&self) -> usize {
         self.topics.len()
+    }
+
+    pub fn live(&self) -> usize {
+        self.by_name.len()
     }
 
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> + use<> {
@@ -120,12 +147,47 @@ impl Table {
         (&mut subscriptions[index.expect("nothing refers to a removed subscription")], chain)
     }
 
-    pub fn add(&mut self, name: TopicName) -> LedgerId {
-        let ledger = LedgerId(self.topics.len() as u32 + 1);
+    /// Adds a topic, under a deleted one's ledger id if one is free.
+    pub fn create(&mut self, name: TopicName) -> LedgerId {
+        let Some(ledger) = self.free.pop() else { return self.add(name) };
+        self.reuse(ledger, name);
+        ledger
+    }
+
+    pub fn reuse(&mut self, ledger: LedgerId, name: TopicName) {
         self.by_name.insert(name.clone(), ledger);
+        let topic = &mut self[ledger];
+        (topic.name, topic.life, topic.meter) = (name, Life::Live, Meter::default());
+    }
+
+    /// Deletes a topic that has no subscriptions and no producers.
+    pub fn delete(&mut self, ledger: LedgerId) {
+        let name = self[ledger].name.clone();
+        self.by_name.remove(&name);
+        let topic = &mut self[ledger];
+        (topic.life, topic.names, topic.exclusive_epoch) = (Life::Dying, Names::default(), None);
+    }
+
+    pub fn free(&mut self, ledger: LedgerId) {
+        self[ledger].life = Life::Free;
+        self.free.push(ledger);
+    }
+
+    pub fn add(&mut self, name: TopicName) -> LedgerId {
+        let ledger = self.add_vacant();
+        self.reuse(ledger, name);
+        ledger
+    }
+
+    /// Adds the place of a deleted topic.
+    pub fn add_vacant(&mut self) -> LedgerId {
+        let ledger = LedgerId(self.topics.len() as u32 + 1);
+        let name = TopicName::parse("deleted").expect("the name is well formed");
         self.topics.push(Topic {
             ledger,
             name,
+            life: Life::Deleted,
+            meter: Meter::default(),
             chain: Chain::default(),
             last_batch_size: None,
             tail: Window::default(),

@@ -13,6 +13,7 @@ use pulsar_wire::{Command, ErrorResponse, Redeliver};
 use super::chain::Offset;
 use super::publish::Publish;
 use super::{Attachment, Route, Serial};
+use crate::admin::{Outcome, RequestId};
 use crate::port::ClientId;
 
 /// Counts the appends and barriers that the topics have asked for. Once a turn has passed, this
@@ -69,6 +70,9 @@ pub enum Step {
         keep_from: GenerationId,
     },
     Wake(LedgerId),
+    Outcome(RequestId, Outcome),
+    /// A topic's deletion is confirmed, and so is every entry that it will ever have.
+    Deleted(LedgerId),
 }
 
 #[derive(Debug, Default)]

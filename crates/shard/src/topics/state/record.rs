@@ -10,7 +10,7 @@ use super::StateError;
 use crate::topics::chain::{Offset, Start};
 use crate::topics::deduplication::{Mark, NameId};
 use crate::topics::subscription::{Acks, Cursor, Subscription, SubscriptionId};
-use crate::topics::topic::{Table, Topic};
+use crate::topics::topic::{Life, Table, Topic};
 
 /// Each record is about one topic, whose ledger id precedes it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +32,10 @@ pub enum Record {
     /// A seek: every earlier ack is void.
     Rewound(SubscriptionId),
     Unsubscribed(SubscriptionId),
+    /// Its subscriptions have gone before. The ledger id may later be `Created` again.
+    Deleted,
+    /// In a snapshot, stands for a deleted topic's `Created`.
+    Vacant,
 }
 
 impl Record {
@@ -56,7 +60,7 @@ impl Record {
     /// Writes all that is durable of a topic.
     pub fn write_all(topic: &Topic, out: &mut Vec<u8>) {
         let mut write = |record: Self| record.write(topic.ledger, out);
-        write(Self::Created(topic.name.clone()));
+        write(if topic.life == Life::Live { Self::Created(topic.name.clone()) } else { Self::Vacant });
         write(Self::Trimmed(topic.chain.start()));
         if let Some(epoch) = topic.exclusive_epoch {
             write(Self::ExclusiveEpoch(epoch));
@@ -85,8 +89,12 @@ impl Record {
     /// `None` if the record contradicts those before it.
     fn apply(self, ledger: LedgerId, table: &mut Table, now: Time) -> Option<()> {
         let Some(topic) = table.get_mut(ledger) else {
-            let Self::Created(name) = self else { return None };
-            return (table.find(&name).is_none() && table.add(name) == ledger).then_some(());
+            let added = match self {
+                Self::Created(name) if table.find(&name).is_none() => table.add(name),
+                Self::Vacant => table.add_vacant(),
+                _ => return None,
+            };
+            return (added == ledger).then_some(());
         };
         match self {
             Self::Trimmed(start) => topic.chain.trim(start),
@@ -110,7 +118,16 @@ impl Record {
             Self::Acked(id, acks) => topic.subscription(id)?.cursor.apply(acks),
             Self::Rewound(id) => topic.subscription(id)?.cursor = Cursor::default(),
             Self::Unsubscribed(id) => drop(topic.remove_subscription(id)?),
-            Self::Created(_) | Self::Named(..) | Self::Subscribed(..) => return None,
+            Self::Deleted if topic.life == Life::Live && topic.subscriptions.is_empty() => {
+                table.delete(ledger);
+                table[ledger].life = Life::Deleted;
+            }
+            Self::Created(name) if topic.life == Life::Deleted => {
+                table.find(&name).is_none().then(|| table.reuse(ledger, name))?
+            }
+            Self::Deleted | Self::Vacant | Self::Created(_) | Self::Named(..) | Self::Subscribed(..) => {
+                return None;
+            }
         }
         Some(())
     }

@@ -54,6 +54,8 @@ pub fn gather<'a>(entries: impl Iterator<Item = &'a Payload>, foundlings: Foundl
             let topic = topics.entry(ledger).or_default();
             match record {
                 Record::Created(name) => *topic = Remains { name: Some(name), ..Remains::default() },
+                // A later use of the ledger may be among what is lost, so its entries are kept.
+                Record::Deleted | Record::Vacant => *topic = Remains::default(),
                 Record::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
                 Record::Named(_, name) => drop(topic.producers.insert(name)),
                 Record::Subscribed(id, name) => drop(topic.subscriptions.insert(id, name)),

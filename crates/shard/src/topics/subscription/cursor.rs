@@ -56,6 +56,22 @@ impl Cursor {
         end.saturating_sub(self.floor) - acked
     }
 
+    /// The offset just past the oldest `count` unacked entries.
+    pub fn after_unacked(&self, count: u64) -> Offset {
+        let mut end = self.floor.saturating_add(count);
+        for (&start, &stop) in &self.ranges {
+            if start >= end {
+                break;
+            }
+            end = end.saturating_add(stop - start);
+        }
+        end
+    }
+
+    pub fn ranges(&self) -> usize {
+        self.ranges.len()
+    }
+
     /// Whether it speaks only of what a chain with this start and end holds.
     pub fn lies_in(&self, held: &RangeInclusive<Offset>) -> bool {
         held.contains(&self.floor)

@@ -182,6 +182,10 @@ impl Subscription {
         self.fetcher.window.shrink();
     }
 
+    pub fn delayed(&self) -> usize {
+        self.sharing.delayed()
+    }
+
     pub fn routes(&self) -> impl Iterator<Item = Route> {
         self.consumers.iter().map(|consumer| consumer.route)
     }
@@ -204,8 +208,7 @@ impl Subscription {
     }
 
     /// How many entries this consumer has been sent and has not acked.
-    pub fn unacked_by(&mut self, route: Route) -> u64 {
-        let Consumer { serial, unacked, .. } = *self.consumer(route);
+    pub fn unacked_by(&self, &Consumer { serial, unacked, .. }: &Consumer) -> u64 {
         if self.active() == Some(serial) { self.cursor.unacked_before(self.next) } else { unacked.into() }
     }
 }

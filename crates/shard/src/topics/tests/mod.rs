@@ -6,6 +6,7 @@ mod failures;
 mod forged;
 mod log;
 mod loss;
+mod operator;
 mod publishing;
 mod random;
 mod readers;

@@ -1,0 +1,61 @@
+//! Errors as Pulsar's tools read them: a status, and JSON with a `reason`.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use ledger::catalogue::Refusal;
+use metadata::catalogue;
+use serde_json::json;
+
+#[derive(Debug)]
+pub struct Failure {
+    pub status: StatusCode,
+    reason: String,
+}
+
+impl Failure {
+    pub fn new(status: StatusCode, reason: impl Display) -> Self {
+        Self { status, reason: reason.to_string() }
+    }
+
+    pub fn malformed(error: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, format!("the request is malformed: {error}"))
+    }
+
+    pub fn missing(reason: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, reason)
+    }
+
+    /// It was understood, and cannot be done as things are.
+    pub fn refused(reason: impl Display) -> Self {
+        Self::new(StatusCode::PRECONDITION_FAILED, reason)
+    }
+
+    pub fn unavailable(reason: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, reason)
+    }
+}
+
+impl From<metadata::Error> for Failure {
+    fn from(error: metadata::Error) -> Self {
+        Self::unavailable(error)
+    }
+}
+
+impl From<catalogue::Failure> for Failure {
+    fn from(failure: catalogue::Failure) -> Self {
+        match failure {
+            catalogue::Failure::Store(error) => error.into(),
+            catalogue::Failure::Refused(Refusal::NotFound(reason)) => Self::missing(reason),
+            catalogue::Failure::Refused(conflict) => Self::new(StatusCode::CONFLICT, conflict),
+        }
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (self.status, Json(json!({ "reason": self.reason }))).into_response()
+    }
+}

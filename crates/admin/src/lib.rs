@@ -1,0 +1,47 @@
+//! Pulsar's admin REST API, as far as its tools and the OpenMessaging benchmark use it.
+//!
+//! Any broker answers any request. Names and policies are in the catalogue; what concerns a topic's
+//! messages or subscriptions is passed to the topic's owner. A setting that Ledgerline would not
+//! honour is refused, never stored and ignored.
+
+mod api;
+mod cluster;
+mod failure;
+mod namespaces;
+mod owner;
+mod path;
+mod schemas;
+mod stats;
+mod subscriptions;
+mod topics;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::any;
+
+pub use self::api::Broker;
+use self::failure::Failure;
+pub use self::path::escape;
+
+/// The routes under `/admin` and `/lookup`.
+pub fn router(broker: Arc<dyn Broker>) -> Router {
+    let parts = [
+        cluster::routes(),
+        namespaces::routes(),
+        topics::routes(),
+        subscriptions::routes(),
+        schemas::routes(),
+    ];
+    let routes = parts.into_iter().fold(Router::new(), Router::merge);
+    routes
+        .route("/admin/{*rest}", any(unsupported))
+        .method_not_allowed_fallback(unsupported)
+        .with_state(broker)
+}
+
+/// Not 404, which Pulsar's tools would report as a missing topic or namespace.
+async fn unsupported(method: Method, uri: Uri) -> Failure {
+    Failure::new(StatusCode::NOT_IMPLEMENTED, format!("Ledgerline does not support {method} {}", uri.path()))
+}

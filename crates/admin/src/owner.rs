@@ -1,0 +1,101 @@
+//! Reaching a topic's owner, through this broker's lane or another broker's HTTP port.
+//!
+//! Pulsar redirects its caller instead. But a request about a partitioned topic needs many owners, so
+//! a broker must be able to ask them itself, and then no caller needs to reach more than one.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::http::header;
+use metadata::catalogue::topics;
+use net::call::{self, ureq};
+use net::credentials;
+use pulsar_wire::TopicName;
+use shard::admin::{Location, Outcome, Request, TopicReport, Verb};
+use tokio::time::{sleep, timeout};
+
+use crate::api::{Api, Body};
+use crate::failure::Failure;
+use crate::path::{Names, escape};
+
+/// Within the tools' own timeout of a minute.
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY: Duration = Duration::from_millis(25);
+const UNCERTAIN: &str =
+    "the topic's owner did not answer, and may or may not have done it; check, and try again";
+
+impl Api {
+    /// Has the topic's owner carry out `verb`, waiting for a takeover if need be.
+    pub async fn ask(&self, topic: &TopicName, verb: Verb) -> Result<Outcome, Failure> {
+        let until_answered = async {
+            loop {
+                let outcome = match self.ask_lane(topic, verb.clone()).await {
+                    Outcome::At(owner) if verb != Verb::Locate => self.forward(&owner, topic, &verb).await,
+                    outcome => outcome,
+                };
+                match outcome {
+                    Outcome::At(_) if verb == Verb::Locate => return outcome,
+                    Outcome::At(_) | Outcome::NotNow => sleep(RETRY).await,
+                    _ => return outcome,
+                }
+            }
+        };
+        match timeout(PATIENCE, until_answered).await {
+            Ok(Outcome::Refused(reason)) => Err(Failure::refused(format!("{topic}: {reason}"))),
+            Ok(Outcome::Interrupted) | Err(_) => Err(Failure::unavailable(UNCERTAIN)),
+            Ok(outcome) => Ok(outcome),
+        }
+    }
+
+    /// A topic that no client has used yet has an empty report.
+    pub async fn inspect(&self, topic: &TopicName, barrier: bool) -> Result<TopicReport, Failure> {
+        Ok(match self.ask(topic, Verb::Inspect { barrier }).await? {
+            Outcome::Report(report) => *report,
+            _ => TopicReport::default(),
+        })
+    }
+
+    /// An existing topic's partitions, or itself if it has none.
+    pub async fn members(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
+        members_of(topic, topics::partitions(&self.store, topic.path(), false).await?)
+    }
+
+    async fn ask_lane(&self, topic: &TopicName, verb: Verb) -> Outcome {
+        self.broker.ask(Request { topic: topic.clone(), verb }).await.unwrap_or(Outcome::NotNow)
+    }
+
+    async fn forward(&self, owner: &Location, topic: &TopicName, verb: &Verb) -> Outcome {
+        let (namespace, name) = (topic.namespace(), escape(topic.local_name()));
+        let url =
+            format!("http://{}:{}/admin/v2/persistent/{namespace}/{name}/owner", owner.host, owner.http_port);
+        let mut request = call::http(PATIENCE).post(credentials::secured(&url));
+        if let Some(credentials) = &self.authorization {
+            request = request.header(header::AUTHORIZATION, credentials);
+        }
+        let body = serde_json::to_vec(verb).expect("a verb is plain data");
+        let call = move || request.send(&body)?.into_body().into_with_config().read_to_vec();
+        match tokio::task::spawn_blocking(call).await.expect("a panic ends the process") {
+            Ok(json) => serde_json::from_slice(&json).unwrap_or(Outcome::Interrupted),
+            Err(ureq::Error::Io(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {
+                Outcome::NotNow
+            }
+            Err(ureq::Error::StatusCode(status @ 400..500)) => Outcome::Refused(format!(
+                "its owner answers {status}; do all brokers have the same token keys?"
+            )),
+            Err(_) if matches!(verb, Verb::Inspect { .. }) => Outcome::NotNow,
+            Err(_) => Outcome::Interrupted,
+        }
+    }
+}
+
+pub fn members_of(topic: &TopicName, partitions: u32) -> Result<Vec<TopicName>, Failure> {
+    topics::members(topic.path(), partitions)
+        .iter()
+        .map(|path| TopicName::parse(path).map_err(Failure::refused))
+        .collect()
+}
+
+/// The other end of [`Api::forward`]. It passes nothing on, so stale views cannot make a loop.
+pub async fn serve(api: Api, names: Names, Body(verb): Body<Verb>) -> Json<Outcome> {
+    Json(api.ask_lane(&names.topic, verb).await)
+}

@@ -1,0 +1,55 @@
+//! The names in a request's path, checked by the same rules as a client's.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use pulsar_wire::TopicName;
+
+use crate::failure::Failure;
+
+pub const TOPIC: &str = "/admin/v2/persistent/{tenant}/{namespace}/{topic}";
+
+/// The path's parameters. Those of `tenant`, `namespace` and `topic` that it has are valid.
+pub struct Names {
+    pub topic: TopicName,
+    parameters: BTreeMap<String, String>,
+}
+
+impl Names {
+    pub fn tenant(&self) -> &str {
+        self.topic.tenant()
+    }
+
+    /// `tenant/namespace`
+    pub fn namespace(&self) -> &str {
+        self.topic.namespace()
+    }
+
+    /// A parameter that the route has.
+    pub fn get<T: std::str::FromStr>(&self, name: &str) -> Result<T, Failure> {
+        self.parameters[name].parse().map_err(|_| Failure::malformed(format!("the {name} is not a number")))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Names {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let Path(parameters) = Path::<BTreeMap<String, String>>::from_request_parts(parts, state)
+            .await
+            .map_err(Failure::malformed)?;
+        let [tenant, namespace, topic] =
+            ["tenant", "namespace", "topic"].map(|name| parameters.get(name).map_or("_", String::as_str));
+        let topic = TopicName::parse(&format!("persistent://{tenant}/{namespace}/{topic}"))
+            .map_err(Failure::refused)?;
+        Ok(Self { topic, parameters })
+    }
+}
+
+/// Makes a name fit to be one segment of a path.
+pub fn escape(name: &str) -> impl std::fmt::Display {
+    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    utf8_percent_encode(name, RESERVED)
+}

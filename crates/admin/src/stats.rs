@@ -1,0 +1,127 @@
+//! A topic's statistics, under Pulsar's names. Backlogs count entries, as Pulsar's do.
+
+use axum::Json;
+use serde_json::{Map, Value, json};
+use shard::admin::{Id, SubscriptionReport, TopicReport};
+
+use crate::api::{Answer, Api};
+use crate::failure::Failure;
+use crate::path::Names;
+use crate::topics::partitions_of;
+
+pub async fn stats(api: Api, names: Names) -> Answer {
+    Ok(Json(describe(&single(&api, &names, false).await?)))
+}
+
+pub async fn partitioned(api: Api, names: Names) -> Answer {
+    let (mut whole, mut parts) = (json!({}), Map::new());
+    for partition in partitions_of(&api, &names.topic).await? {
+        let part = describe(&api.inspect(&partition, false).await?);
+        add(&mut whole, &part);
+        parts.insert(partition.to_string(), part);
+    }
+    whole["metadata"] = json!({ "partitions": parts.len() });
+    whole["partitions"] = parts.into();
+    Ok(Json(whole))
+}
+
+pub async fn internal(api: Api, names: Names) -> Answer {
+    let report = single(&api, &names, false).await?;
+    let ledgers = report.ledgers.iter().map(
+        |ledger| json!({ "ledgerId": ledger.generation, "entries": ledger.entries, "size": ledger.bytes }),
+    );
+    let cursor = |subscription: &SubscriptionReport| {
+        let cursor = json!({
+            "markDeletePosition": subscription.acked_through.to_string(),
+            "totalNonContiguousDeletedMessagesRange": subscription.acked_ranges,
+            "active": !subscription.consumers.is_empty(),
+        });
+        (subscription.name.to_string(), cursor)
+    };
+    Ok(Json(json!({
+        "numberOfEntries": report.ledgers.iter().map(|ledger| ledger.entries).sum::<u64>(),
+        "totalSize": stored_bytes(&report),
+        "currentLedgerEntries": report.ledgers.last().map_or(0, |ledger| ledger.entries),
+        "currentLedgerSize": report.ledgers.last().map_or(0, |ledger| ledger.bytes),
+        "lastConfirmedEntry": report.last.map_or(Id::EARLIEST, |(id, _)| id).to_string(),
+        "ledgers": ledgers.collect::<Value>(),
+        "cursors": report.subscriptions.iter().map(cursor).collect::<Map<_, _>>(),
+    })))
+}
+
+pub async fn last_message_id(api: Api, names: Names) -> Answer {
+    let (id, batch_size) = single(&api, &names, true).await?.last.unwrap_or((Id::EARLIEST, None));
+    let mut last = json!({ "ledgerId": id.ledger, "entryId": id.entry, "partitionIndex": names.topic.partition_index().map_or(-1, i64::from) });
+    if let Some(size) = batch_size {
+        last["batchIndex"] = json!(size - 1);
+    }
+    Ok(Json(last))
+}
+
+async fn single(api: &Api, names: &Names, barrier: bool) -> Result<TopicReport, Failure> {
+    if api.members(&names.topic).await?[0] != names.topic {
+        return Err(Failure::missing(format!(
+            "{} is partitioned; name a partition, or ask for partitioned-stats",
+            names.topic
+        )));
+    }
+    api.inspect(&names.topic, barrier).await
+}
+
+fn stored_bytes(report: &TopicReport) -> u64 {
+    report.ledgers.iter().map(|ledger| ledger.bytes).sum()
+}
+
+fn describe(report: &TopicReport) -> Value {
+    let publishers = report.producers.iter().map(|producer| {
+        json!({ "producerName": producer.name, "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" } })
+    });
+    let subscriptions =
+        report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each)));
+    json!({
+        "msgRateIn": report.rates.messages_in,
+        "msgThroughputIn": report.rates.bytes_in,
+        "msgRateOut": report.rates.messages_out,
+        "msgThroughputOut": report.rates.bytes_out,
+        "msgInCounter": report.totals.messages_in,
+        "bytesInCounter": report.totals.bytes_in,
+        "msgOutCounter": report.totals.messages_out,
+        "bytesOutCounter": report.totals.bytes_out,
+        "storageSize": stored_bytes(report),
+        "publishers": publishers.collect::<Value>(),
+        "subscriptions": subscriptions.collect::<Map<_, _>>(),
+    })
+}
+
+fn describe_subscription(report: &SubscriptionReport) -> Value {
+    let consumers = report.consumers.iter().map(|consumer| {
+        json!({ "consumerName": consumer.name, "availablePermits": consumer.permits.min(i32::MAX.into()), "unackedMessages": consumer.unacked })
+    });
+    json!({
+        "type": report.kind,
+        "durable": report.durable,
+        "msgBacklog": report.backlog,
+        "msgBacklogNoDelayed": report.backlog.saturating_sub(report.delayed),
+        "msgDelayed": report.delayed,
+        "unackedMessages": report.consumers.iter().map(|consumer| consumer.unacked).sum::<u64>(),
+        "nonContiguousDeletedMessagesRanges": report.acked_ranges,
+        "activeConsumerName": report.consumers.iter().find(|consumer| consumer.active).map(|consumer| &consumer.name),
+        "consumers": consumers.collect::<Value>(),
+    })
+}
+
+/// Adds a partition's statistics to the whole topic's: numbers are summed, and lists joined.
+fn add(whole: &mut Value, part: &Value) {
+    match (whole, part) {
+        (Value::Object(whole), Value::Object(part)) => {
+            part.iter().for_each(|(name, part)| add(whole.entry(name).or_insert(Value::Null), part));
+        }
+        (Value::Array(whole), Value::Array(part)) => whole.extend_from_slice(part),
+        (whole @ Value::Null, _) => *whole = part.clone(),
+        (whole, _) => {
+            let counts = whole.as_u64().zip(part.as_u64()).map(|(a, b)| json!(a + b));
+            let rates = whole.as_f64().zip(part.as_f64()).map(|(a, b)| json!(a + b));
+            *whole = counts.or(rates).unwrap_or(whole.take());
+        }
+    }
+}

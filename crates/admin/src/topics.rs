@@ -1,0 +1,197 @@
+//! Creating, listing, finding and deleting topics.
+
+use axum::Json;
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::routing::{get, post, put};
+use ledger::catalogue::TopicPath;
+use metadata::catalogue::{namespaces, topics};
+use net::credentials;
+use pulsar_wire::TopicName;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use shard::admin::{Id, Outcome, Verb};
+
+use crate::api::{Answer, Api, Body, DONE, Done, Routes};
+use crate::failure::Failure;
+use crate::owner::{self, members_of};
+use crate::path::{Names, TOPIC};
+use crate::stats;
+
+pub fn routes() -> Routes {
+    let at = |rest: &str| format!("{TOPIC}/{rest}");
+    let none = || get(async || Json(json!([])));
+    Routes::new()
+        .route("/admin/v2/persistent/{tenant}/{namespace}", get(list))
+        .route("/admin/v2/persistent/{tenant}/{namespace}/partitioned", get(list_partitioned))
+        .route("/admin/v2/non-persistent/{tenant}/{namespace}", none())
+        .route("/admin/v2/non-persistent/{tenant}/{namespace}/partitioned", none())
+        .route("/lookup/v2/topic/persistent/{tenant}/{namespace}/{topic}", get(look_up))
+        .route(TOPIC, put(create).delete(delete))
+        .route(
+            &at("partitions"),
+            get(partitions).put(create_partitioned).post(grow).delete(delete_partitioned),
+        )
+        .route(&at("unload"), put(unload))
+        .route(&at("stats"), get(stats::stats))
+        .route(&at("partitioned-stats"), get(stats::partitioned))
+        .route(&at("internalStats"), get(stats::internal))
+        .route(&at("lastMessageId"), get(stats::last_message_id))
+        .route(&at("owner"), post(owner::serve))
+}
+
+fn full_names(paths: impl IntoIterator<Item = TopicPath>) -> Json<Value> {
+    Json(paths.into_iter().map(|path| format!("persistent://{path}")).collect())
+}
+
+pub async fn list(api: Api, names: Names) -> Answer {
+    namespaces::policies(&api.store, names.namespace()).await?;
+    Ok(full_names(topics::list(&api.store, names.namespace()).await?))
+}
+
+async fn list_partitioned(api: Api, names: Names) -> Answer {
+    namespaces::policies(&api.store, names.namespace()).await?;
+    let counts = topics::counts(&api.store, names.namespace()).await?;
+    Ok(full_names(counts.into_iter().filter(|(_, count)| *count > 0).map(|(path, _)| path)))
+}
+
+async fn look_up(api: Api, names: Names) -> Answer {
+    let Outcome::At(owner) = api.ask(&names.topic, Verb::Locate).await? else {
+        unreachable!("a lane locates or waits")
+    };
+    let http_url = credentials::secured(&format!("http://{}:{}", owner.host, owner.http_port));
+    if credentials::installed().is_some() {
+        let broker_url = owner.broker_url.replacen("pulsar:", "pulsar+ssl:", 1);
+        return Ok(Json(json!({ "brokerUrlTls": broker_url, "httpUrlTls": http_url })));
+    }
+    Ok(Json(json!({ "brokerUrl": owner.broker_url, "nativeUrl": owner.broker_url, "httpUrl": http_url })))
+}
+
+async fn create(api: Api, names: Names) -> Done {
+    create_with(&api, &names.topic, 0).await
+}
+
+/// Tools send a bare number, or an object.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Count {
+    Bare(u32),
+    Named { partitions: u32 },
+}
+
+async fn create_partitioned(api: Api, names: Names, Body(count): Body<Count>) -> Done {
+    match count {
+        Count::Bare(0) | Count::Named { partitions: 0 } => {
+            Err(Failure::refused("a partitioned topic needs a partition"))
+        }
+        Count::Bare(partitions) | Count::Named { partitions } => {
+            create_with(&api, &names.topic, partitions).await
+        }
+    }
+}
+
+async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
+    if topic.partition_index().is_some() {
+        return Err(Failure::refused("such a name is a partition's; create the partitioned topic instead"));
+    }
+    topic.partition(topics::PARTITIONS_MAX).map_err(Failure::refused)?;
+    namespaces::policies(&api.store, topic.namespace()).await?;
+    topics::create(&api.store, topic.path(), partitions).await?;
+    DONE
+}
+
+#[derive(Deserialize)]
+struct Creation {
+    #[serde(default, rename = "checkAllowAutoCreation")]
+    may_create: bool,
+}
+
+async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Query<Creation>) -> Answer {
+    Ok(Json(json!({ "partitions": topics::partitions(&api.store, names.topic.path(), may_create).await? })))
+}
+
+/// The new partitions get the old ones' subscriptions before any producer can learn of them, so that
+/// no subscription misses their first messages.
+async fn grow(api: Api, names: Names, Body(partitions): Body<u32>) -> Done {
+    let before = partitions_of(&api, &names.topic).await?;
+    let added =
+        members_of(&names.topic, partitions.min(topics::PARTITIONS_MAX))?.into_iter().skip(before.len());
+    let subscriptions = api.inspect(&before[0], true).await?.subscriptions;
+    for partition in added.filter(|_| partitions <= topics::PARTITIONS_MAX) {
+        for subscription in subscriptions.iter().filter(|subscription| subscription.durable) {
+            api.ask(&partition, Verb::Subscribe { name: subscription.name.clone(), start: Id::EARLIEST })
+                .await?;
+        }
+    }
+    topics::grow(&api.store, names.topic.path(), partitions).await?;
+    DONE
+}
+
+/// Fails unless the topic is partitioned.
+pub async fn partitions_of(api: &Api, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
+    let members = api.members(topic).await?;
+    (members[0] != *topic)
+        .then_some(members)
+        .ok_or_else(|| Failure::missing(format!("{topic} is not partitioned")))
+}
+
+async fn unload(api: Api, names: Names) -> Done {
+    for member in api.members(&names.topic).await? {
+        api.ask(&member, Verb::Unload).await?;
+    }
+    DONE
+}
+
+#[derive(Deserialize)]
+pub struct Force {
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// The catalogue forgets a topic before its owner does, or a client that came in between would create
+/// one that is not listed. If the second step fails, asking again finishes it.
+async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    let topic = &names.topic;
+    let listed = match api.members(topic).await {
+        Ok(members) if members[0] != *topic => {
+            return Err(Failure::new(
+                StatusCode::CONFLICT,
+                format!("{topic} is partitioned; delete it as such"),
+            ));
+        }
+        Err(failure) if failure.status != StatusCode::NOT_FOUND => return Err(failure),
+        listed => listed,
+    };
+    check_unused(&api, topic, force).await?;
+    topics::remove(&api.store, topic.path()).await?;
+    match api.ask(topic, Verb::Delete).await? {
+        Outcome::Done => DONE,
+        _ => listed.and(DONE),
+    }
+}
+
+/// Partitions are listed through their parent, so here the catalogue comes last: if an owner cannot be
+/// reached, asking again still finds them all. A second pass catches clients that came in between.
+async fn delete_partitioned(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    let partitions = partitions_of(&api, &names.topic).await?;
+    for partition in &partitions {
+        check_unused(&api, partition, force).await?;
+    }
+    for partition in &partitions {
+        api.ask(partition, Verb::Delete).await?;
+    }
+    topics::remove(&api.store, names.topic.path()).await?;
+    for partition in &partitions {
+        api.ask(partition, Verb::Delete).await?;
+    }
+    DONE
+}
+
+async fn check_unused(api: &Api, topic: &TopicName, force: bool) -> Result<(), Failure> {
+    let report = api.inspect(topic, true).await?;
+    let is_unused =
+        report.producers.is_empty() && report.subscriptions.iter().all(|each| each.consumers.is_empty());
+    (is_unused || force)
+        .then_some(())
+        .ok_or_else(|| Failure::refused(format!("{topic} has clients; close them first, or force it")))
+}

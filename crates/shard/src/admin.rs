@@ -1,0 +1,158 @@
+//! What an operator can ask of a topic's owner, and what it answers.
+//!
+//! The topic is one that clients attach to: a plain topic, or a single partition. Both types can be
+//! serialized, since a broker passes on what it is asked about another's topics.
+
+use ledger::{GenerationId, WallTime};
+use pulsar_wire::TopicName;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// Pairs an outcome with its request. A driver never uses an id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub topic: TopicName,
+    pub verb: Verb,
+}
+
+/// Every change is answered once it is durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verb {
+    /// Answered with [`Outcome::At`], even by the owner.
+    Locate,
+    /// Answered with a report. Without a `barrier` it comes even while the shard is stuck, but may be stale.
+    Inspect {
+        barrier: bool,
+    },
+    /// Makes the topic's clients attach again.
+    Unload,
+    /// Deletes its messages and subscriptions, whoever is attached.
+    Delete,
+    Subscribe {
+        name: SmolStr,
+        start: Id,
+    },
+    Unsubscribe {
+        name: SmolStr,
+        force: bool,
+    },
+    SeekId {
+        name: SmolStr,
+        id: Id,
+    },
+    SeekTime {
+        name: SmolStr,
+        time: WallTime,
+    },
+    /// Acks this many of the oldest unacked entries.
+    Skip {
+        name: SmolStr,
+        entries: u64,
+    },
+}
+
+/// A message id, as clients write it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Id {
+    pub ledger: i64,
+    pub entry: i64,
+}
+
+impl Id {
+    pub const EARLIEST: Self = Self { ledger: -1, entry: -1 };
+    pub const LATEST: Self = Self { ledger: i64::MAX, entry: i64::MAX };
+}
+
+impl std::fmt::Display for Id {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}:{}", self.ledger, self.entry)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    Report(Box<TopicReport>),
+    /// Whom to ask.
+    At(Location),
+    /// No client has attached to it yet.
+    UnusedTopic,
+    NoSubscription,
+    SubscriptionExists,
+    /// Nothing was done, for this reason.
+    Refused(String),
+    /// Nothing was done, because the shard is between owners. Ask again.
+    NotNow,
+    /// The shard was lost meanwhile, and the change may or may not have been made.
+    Interrupted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub broker_url: String,
+    pub host: SmolStr,
+    pub http_port: u16,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TopicReport {
+    /// Since the topic came to its present owner.
+    pub totals: Traffic,
+    /// In each second, over the last few.
+    pub rates: Traffic<f32>,
+    pub ledgers: Vec<LedgerReport>,
+    /// The last entry, and its size if it is a batch.
+    pub last: Option<(Id, Option<u32>)>,
+    pub exclusive_epoch: Option<u64>,
+    pub producers: Vec<ProducerReport>,
+    pub subscriptions: Vec<SubscriptionReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic<N = u64> {
+    pub messages_in: N,
+    pub bytes_in: N,
+    pub messages_out: N,
+    pub bytes_out: N,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerReport {
+    pub generation: GenerationId,
+    pub entries: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerReport {
+    pub name: SmolStr,
+    pub exclusive: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubscriptionReport {
+    pub name: SmolStr,
+    pub durable: bool,
+    /// As Pulsar spells it. `None` without consumers.
+    pub kind: Option<SmolStr>,
+    /// Entries that are not wholly acked; a batch counts as one.
+    pub backlog: u64,
+    pub delayed: u64,
+    /// Everything up to here is acked...
+    pub acked_through: Id,
+    /// ...and so are this many separate ranges beyond.
+    pub acked_ranges: u64,
+    pub consumers: Vec<ConsumerReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConsumerReport {
+    pub name: SmolStr,
+    pub permits: i64,
+    pub unacked: u64,
+    /// Whether it is the one that an Exclusive or Failover subscription serves.
+    pub active: bool,
+}

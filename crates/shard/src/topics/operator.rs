@@ -1,0 +1,143 @@
+//! Carrying out an operator's requests.
+
+use ledger::LedgerId;
+use ledger::log::Log;
+use pulsar_wire::TopicName;
+
+use super::rivals::{NAME_BYTES_MAX, overtaken};
+use super::seek::{Asker, Search};
+use super::state::Record;
+use super::turns::Step;
+use super::{Attachment, Context, Route, SubscriptionKey, Topics};
+use crate::admin::{Id, Outcome, Request, RequestId, Verb};
+use crate::port::Clients;
+
+impl Topics {
+    /// The outcome appears in [`Shared::outcomes`](super::Shared::outcomes). The shard must be ready.
+    pub fn administer(&mut self, id: RequestId, request: Request, cx: &mut Context<impl Log, impl Clients>) {
+        let Request { topic, verb } = request;
+        let is_hasty = verb == Verb::Inspect { barrier: false };
+        let outcome = match (self.table.find(&topic), verb) {
+            (_, Verb::Subscribe { name, start }) => Some(self.subscribe(topic, &name, start, cx)),
+            (Some(ledger), verb) => self.apply_verb(id, ledger, verb, cx),
+            (None, _) => Some(Outcome::UnusedTopic),
+        };
+        match outcome {
+            Some(outcome) if is_hasty => cx.shared.outcomes.push((id, outcome)),
+            Some(outcome) => self.writer.when_durable(Step::Outcome(id, outcome)),
+            None => {}
+        }
+    }
+
+    /// `None` if a seek has taken over the answering.
+    fn apply_verb(
+        &mut self,
+        id: RequestId,
+        ledger: LedgerId,
+        verb: Verb,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Option<Outcome> {
+        let name = match &verb {
+            Verb::Unload => return Some(self.unload(ledger, cx)),
+            Verb::Delete => return Some(self.delete(ledger, cx)),
+            Verb::Unsubscribe { name, .. }
+            | Verb::SeekId { name, .. }
+            | Verb::SeekTime { name, .. }
+            | Verb::Skip { name, .. } => name,
+            Verb::Inspect { .. } | Verb::Locate | Verb::Subscribe { .. } => {
+                return Some(Outcome::Report(self.table[ledger].report().into()));
+            }
+        };
+        let Some(subscription) = self.table[ledger].subscription_named(name) else {
+            return Some(Outcome::NoSubscription);
+        };
+        let key = SubscriptionKey { ledger, id: subscription.id };
+        let (subscription, chain) = self.table.subscription(key);
+        match verb {
+            _ if subscription.search.is_some() => {
+                return Some(Outcome::Refused("a seek is under way".into()));
+            }
+            Verb::SeekId { id: to, .. } => {
+                let offset = chain.offset_from(to.ledger, to.entry);
+                self.move_cursor(key, offset, &[], Asker::Operator(id), cx);
+                return None;
+            }
+            Verb::SeekTime { time, .. } => {
+                subscription.search = Some(Search::new(time, chain, Some(Asker::Operator(id))));
+                self.agenda.wake(&mut self.table[ledger]);
+                return None;
+            }
+            Verb::Skip { entries, .. } => {
+                let end = subscription.cursor.after_unacked(entries).min(chain.end());
+                subscription.ack_before(end, cx.shared.tuning.unacked_entries_max);
+                self.writer.touch(&mut self.table[ledger], cx.now);
+                self.agenda.wake(&mut self.table[ledger]);
+            }
+            Verb::Unsubscribe { force: false, .. } if !subscription.consumers.is_empty() => {
+                return Some(Outcome::Refused("it has consumers; close them first, or force it".into()));
+            }
+            _ => {
+                self.evict_consumers(key, cx);
+                self.remove_subscription(key, cx);
+            }
+        }
+        Some(Outcome::Done)
+    }
+
+    fn subscribe(
+        &mut self,
+        topic: TopicName,
+        name: &str,
+        start: Id,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Outcome {
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) {
+            return Outcome::Refused(format!("a subscription's name has from 1 to {NAME_BYTES_MAX} bytes"));
+        }
+        let ledger = self.find_or_create(topic, cx);
+        if self.table[ledger].subscription_named(name).is_some() {
+            return Outcome::SubscriptionExists;
+        }
+        self.create_subscription(
+            ledger,
+            name,
+            true,
+            self.table[ledger].chain.offset_from(start.ledger, start.entry),
+            cx,
+        );
+        Outcome::Done
+    }
+
+    fn unload(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) -> Outcome {
+        let producers: Vec<Route> =
+            self.table[ledger].names.all().iter().filter_map(|name| name.holder).collect();
+        for route in producers {
+            self.evict(route.client, Attachment::Producer(route.id), cx);
+        }
+        for key in self.table[ledger].subscription_keys() {
+            self.evict_consumers(key, cx);
+        }
+        Outcome::Done
+    }
+
+    /// The topic is gone at once. Housekeeping trims its chain, and then frees its ledger id.
+    fn delete(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) -> Outcome {
+        // Let in later, these would create the topic again without the catalogue's knowing.
+        let name = &self.table[ledger].name;
+        for held in
+            self.held.extract_if(.., |held| TopicName::parse(held.request.topic()).as_ref() == Ok(name))
+        {
+            cx.clients.send(held.client, &overtaken(held.request.request_id()), None);
+            cx.shared.detached.push((held.client, held.request.attachment()));
+        }
+        self.unload(ledger, cx);
+        for key in self.table[ledger].subscription_keys() {
+            self.remove_subscription(key, cx);
+        }
+        self.table.delete(ledger);
+        self.writer.record(ledger, &Record::Deleted, cx.now);
+        self.writer.when_durable(Step::Deleted(ledger));
+        cx.shared.stats.topics -= 1;
+        Outcome::Done
+    }
+}

@@ -1,0 +1,90 @@
+use ledger::{LedgerId, WallTime};
+use pulsar_wire::{Command, Producer, SubType, TopicName};
+
+use super::rig::*;
+use crate::admin::{Id, Outcome, Request, RequestId, TopicReport, Verb};
+
+fn begin(rig: &mut Rig, verb: Verb) {
+    let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb };
+    rig.with(|topics, cx| topics.administer(RequestId(0), request, cx));
+}
+
+fn run(rig: &mut Rig, verb: Verb) -> Outcome {
+    begin(rig, verb);
+    assert_eq!(rig.shared.outcomes, [], "it waits for the log");
+    rig.settle();
+    rig.shared.outcomes.pop().unwrap().1
+}
+
+fn report(rig: &mut Rig) -> Option<TopicReport> {
+    if let Outcome::Report(report) = run(rig, Verb::Inspect { barrier: true }) { Some(*report) } else { None }
+}
+
+#[test]
+fn an_operator_moves_cursors_durably() {
+    let name = || "billing".into();
+    let mut rig = Rig::new();
+    assert_eq!(run(&mut rig, Verb::Subscribe { name: name(), start: Id::LATEST }), Outcome::Done);
+    assert_eq!(
+        run(&mut rig, Verb::Subscribe { name: name(), start: Id::LATEST }),
+        Outcome::SubscriptionExists
+    );
+    let ids = rig.fill(6);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask(A, ack(&ids[1..3]));
+    assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 4);
+    assert!(matches!(run(&mut rig, Verb::Unsubscribe { name: name(), force: false }), Outcome::Refused(_)));
+
+    let steps = [
+        (Verb::Skip { name: name(), entries: 2 }, vec![4, 5]),
+        (Verb::SeekId { name: name(), id: Id { ledger: 1, entry: 3 } }, vec![3, 4, 5]),
+        (Verb::Skip { name: name(), entries: u64::MAX }, vec![]),
+        (Verb::SeekTime { name: name(), time: WallTime(0) }, vec![0, 1, 2, 3, 4, 5]),
+    ];
+    for (verb, unacked) in steps {
+        assert_eq!(run(&mut rig, verb), Outcome::Done);
+        rig.crash();
+        assert_eq!(rig.unacked(), unacked);
+    }
+}
+
+#[test]
+fn a_deleted_topic_starts_afresh_and_its_ledger_is_reused_once_it_is_empty() {
+    for takeover in [false, true] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        rig.consume(B, subscribe(SubType::Shared), 0);
+        rig.tell(A, send("p", 0));
+        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+        assert!(matches!(rig.heard(B)[..], [Command::CloseConsumer(_)]));
+        rig.heard(A);
+        if takeover {
+            rig.crash();
+        }
+        assert_eq!(report(&mut rig), None);
+        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, -1);
+        assert_eq!(rig.unacked(), []);
+
+        rig.wait(5_000);
+        if rig.log.wants_roll {
+            rig.roll();
+        }
+        (0..2).for_each(|_| rig.wait(5_000));
+        assert_eq!(rig.stored(), []);
+        rig.produce(B, Producer { topic: "another".into(), ..producer("p") });
+        rig.ask(B, send("p", 7));
+        rig.crash();
+        assert_eq!((rig.stored(), rig.log.entries(LedgerId(3)).count()), (vec![7], 0));
+        assert_eq!((rig.unacked(), rig.shared.stats().topics), (vec![], 2));
+    }
+}
+
+#[test]
+fn a_request_that_meets_a_takeover_is_answered() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    begin(&mut rig, Verb::Delete);
+    rig.crash();
+    assert_eq!(rig.shared.outcomes, [(RequestId(0), Outcome::Interrupted)]);
+    assert_eq!(rig.unacked(), [0]);
+}
