@@ -46,3 +46,4 @@ else is down or restarts. A member is ready only once it has served a linearizab
 ## What failed
 
 The first `--recover alone` lost the last acknowledged write, although the disk had it: `bugs/etcd-alone-lost-its-last-write.md`.
+And it was obeyed at every start: `bugs/recover-alone-left-in-a-unit-file.md`. It now takes the value that a waiting member suggests.

@@ -31,11 +31,11 @@ pub struct Args {
     /// Where etcd keeps its data.
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
-    /// For one start, when members are gone for good. Either way may lose metadata.
+    /// When members are gone for good: the value that a waiting member suggests. It may lose metadata.
     ///
-    /// trust-disk: this disk is not an old copy, so vote without hearing from all the others.
-    /// alone: most disks are lost, so carry on from this one; the others rejoin from empty directories.
-    #[arg(long, value_parser = ["trust-disk", "alone"])]
+    /// trust-disk@..: this disk is not an old copy, so vote without hearing from all the others.
+    /// alone@..: the other disks are lost, so carry on from this one. Either is good for one start only.
+    #[arg(long, value_name = "WAY@TERM.INDEX")]
     recover: Option<String>,
 }
 

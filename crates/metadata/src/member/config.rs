@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use ledger::{ClusterId, ClusterSettings, Replication};
 use serde::{Deserialize, Serialize};
 
-use super::Error;
+use super::{Error, Recover};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,16 +36,6 @@ pub struct Config {
     pub write_quorum: u8,
     #[serde(default = "small_number::<2>")]
     pub ack_quorum: u8,
-}
-
-/// An operator's word, for one start, when members are gone for good. Either may lose metadata.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Recover {
-    /// This disk is not an old copy, so the member may vote without hearing from all the others.
-    TrustDisk,
-    /// Most disks are lost: carry on from this one alone. The others then rejoin, from empty directories.
-    Alone,
 }
 
 fn number<const N: u32>() -> u32 {

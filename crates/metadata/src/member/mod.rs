@@ -7,6 +7,7 @@ mod admission;
 mod config;
 mod peers;
 mod process;
+mod recover;
 mod state;
 mod supervisor;
 mod wal;
@@ -16,7 +17,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 
-pub use config::{Config, Recover};
+pub use config::Config;
+pub use recover::Recover;
 pub use state::Report;
 use tokio::signal::unix::{SignalKind, signal};
 

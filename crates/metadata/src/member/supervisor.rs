@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use super::admission::{self, Disk, Member, Verdict};
 use super::peers::{self, Peers};
 use super::process::{self, Start};
+use super::recover::Way;
 use super::state::{Report, State};
 use super::{Config, Error, Recover, wal};
 use crate::etcd::Endpoints;
@@ -99,14 +100,6 @@ impl Supervisor {
     /// How to start, or what to wait for.
     async fn admit(&self) -> Result<Result<Start, String>, Error> {
         let me = self.state.clone().report().await;
-        match (self.state.config.recover, me.disk) {
-            (Some(Recover::TrustDisk), Disk::Log(_)) => return Ok(Ok(Start::Resume)),
-            (Some(Recover::Alone), Disk::Log(_)) => {
-                wal::commit_all(&self.state.config.etcd_dir())?;
-                return Ok(Ok(Start::Alone));
-            }
-            _ => {}
-        }
         let reports = peers::reports(&self.others).await;
         if let Some(peers) = Peers::among(&reports).await
             && peers.pass_barrier().await
@@ -116,7 +109,16 @@ impl Supervisor {
                 Disk::Blank | Disk::Unusable => self.rejoin(&peers, &me).await,
             };
         }
-        Ok(self.admit_without_quorum(me, reports))
+        let is_alone = reports.iter().all(|report| !matches!(report.disk, Disk::Log(_)));
+        let recover = self.state.config.recover.filter(|recover| me.disk == Disk::Log(recover.end));
+        Ok(match recover.map(|recover| recover.way) {
+            Some(Way::TrustDisk) if reports.len() < self.others.len() => Ok(Start::Resume),
+            Some(Way::Alone) if is_alone => {
+                wal::commit_all(&self.state.config.etcd_dir())?;
+                Ok(Start::Alone)
+            }
+            _ => self.admit_without_quorum(me, reports),
+        })
     }
 
     async fn rejoin(&self, peers: &Peers, me: &Report) -> Result<Result<Start, String>, Error> {
@@ -131,10 +133,9 @@ impl Supervisor {
     fn admit_without_quorum(&self, me: Report, mut reports: Vec<Report>) -> Result<Start, String> {
         let silent = |name: &&String| reports.iter().all(|report| report.name != **name);
         if let Some(name) = self.others.keys().find(silent) {
-            return Err(format!(
-                "a quorum of the others, or for {name} to answer. If {name} is gone for good and this disk \
-                 is not an old copy, start once with `--recover trust-disk`"
-            ));
+            let advice =
+                advice(&me, Way::TrustDisk, &format!("{name} is gone for good and this disk is no old copy"));
+            return Err(format!("a quorum of the others, or for {name} to answer{advice}"));
         }
         let name = me.name.clone();
         reports.push(me);
@@ -147,12 +148,21 @@ impl Supervisor {
             }
             Verdict::Start => Ok(Start::Resume),
             Verdict::Wait => {
-                Err("the members with newer disks to form a quorum. If most disks are lost, start \
-                                  the member that has one once with `--recover alone`"
-                    .into())
+                let logs: Vec<_> =
+                    reports.iter().filter(|report| matches!(report.disk, Disk::Log(_))).collect();
+                let advice = match logs[..] {
+                    [only] => advice(only, Way::Alone, "the other disks are lost for good"),
+                    _ => String::new(),
+                };
+                Err(format!("the members with newer disks to form a quorum{advice}"))
             }
         }
     }
+}
+
+fn advice(member: &Report, way: Way, condition: &str) -> String {
+    let Disk::Log(end) = member.disk else { return String::new() };
+    format!(". If {condition}, restart {} with `--recover {}`", member.name, Recover { way, end })
 }
 
 /// Until a linearizable read succeeds here, which takes a vote and every committed write.

@@ -75,6 +75,22 @@ impl Members {
         eventually(part, async || self.get(member, "/ready").await.contains(part)).await;
     }
 
+    /// What a waiting member tells its operator to give as `--recover`.
+    pub async fn advice(&self, member: usize, way: &str) -> Recover {
+        let advised = async || {
+            let status = self.get(member, "/ready").await;
+            status
+                .split_once("--recover ")?
+                .1
+                .split('`')
+                .next()
+                .filter(|word| word.starts_with(way))?
+                .parse()
+                .ok()
+        };
+        eventually_some(way, advised).await
+    }
+
     /// As by SIGKILL.
     pub async fn kill(&mut self, members: impl IntoIterator<Item = usize>) {
         for member in members {

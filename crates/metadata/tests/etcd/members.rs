@@ -71,7 +71,10 @@ async fn an_empty_disk_and_a_lagging_one_form_no_quorum() {
 async fn an_old_disk_that_is_wrongly_trusted_loses_writes() {
     let mut members = one_lagging_and_one_forgetful(true).await;
     for member in [0, 2] {
-        members.launch(member, Some(Recover::TrustDisk));
+        members.launch(member, None);
+        let advice = members.advice(member, "trust-disk").await;
+        members.kill([member]).await;
+        members.launch(member, Some(advice));
     }
     let client = members.client().await;
     let read = || broker::answer(&client, "broker", None, MetaRequest::ReadShard(ShardId(150)));
@@ -105,8 +108,8 @@ async fn an_empty_disk_catches_up_with_a_live_quorum() {
     a_follower_returns_with(|_| None).await;
 }
 
-#[tokio::test]
-async fn two_lost_disks_take_an_operator() {
+/// Member 0 goes on alone, and the others rejoin. Returns the word that allowed it.
+async fn recovered_from_two_lost_disks() -> (Members, Recover) {
     let mut members = Members::start(3).await;
     write(&members, 0..10).await;
     assert_holds(&members, 0, 0..10).await;
@@ -116,11 +119,36 @@ async fn two_lost_disks_take_an_operator() {
         members.launch(member, None);
     }
     members.launch(0, None);
-    members.await_status(1, "--recover alone").await;
+    let advice = members.advice(1, "alone").await;
     members.kill([0]).await;
-    members.launch(0, Some(Recover::Alone));
+    members.launch(0, Some(advice));
     for member in 0..3 {
         members.await_status(member, "ready\n").await;
+    }
+    (members, advice)
+}
+
+#[tokio::test]
+async fn two_lost_disks_take_an_operator() {
+    let (members, _) = recovered_from_two_lost_disks().await;
+    for member in 0..3 {
         assert_holds(&members, member, 0..10).await;
     }
+}
+
+#[tokio::test]
+async fn a_recover_setting_that_is_left_behind_does_nothing() {
+    let (mut members, stale) = recovered_from_two_lost_disks().await;
+    members.kill([0]).await;
+    write(&members, 10..20).await;
+    members.launch(0, Some(stale));
+    assert_holds(&members, 0, 0..20).await;
+
+    members.kill([0]).await;
+    write(&members, 20..30).await;
+    members.kill([1, 2]).await;
+    members.launch(0, Some(stale));
+    members.await_status(0, "for meta-1 to answer").await;
+    members.restart([1, 2]).await;
+    assert_holds(&members, 0, 0..30).await;
 }
