@@ -185,6 +185,12 @@ impl Names {
     }
 
     fn index_of(&self, id: NameId) -> Option<usize> {
-        self.all.binary_search_by_key(&id, |name| name.id).ok()
+        // Until a name is forgotten, its id is its place. A search would miss the processor's cache at each step.
+        let is_in_place = self.all.get(id.0 as usize).is_some_and(|name| name.id == id);
+        if is_in_place {
+            Some(id.0 as usize)
+        } else {
+            self.all.binary_search_by_key(&id, |name| name.id).ok()
+        }
     }
 }
