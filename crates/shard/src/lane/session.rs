@@ -121,7 +121,7 @@ impl Lane {
         if connect.proxy_to_broker_url.is_some() {
             return self.hang_up(client, "this is a broker, not a proxy", clients);
         }
-        self.shared.client_connected(client, connect.protocol_version);
+        self.shared.client_connected(client, connect);
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),

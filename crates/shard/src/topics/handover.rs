@@ -2,6 +2,7 @@
 
 use pulsar_wire::{AckResponse, CloseConsumer, CloseProducer, Command, NO_REQUEST, ServerError, Success};
 
+use super::dialect::Dialect;
 use super::turns::Step;
 use super::{Attachment, Shared, Topics};
 use crate::admin::Outcome;
@@ -86,7 +87,9 @@ pub fn dismiss(
     let (request_id, assigned_broker_url, assigned_broker_url_tls) =
         (NO_REQUEST, hint.map(String::from), None);
     let close = match attachment {
-        Attachment::Producer(_) if shared.is_plain(client) => return shared.hang_up.push(client),
+        Attachment::Producer(_) if shared.dialect(client) == Dialect::Plain => {
+            return shared.hang_up.push(client);
+        }
         Attachment::Producer(producer_id) => {
             CloseProducer { producer_id, request_id, assigned_broker_url, assigned_broker_url_tls }.into()
         }

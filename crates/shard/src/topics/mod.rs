@@ -12,6 +12,7 @@ mod backlog_pace;
 mod chain;
 mod consumers;
 mod deduplication;
+mod dialect;
 mod handover;
 mod housekeeping;
 mod operator;

@@ -25,7 +25,7 @@ pub struct Producer {
     pub welcomed: bool,
     /// Whether it has sent anything on this attachment.
     pub has_sent: bool,
-    /// False if its namespace says so, or for a client that never resends and always counts from zero.
+    /// False if its namespace says so, or if its client may start counting again under this name.
     pub deduplicated: bool,
     serial: Serial,
     reconnections: u64,
@@ -63,6 +63,8 @@ impl Topics {
             format_smolstr!("{}{}-{}", self.generated_prefix(ledger), self.epoch, serial.0)
         });
         self.claim_access(ledger, route, request, cx)?;
+        let deduplicated = cx.shared.deduplicates(self.table[ledger].name.namespace())
+            && cx.shared.dialect(client).can_be_deduplicated(text.starts_with(GENERATED));
 
         let names = &mut self.table[ledger].names;
         let name = names.find(&text).map(|name| name.id).unwrap_or_else(|| {
@@ -72,8 +74,7 @@ impl Topics {
             id
         });
         names.get_mut(name).expect("just found or added").holder = Some(route);
-        let (deduplicated, reconnections) =
-            (cx.shared.deduplicates(client, self.table[ledger].name.namespace()), request.epoch);
+        let reconnections = request.epoch;
         let producer =
             Producer { ledger, name, welcomed: false, has_sent: false, deduplicated, serial, reconnections };
         self.producers.insert(route, producer);

@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::log::Log;
 use ledger::meta::Retention;
 use ledger::{Now, Time};
+use pulsar_wire::Connect;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::backlog_pace::BacklogPace;
+use super::dialect::Dialect;
 use crate::admin::{Outcome, RequestId};
 use crate::port::{ClientId, Clients};
 
@@ -122,15 +124,13 @@ pub struct Shared {
     pub(super) retention: BTreeMap<SmolStr, Retention>,
     /// When each connection was sent a ping that it has not answered yet.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
-    plain_clients: BTreeSet<ClientId>,
+    /// Of the clients that are not official.
+    dialects: BTreeMap<ClientId, Dialect>,
     /// The namespaces that have turned deduplication off.
     undeduplicated: BTreeSet<SmolStr>,
 }
 
 impl Shared {
-    /// The version that pulsar-rs speaks. It neither resends nor understands a broker's close commands.
-    const PLAIN_PROTOCOL: i32 = 12;
-
     pub fn new(tuning: TopicTuning, shards: u32) -> Self {
         Self {
             shards,
@@ -142,7 +142,7 @@ impl Shared {
             backlog_pace: BacklogPace::default(),
             retention: BTreeMap::new(),
             unanswered_pings: BTreeMap::new(),
-            plain_clients: BTreeSet::new(),
+            dialects: BTreeMap::new(),
             undeduplicated: BTreeSet::new(),
         }
     }
@@ -164,17 +164,18 @@ impl Shared {
         }
     }
 
-    pub(super) fn deduplicates(&self, client: ClientId, namespace: &str) -> bool {
-        !self.is_plain(client) && !self.undeduplicated.contains(namespace)
+    pub(super) fn deduplicates(&self, namespace: &str) -> bool {
+        !self.undeduplicated.contains(namespace)
     }
 
     pub fn stats(&self) -> TopicStats {
         self.stats
     }
 
-    pub fn client_connected(&mut self, client: ClientId, protocol_version: i32) {
-        if protocol_version <= Self::PLAIN_PROTOCOL {
-            self.plain_clients.insert(client);
+    pub fn client_connected(&mut self, client: ClientId, connect: &Connect) {
+        let dialect = Dialect::of(connect);
+        if dialect != Dialect::Official {
+            self.dialects.insert(client, dialect);
         }
     }
 
@@ -184,11 +185,11 @@ impl Shared {
     }
 
     pub fn client_closed(&mut self, client: ClientId) {
-        self.plain_clients.remove(&client);
+        self.dialects.remove(&client);
         self.unanswered_pings.remove(&client);
     }
 
-    pub(super) fn is_plain(&self, client: ClientId) -> bool {
-        self.plain_clients.contains(&client)
+    pub(super) fn dialect(&self, client: ClientId) -> Dialect {
+        self.dialects.get(&client).copied().unwrap_or(Dialect::Official)
     }
 }

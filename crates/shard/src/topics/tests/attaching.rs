@@ -110,7 +110,7 @@ fn a_producer_can_bring_a_subscription() {
 fn a_lost_shard_sends_everyone_on_and_gives_back_its_budgets() {
     let mut rig = Rig::new();
     let ids = rig.fill(100);
-    rig.shared.client_connected(C, 12);
+    rig.shared.client_connected(C, &pulsar_wire::Connect { protocol_version: 12, ..Default::default() });
     rig.produce(C, producer("plain"));
     rig.consume(A, subscribe(SubType::Exclusive), 1);
     rig.consume(B, reader(MessageId::EARLIEST), 0);

@@ -94,13 +94,26 @@ fn a_producer_that_counts_from_zero_again_has_its_new_messages_stored_once() {
 #[test]
 fn a_client_that_never_resends_is_never_deduplicated() {
     let mut rig = Rig::new();
-    rig.shared.client_connected(A, 12);
+    rig.shared.client_connected(A, &pulsar_wire::Connect { protocol_version: 12, ..Default::default() });
     for _ in 0..2 {
         rig.produce(A, producer("p"));
         rig.ask(A, send("p", 0));
         rig.ask(A, send("p", 1));
     }
     assert_eq!(rig.stored(), [0, 1, 0, 1]);
+}
+
+#[test]
+fn a_client_that_counts_from_zero_is_deduplicated_only_under_a_generated_name() {
+    let mut rig = Rig::new();
+    let connect = pulsar_wire::Connect { client_version: "pulsar-rs-v6.9.1".into(), ..Default::default() };
+    rig.shared.client_connected(A, &connect);
+    let generated = rig.produce(A, producer("")).producer_name;
+    for name in [generated.as_str(), generated.as_str(), "p", "p"] {
+        rig.produce(A, producer(name));
+        rig.ask(A, send(name, 0));
+    }
+    assert_eq!(rig.stored(), [0, 0, 0]);
 }
 
 #[test]
