@@ -6,9 +6,9 @@
 build: tools
 	cargo build --release --locked -p ledgerline
 
-## Run every test: unit, simulated, and real processes under the official Java client.
+## Run every test: unit, simulated, and real processes under stock clients.
 test: tools
-	scripts/provide java
+	scripts/provide java python go
 	cargo test --workspace --locked --no-fail-fast
 
 ## Simulate fresh seeds on every core, and print how often each fault and rare branch was reached.
@@ -46,7 +46,7 @@ drills: build
 
 ## Find the highest rate within the latency gate, and print it for each server core.
 bench: build
-	@scripts/provide python
+	@scripts/provide python3
 	@scripts/bench headline
 
 ## Check the formatting, and deny every clippy warning.

@@ -1,6 +1,7 @@
-//! Tests of whole clusters: real processes, sockets and disks, driven by the official Java client.
+//! Tests of whole clusters: real processes, sockets and disks, driven by stock clients.
 //!
-//! `harness/` starts and breaks clusters, `java/` is the client's side, and `scenarios/` are the tests.
+//! `harness/` starts and breaks clusters, and `scenarios/` are the tests. `java/`, `python/`, `go/` and `rust/`
+//! are the clients' sides.
 
 mod harness;
 
@@ -12,5 +13,7 @@ mod scenarios {
     mod lost_data;
     mod metadata_faults;
     mod node_faults;
+    mod other_clients;
     mod repair;
+    mod standalone;
 }

@@ -38,13 +38,35 @@ impl Cluster {
     /// Lays a cluster out, and starts nothing.
     pub fn init(shape: &str) -> Self {
         let slot = Slot::acquire();
-        let test = std::thread::current().name().unwrap().replace("scenarios::", "").replace("::", ".");
-        let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(test);
-        let _ = fs::remove_dir_all(&dir);
+        let dir = empty_test_dir();
         let mut init = ledgerline();
         init.args(["cluster", "init", "--base-port", &slot.base_port.to_string(), "--dir"]).arg(&dir);
         succeed(init.args(SMALL_STORAGE.split(' ')).args(shape.split_whitespace()));
         Self { manifest: Manifest::read(&dir).unwrap(), dir, running: BTreeMap::new(), _slot: slot }
+    }
+
+    /// Starts `ledgerline standalone`, as a cluster whose only node is called `standalone`.
+    pub fn standalone() -> Self {
+        let (slot, dir) = (Slot::acquire(), empty_test_dir());
+        let (port, http_port, data_dir) = (slot.base_port, slot.base_port + 1, dir.join("data"));
+        let mut command = vec![ledgerline().get_program().display().to_string(), "standalone".into()];
+        command.extend([format!("--port={port}"), format!("--http-port={http_port}")]);
+        command.push(format!("--dir={}", data_dir.display()));
+        let node = Node {
+            name: "standalone".into(),
+            role: Role::Broker,
+            host: None,
+            command,
+            data_dir: Some(data_dir),
+            ports: vec![port, http_port],
+            ready_url: format!("http://127.0.0.1:{http_port}/ready"),
+            metrics_url: format!("http://127.0.0.1:{http_port}/metrics"),
+        };
+        let service_url = format!("pulsar://127.0.0.1:{port}");
+        let manifest = Manifest { system: "ledgerline".into(), service_url, nodes: vec![node] };
+        let mut cluster = Self { manifest, dir, running: BTreeMap::new(), _slot: slot };
+        cluster.start("standalone");
+        cluster
     }
 
     pub fn nodes(&self, nodes: &str) -> Vec<Node> {
@@ -102,6 +124,14 @@ impl Cluster {
         self.assert_no_node_ended();
         self.running.values().for_each(|process| process.signal(Signal::KILL));
         self.running.clear();
+    }
+
+    /// SIGTERM. The node must end by itself, with success.
+    pub fn stop(&mut self, name: &str) {
+        let mut process = self.running.remove(name).unwrap();
+        process.signal(Signal::TERM);
+        eventually(&format!("{name} stops"), || process.exit_status().is_some());
+        assert!(process.exit_status().unwrap().success(), "{name} stopped with a failure");
     }
 
     pub fn restart(&mut self, nodes: &str) {
@@ -170,7 +200,7 @@ impl Cluster {
     }
 
     fn show_logs(&self) {
-        for name in self.manifest.nodes.iter().map(|node| node.name.as_str()).chain(["java"]) {
+        for name in self.manifest.nodes.iter().map(|node| node.name.as_str()).chain(["client"]) {
             let log = self.log(name);
             let lines: Vec<_> = log.lines().collect();
             let tail = lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n");
@@ -194,6 +224,14 @@ impl Drop for Cluster {
             assert!(std::thread::panicking(), "{name} ended by itself");
         }
     }
+}
+
+fn empty_test_dir() -> PathBuf {
+    let test = std::thread::current().name().unwrap().replace("scenarios::", "").replace("::", ".");
+    let dir = Path::new(env!("CARGO_TARGET_TMPDIR")).join(test);
+    let _ = fs::remove_dir_all(&dir);
+    fs::create_dir_all(&dir).unwrap();
+    dir
 }
 
 fn command_of(node: &Node) -> Command {

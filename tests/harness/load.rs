@@ -1,14 +1,14 @@
 //! Traffic that runs while a test breaks nodes. `java/src/Load.java` checks every message of it.
 
-use super::{Cluster, Java};
+use super::{Client, Cluster};
 
-pub struct Load(Java);
+pub struct Load(Client);
 
 impl Load {
     /// Returns once traffic flows on every topic.
     #[track_caller]
     pub fn start(cluster: &Cluster) -> Self {
-        let mut java = Java::new(cluster, "Load");
+        let mut java = Client::java(cluster, "Load");
         java.call("start");
         Self(java)
     }

@@ -1,21 +1,23 @@
 //! Starts real clusters, breaks them, and leaves no process behind.
 
+mod client;
 mod cluster;
 mod disk;
-mod java;
 mod load;
 mod operator;
 mod process;
 mod raw_client;
 mod slot;
+mod toolchain;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use client::Client;
 pub use cluster::Cluster;
-pub use java::Java;
 pub use load::Load;
 pub use raw_client::RawClient;
+pub use toolchain::{GO, PYTHON, Program, RUST};
 
 /// How long anything may take. It ends a hung test, and is no limit on speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -1,13 +1,13 @@
 //! What the official Java client can do. The scenarios are the methods of the classes in `java/src`,
-//! and Pulsar 4.2.4 passes them too.
+//! and all but `Delivery` and `Expiry` were first checked against Pulsar 4.2.4.
 
-use crate::harness::{Cluster, Java};
+use crate::harness::{Client, Cluster, ledgerline, succeed};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
 fn run(class: &str) {
     let cluster = Cluster::up(SHAPE);
-    Java::new(&cluster, class).call_all();
+    Client::java(&cluster, class).call_all();
 }
 
 #[test]
@@ -31,9 +31,23 @@ fn readers_and_seeking() {
 }
 
 #[test]
+fn dead_letters_retries_chunks_and_access_modes() {
+    run("Delivery");
+}
+
+#[test]
+fn messages_expire() {
+    let cluster = Cluster::up(SHAPE);
+    succeed(
+        ledgerline().args(["retention", "set", "public/default", "--ttl", "2s", "--dir"]).arg(&cluster.dir),
+    );
+    Client::java(&cluster, "Expiry").call_all();
+}
+
+#[test]
 fn deduplication_acks_seeks_and_unsubscribes_outlive_their_broker() {
     let mut cluster = Cluster::up(SHAPE);
-    let mut java = Java::new(&cluster, "Handover");
+    let mut java = Client::java(&cluster, "Handover");
     java.call("before");
     cluster.restart("broker");
     java.call("after");

@@ -4,7 +4,9 @@ import org.apache.pulsar.client.api.*;
 /** What a topic's next owner must know. The harness kills every broker between the two methods. */
 final class Handover extends Scenarios {
     private final String deduplicated = freshTopic(), acked = freshTopic(), sought = freshTopic(), unsubscribed = freshTopic();
+    private final String delayed = freshTopic();
     private MessageId last;
+    private long due;
 
     Handover(PulsarClient client) {
         super(client);
@@ -30,9 +32,19 @@ final class Handover extends Scenarios {
         var consumer = consumer(unsubscribed, SubscriptionType.Exclusive).subscribe();
         consumer.acknowledgeCumulative(expect(consumer, range(0, 5)).get(4));
         consumer.unsubscribe();
+
+        due = System.currentTimeMillis() + 4000;
+        consumer(delayed, SubscriptionType.Shared).subscribe().close();
+        try (var producer = producer(delayed).create()) {
+            producer.newMessage().deliverAt(due).value(payload(7)).send();
+        }
     }
 
     void after() throws Exception {
+        try (var consumer = consumer(delayed, SubscriptionType.Shared).subscribe()) {
+            expect(consumer, List.of(7));
+            Check.that(System.currentTimeMillis() >= due, "a delayed message came early");
+        }
         try (var reader = reader(deduplicated, MessageId.earliest).create()) {
             Check.equal(0, last.compareTo(reader.getLastMessageIds().get(0)));
         }

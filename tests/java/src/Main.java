@@ -8,12 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.pulsar.client.api.PulsarClient;
 import org.apache.pulsar.client.api.PulsarClientException;
 
-/**
- * {@code Main SERVICE_URL CLASS}: lets the harness call a class's methods between its faults.
- *
- * <p>Each line of input names a method, and gets one line back: {@code ok RESULT} or {@code failed WHY}.
- * The line {@code ?} lists the methods. The program ends with its input, so it cannot outlive the harness.
- */
+/** The official Java client, called by the harness as {@code harness/client.rs} describes. */
 public final class Main {
     public static void main(String[] args) throws Exception {
         Object target = Class.forName(args[1]).getDeclaredConstructor(PulsarClient.class).newInstance(connect(args[0]));

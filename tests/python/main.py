@@ -1,0 +1,32 @@
+"""The official Python client, called by the harness as `harness/client.rs` describes."""
+
+import logging
+import os
+import sys
+import traceback
+
+import pulsar
+
+from features import Features
+from stream import Stream
+
+
+def serve(target):
+    for name in sys.stdin:
+        try:
+            if name.strip() == "?":
+                print("ok", *(method for method in vars(type(target)) if not method.startswith("_")))
+            else:
+                getattr(target, name.strip())()
+                print("ok ")
+        except Exception as failure:
+            traceback.print_exc()
+            print("failed", repr(failure))
+        sys.stdout.flush()
+
+
+logging.basicConfig(level=logging.WARNING)
+url, name = sys.argv[1:]
+client = pulsar.Client(url, logger=logging.getLogger("pulsar"))
+serve({"Features": Features, "Stream": Stream}[name](client))
+os._exit(0)

@@ -1,0 +1,59 @@
+//! The official Python and Go clients, and pulsar-rs.
+
+use crate::harness::{Client, Cluster, GO, PYTHON, Program, RUST};
+
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
+
+/// Builds the program first, so that no cluster waits for a compiler.
+fn up(program: &Program, class: &str) -> (Cluster, Client) {
+    Program::force(program);
+    let cluster = Cluster::up(SHAPE);
+    let client = Client::new(program, &cluster, class);
+    (cluster, client)
+}
+
+fn features(program: &Program) {
+    let (_cluster, mut client) = up(program, "Features");
+    client.call_all();
+}
+
+fn survives_the_death_of_each_broker(program: &Program) {
+    let (mut cluster, mut client) = up(program, "Stream");
+    client.call("advance");
+    cluster.kill("broker-1");
+    client.call("advance");
+    // All topics are now on broker-0. It comes straight back, since pulsar-rs knows no other address.
+    cluster.restart("broker-0");
+    client.call("advance");
+    client.call("finish");
+}
+
+#[test]
+fn python_features() {
+    features(&PYTHON);
+}
+
+#[test]
+fn python_survives_the_death_of_each_broker() {
+    survives_the_death_of_each_broker(&PYTHON);
+}
+
+#[test]
+fn go_features() {
+    features(&GO);
+}
+
+#[test]
+fn go_survives_the_death_of_each_broker() {
+    survives_the_death_of_each_broker(&GO);
+}
+
+#[test]
+fn pulsar_rs_features() {
+    features(&RUST);
+}
+
+#[test]
+fn pulsar_rs_survives_the_death_of_each_broker() {
+    survives_the_death_of_each_broker(&RUST);
+}

@@ -1,0 +1,33 @@
+//! `ledgerline standalone` keeps the promises with its one copy.
+
+use crate::harness::{Client, Cluster, Load, assert_mentions, eventually};
+
+#[test]
+fn it_keeps_every_message_through_a_kill_and_a_stop() {
+    let mut cluster = Cluster::standalone();
+    eventually("it admits to a single copy", || cluster.log("standalone").contains("a single copy"));
+    let mut load = Load::start(&cluster);
+    cluster.restart("standalone");
+    load.advance();
+    cluster.stop("standalone");
+    cluster.start("standalone");
+    load.finish(&mut cluster);
+}
+
+#[test]
+fn it_keeps_producers_and_subscriptions_through_a_kill() {
+    let mut cluster = Cluster::standalone();
+    let mut java = Client::java(&cluster, "Handover");
+    java.call("before");
+    cluster.restart("standalone");
+    java.call("after");
+}
+
+#[test]
+fn it_refuses_a_directory_that_is_in_use_or_has_lost_its_metadata() {
+    let mut cluster = Cluster::standalone();
+    assert_mentions(&cluster.refusal_of("standalone", &[]), &["in use", "--dir"]);
+    cluster.kill("standalone");
+    std::fs::remove_file(cluster.data_dir("standalone").join("metadata")).unwrap();
+    assert_mentions(&cluster.refusal_of("standalone", &[]), &["belongs to"]);
+}
