@@ -7,6 +7,7 @@ mod drill;
 mod exposure;
 mod meta;
 mod process;
+mod rest;
 mod security;
 mod settings;
 mod standalone;
@@ -14,7 +15,7 @@ mod storage;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -32,6 +33,14 @@ enum Command {
     Produce(bench::produce::Args),
     /// Print a topic's messages.
     Consume(bench::consume::Args),
+    /// List, create, inspect and delete topics.
+    Topics(rest::Args<rest::topics::Verb>),
+    /// List, create, move and delete subscriptions.
+    Subscriptions(rest::Args<rest::subscriptions::Verb>),
+    /// List, create and delete namespaces, and set their policies.
+    Namespaces(rest::Args<rest::namespaces::Verb>),
+    /// List, create and delete tenants.
+    Tenants(rest::Args<rest::tenants::Verb>),
     /// Put a cluster under load, check every message, and report latency, stalls and CPU.
     Bench(Box<bench::Args>),
     /// Rehearse a failure on a local cluster under checked load, and hold it to its limits.
@@ -48,6 +57,8 @@ enum Command {
     /// Show or set how long a namespace keeps its messages.
     #[command(subcommand)]
     Retention(admin::retention::Command),
+    /// Print a script that makes a shell complete these commands: source <(ledgerline completions bash).
+    Completions { shell: clap_complete::Shell },
 }
 
 /// Runs the subcommand that the process's arguments name.
@@ -59,6 +70,14 @@ pub fn main() -> ExitCode {
         Command::Cluster(command) => cluster::run(command),
         Command::Produce(args) => bench::produce::run(args),
         Command::Consume(args) => bench::consume::run(args),
+        Command::Topics(args) => args.run(rest::topics::run),
+        Command::Subscriptions(args) => args.run(rest::subscriptions::run),
+        Command::Namespaces(args) => args.run(rest::namespaces::run),
+        Command::Tenants(args) => args.run(rest::tenants::run),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Command::command(), "ledgerline", &mut std::io::stdout());
+            Ok(())
+        }
         Command::Bench(args) => bench::run(*args),
         Command::Drill(args) => drill::run(&args),
         Command::Broker(args) => broker::run(&args),

@@ -1,0 +1,133 @@
+//! `ledgerline namespaces`.
+
+use admin::escape;
+use anyhow::Result;
+use pulsar_wire::TopicName;
+use serde_json::{Value, json};
+
+use super::output::{self, size, text};
+use super::{Client, Shown};
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// List a tenant's namespaces.
+    List {
+        #[arg(default_value = "public")]
+        tenant: String,
+    },
+    /// Create a namespace.
+    Create(Namespace),
+    /// Delete a namespace that has no topics.
+    Delete(Namespace),
+    /// Show a namespace's policies.
+    Policies(Namespace),
+    /// Change the policies that are given. For how long messages are kept, see `ledgerline retention`.
+    Set {
+        #[command(flatten)]
+        namespace: Namespace,
+        /// Whether a resent message is stored once. It applies to a producer when it next attaches.
+        #[arg(long, value_name = "BOOL")]
+        deduplication: Option<bool>,
+        /// Whether a client may create a topic by using it.
+        #[arg(long, value_name = "BOOL")]
+        auto_create: Option<bool>,
+        /// How many partitions such a topic gets.
+        #[arg(long, requires = "auto_create", value_name = "N")]
+        partitions: Option<u32>,
+        /// Which changes of schema are allowed.
+        #[arg(long, value_parser = RULES)]
+        compatibility: Option<String>,
+    },
+    /// Make the clients of every topic attach again.
+    Unload(Namespace),
+}
+
+const RULES: [&str; 8] = [
+    "full",
+    "backward",
+    "forward",
+    "full-transitive",
+    "backward-transitive",
+    "forward-transitive",
+    "always-compatible",
+    "always-incompatible",
+];
+
+#[derive(clap::Args)]
+pub struct Namespace {
+    /// Such as public/default.
+    #[arg(value_name = "TENANT/NAMESPACE", value_parser = parse)]
+    name: String,
+}
+
+pub fn parse(text: &str) -> Result<String, &'static str> {
+    let topic = TopicName::parse(&format!("persistent://{text}/any"));
+    topic
+        .map(|topic| topic.namespace().into())
+        .map_err(|_| "write it as TENANT/NAMESPACE, such as public/default")
+}
+
+pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
+    Ok(match verb {
+        Verb::List { tenant } => output::names(api.get(&format!("namespaces/{}", escape(&tenant)))?),
+        Verb::Create(Namespace { name }) => {
+            api.put(&format!("namespaces/{name}"), Value::Null)?;
+            Shown::done(format!("Created {name}."))
+        }
+        Verb::Delete(Namespace { name }) => {
+            api.delete(&format!("namespaces/{name}"))?;
+            Shown::done(format!("Deleted {name}."))
+        }
+        Verb::Policies(Namespace { name }) => policies(api, &name)?,
+        Verb::Set {
+            namespace: Namespace { name },
+            deduplication,
+            auto_create,
+            partitions,
+            compatibility,
+        } => {
+            if let Some(enabled) = deduplication {
+                api.post(&format!("namespaces/{name}/deduplication"), enabled.into())?;
+            }
+            if let Some(allowed) = auto_create {
+                let kind = if partitions.unwrap_or(0) > 0 { "partitioned" } else { "non-partitioned" };
+                let body = json!({ "allowAutoTopicCreation": allowed, "topicType": kind, "defaultNumPartitions": partitions });
+                api.post(&format!("namespaces/{name}/autoTopicCreation"), body)?;
+            }
+            if let Some(rule) = compatibility {
+                api.put(
+                    &format!("namespaces/{name}/schemaCompatibilityStrategy"),
+                    rule.to_uppercase().replace('-', "_").into(),
+                )?;
+            }
+            policies(api, &name)?
+        }
+        Verb::Unload(Namespace { name }) => {
+            api.put(&format!("namespaces/{name}/unload"), Value::Null)?;
+            Shown::done(format!("Sent the clients of {name} to attach again."))
+        }
+    })
+}
+
+fn policies(api: &Client, namespace: &str) -> Result<Shown> {
+    let json = api.get(&format!("namespaces/{namespace}"))?;
+    let (retention, creation) = (&json["retention_policies"], &json["autoTopicCreationOverride"]);
+    let limit = |limit: &Value, unit: &str| {
+        limit.as_u64().map_or("no limit".into(), |limit| format!("{limit} {unit}"))
+    };
+    let backlog = &json["backlog_quota_map"]["destination_storage"]["limitSize"];
+    let rows = [
+        ("deduplication", text(&json["deduplicationEnabled"])),
+        ("auto-create", text(&creation["allowAutoTopicCreation"])),
+        ("partitions", text(&creation["defaultNumPartitions"])),
+        ("compatibility", text(&json["schema_compatibility_strategy"]).to_lowercase().replace('_', "-")),
+        ("retention age", limit(&retention["retentionTimeInMinutes"], "min")),
+        ("retention size", limit(&retention["retentionSizeInMB"], "MiB")),
+        ("backlog", if backlog.is_null() { "no limit".into() } else { size(backlog) }),
+        ("ttl", limit(&json["message_ttl_in_seconds"], "s")),
+    ];
+    Ok(Shown {
+        text: output::table(["POLICY", "VALUE"], rows.map(|(name, value)| [name.into(), value])),
+        json,
+    })
+}

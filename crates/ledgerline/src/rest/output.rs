@@ -1,0 +1,54 @@
+//! The API's answers, laid out for people.
+
+use std::io::{ErrorKind, Write};
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+use serde_json::Value;
+
+use super::Shown;
+
+/// A reader that has had enough, such as `head`, is no error.
+pub fn print(text: &str) -> Result<()> {
+    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    table.column_iter_mut().for_each(|column| {
+        column.set_padding((0, 2));
+    });
+    table.trim_fmt() + "\n"
+}
+
+/// One name a line.
+pub fn names(json: Value) -> Shown {
+    Shown { text: items(&json).map(|name| text(name) + "\n").collect(), json }
+}
+
+pub fn items(json: &Value) -> impl Iterator<Item = &Value> {
+    json.as_array().into_iter().flatten()
+}
+
+pub fn entries(json: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    json.as_object().into_iter().flatten()
+}
+
+/// Names come from clients, so their control characters are not let near a terminal.
+pub fn text(json: &Value) -> String {
+    match json {
+        Value::Null => "-".into(),
+        Value::String(text) => text.replace(char::is_control, "\u{fffd}"),
+        Value::Number(number) if number.is_f64() => format!("{:.1}", number.as_f64().unwrap_or_default()),
+        other => other.to_string(),
+    }
+}
+
+pub fn size(json: &Value) -> String {
+    ByteSize(json.as_f64().unwrap_or_default() as u64).to_string()
+}

@@ -1,0 +1,31 @@
+//! `ledgerline tenants`.
+
+use admin::escape;
+use anyhow::Result;
+use serde_json::Value;
+
+use super::{Client, Shown, output};
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// List the tenants.
+    List,
+    /// Create a tenant.
+    Create { tenant: String },
+    /// Delete a tenant that has no namespaces.
+    Delete { tenant: String },
+}
+
+pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
+    Ok(match verb {
+        Verb::List => output::names(api.get("tenants")?),
+        Verb::Create { tenant } => {
+            api.put(&format!("tenants/{}", escape(&tenant)), Value::Null)?;
+            Shown::done(format!("Created {tenant}."))
+        }
+        Verb::Delete { tenant } => {
+            api.delete(&format!("tenants/{}", escape(&tenant)))?;
+            Shown::done(format!("Deleted {tenant}."))
+        }
+    })
+}

@@ -1,0 +1,105 @@
+//! `ledgerline topics`.
+
+use anyhow::Result;
+use pulsar_wire::TopicName;
+use serde_json::Value;
+
+use super::output::{self, items, size, table, text};
+use super::{Client, Shown, namespaces, path_of, subscriptions};
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// List a namespace's topics, with each partition under its own name.
+    List {
+        #[arg(value_name = "TENANT/NAMESPACE", default_value = "public/default", value_parser = namespaces::parse)]
+        namespace: String,
+        /// List the partitioned topics instead.
+        #[arg(long)]
+        partitioned: bool,
+    },
+    /// Create a topic.
+    Create {
+        topic: TopicName,
+        #[arg(long, value_name = "N")]
+        partitions: Option<u32>,
+    },
+    /// Raise a partitioned topic's number of partitions. Keys then map to other partitions.
+    Grow { topic: TopicName, partitions: u32 },
+    /// Delete a topic, with its messages, subscriptions and schemas.
+    Delete {
+        topic: TopicName,
+        /// Even if clients are attached. Those that stay connected will create it again.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Show a topic's rates, producers and subscriptions.
+    Stats { topic: TopicName },
+    /// Show the chain of ledgers of a topic, or of one partition.
+    Ledgers { topic: TopicName },
+    /// Show the versions of a topic's schema.
+    Schemas { topic: TopicName },
+    /// Make a topic's clients attach again.
+    Unload { topic: TopicName },
+}
+
+pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
+    let at = |topic: &TopicName, rest: &str| format!("persistent/{}{rest}", path_of(topic));
+    Ok(match verb {
+        Verb::List { namespace, partitioned } => output::names(
+            api.get(&format!("persistent/{namespace}{}", if partitioned { "/partitioned" } else { "" }))?,
+        ),
+        Verb::Create { topic, partitions } => {
+            api.put(&at(&topic, if partitions.is_some() { "/partitions" } else { "" }), partitions.into())?;
+            Shown::done(format!("Created {topic}."))
+        }
+        Verb::Grow { topic, partitions } => {
+            api.post(&at(&topic, "/partitions"), partitions.into())?;
+            Shown::done(format!("{topic} has {partitions} partitions."))
+        }
+        Verb::Delete { topic, force } => {
+            let rest = if is_partitioned(api, &topic).unwrap_or(false) { "/partitions" } else { "" };
+            api.delete(&at(&topic, &format!("{rest}?force={force}")))?;
+            Shown::done(format!("Deleted {topic}."))
+        }
+        Verb::Stats { topic } => describe(stats(api, &topic)?),
+        Verb::Ledgers { topic } => {
+            let json = api.get(&at(&topic, "/internalStats"))?;
+            let rows = items(&json["ledgers"])
+                .map(|ledger| [text(&ledger["ledgerId"]), text(&ledger["entries"]), size(&ledger["size"])]);
+            Shown { text: table(["LEDGER", "ENTRIES", "SIZE"], rows), json }
+        }
+        Verb::Schemas { topic } => {
+            let json = api.get(&format!("schemas/{}/schemas", path_of(&topic)))?;
+            let rows = items(&json["getSchemaResponses"])
+                .map(|schema| ["version", "type", "data"].map(|name| text(&schema[name])));
+            Shown { text: table(["VERSION", "TYPE", "DEFINITION"], rows), json }
+        }
+        Verb::Unload { topic } => {
+            api.put(&at(&topic, "/unload"), Value::Null)?;
+            Shown::done(format!("Sent the clients of {topic} to attach again."))
+        }
+    })
+}
+
+fn is_partitioned(api: &Client, topic: &TopicName) -> Result<bool> {
+    Ok(api.get(&format!("persistent/{}/partitions", path_of(topic)))?["partitions"] != 0)
+}
+
+/// Summed over the topic's partitions, if it has any.
+pub fn stats(api: &Client, topic: &TopicName) -> Result<Value> {
+    let rest = if is_partitioned(api, topic)? { "partitioned-stats" } else { "stats" };
+    api.get(&format!("persistent/{}/{rest}", path_of(topic)))
+}
+
+fn describe(json: Value) -> Shown {
+    let traffic = [
+        text(&json["msgRateIn"]),
+        size(&json["msgThroughputIn"]),
+        text(&json["msgRateOut"]),
+        size(&json["msgThroughputOut"]),
+        size(&json["storageSize"]),
+        items(&json["publishers"]).count().to_string(),
+    ];
+    let traffic = table(["IN/S", "BYTES IN/S", "OUT/S", "BYTES OUT/S", "STORED", "PRODUCERS"], [traffic]);
+    Shown { text: format!("{traffic}\n{}", subscriptions::table(&json["subscriptions"])), json }
+}
