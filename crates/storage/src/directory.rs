@@ -5,6 +5,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -153,7 +154,18 @@ impl Disk for Directory {
     }
 
     fn sync(&self, name: &str) -> io::Result<()> {
-        if self.skips_syncs { Ok(()) } else { File::open(self.path.join(name))?.sync_data() }
+        if self.skips_syncs {
+            return Ok(());
+        }
+        let file = File::open(self.path.join(name))?;
+        file.sync_data()?;
+        // The same few pages then serve write after write, where the cache would otherwise grow through all of
+        // memory with data that is seldom read. The last page stays, since the next chunk continues it.
+        let whole_pages = file.metadata()?.len() / ALIGNMENT as u64 * ALIGNMENT as u64;
+        match NonZeroU64::new(whole_pages) {
+            Some(length) => Ok(rustix::fs::fadvise(&file, 0, Some(length), Advice::DontNeed)?),
+            None => Ok(()),
+        }
     }
 
     fn commit(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

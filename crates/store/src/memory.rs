@@ -28,7 +28,10 @@ impl Disk for MemoryDisk {
     fn read(&self, name: &str, offset: u64, length: usize, _: Access) -> io::Result<Vec<u8>> {
         let files = self.files();
         let rest = files.get(name).ok_or(io::ErrorKind::NotFound)?.get(offset as usize..).unwrap_or_default();
-        Ok(rest[..length.min(rest.len())].to_vec())
+        // As much is allocated as is asked for, as for a real file, so that the fuzzer's cap sees it.
+        let mut bytes = Vec::with_capacity(length);
+        bytes.extend_from_slice(&rest[..length.min(rest.len())]);
+        Ok(bytes)
     }
 
     fn write(&self, name: &str, offset: u64, bytes: &[u8], _: Access) -> io::Result<()> {

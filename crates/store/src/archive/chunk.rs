@@ -24,6 +24,8 @@ use crate::pile::{Pile, Slot};
 pub(super) const MAGIC: &[u8; 4] = b"LLC1";
 pub(super) const PREFIX_BYTES: usize = 12;
 const ENTRY_PREFIX_BYTES: u32 = 8;
+/// Far beyond any generation, and within what file systems allow.
+const FILE_BYTES_MAX: u64 = 1 << 43;
 /// Bounds the search for the runs that cover an entry.
 pub(super) const RUN_ENTRIES_MAX: u32 = 1024;
 
@@ -46,6 +48,9 @@ pub(super) struct Run {
 pub(super) struct Header {
     /// Where the chunk starts in the generation's file.
     pub offset: u64,
+    /// How long the file was before. It is less than `offset` if the file had been cut short in the middle
+    /// of a chunk: the bytes in between were skipped, and whatever claims to lie there does not.
+    pub follows: u64,
     pub marks: Vec<(LedgerId, Extent)>,
     runs: Vec<ListedRun>,
     /// Of the header itself, as encoded.
@@ -94,10 +99,21 @@ impl FromIterator<Entry> for Chunk {
 
 impl Chunk {
     /// The chunk as it must lie at `offset`, header first.
-    pub(super) fn encode(&self, binding: Binding, offset: u64, run_bytes: u64) -> (Header, Vec<u8>) {
+    pub(super) fn encode(
+        &self,
+        binding: Binding,
+        follows: u64,
+        offset: u64,
+        run_bytes: u64,
+    ) -> (Header, Vec<u8>) {
         let slots = self.pile.sorted(|_| true);
-        let mut header =
-            Header { offset, marks: self.marks.clone(), runs: list_runs(&slots, run_bytes), length: 0 };
+        let mut header = Header {
+            offset,
+            follows,
+            marks: self.marks.clone(),
+            runs: list_runs(&slots, run_bytes),
+            length: 0,
+        };
         let mut bytes = header.encode(binding);
         header.length = bytes.len();
         bytes.reserve_exact((header.end() - offset) as usize - header.length);
@@ -146,7 +162,9 @@ impl Header {
         if binding.checksum(fields).to_le_bytes() != bytes[8..PREFIX_BYTES] {
             return None;
         }
-        postcard::from_bytes(fields).ok().map(|header| Self { length, ..header })
+        let header = Self { length, ..postcard::from_bytes(fields).ok()? };
+        let runs_are_sane = header.runs.iter().all(|run| (1..=RUN_ENTRIES_MAX).contains(&run.entries));
+        (runs_are_sane && header.offset <= FILE_BYTES_MAX && header.end() <= FILE_BYTES_MAX).then_some(header)
     }
 
     pub fn runs(&self) -> impl Iterator<Item = (LedgerId, Run)> {

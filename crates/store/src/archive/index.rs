@@ -5,6 +5,7 @@
 //! is found by walking the generation's file from header to header.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ledger::{EntryId, Extent, LedgerId};
 use memchr::memmem;
@@ -32,6 +33,8 @@ pub(super) struct Index {
     pub is_truncated: bool,
     /// A read failed, so another try might find more.
     pub is_incomplete: bool,
+    /// Where the file has been cut short, now or at an earlier start.
+    voids: Vec<Range<u64>>,
     runs: usize,
 }
 
@@ -51,21 +54,31 @@ impl Index {
         let mut index = Self::default();
         for header in vouched.into_values() {
             index.walk(source, header.offset.min(source.length));
-            if header.end() <= source.length {
-                index.add(&header);
-            } else {
-                index.is_truncated = true;
-                index.end = index.end.max(header.end());
-            }
+            index.add(&header);
         }
         index.walk(source, source.length);
-        // A torn chunk may claim runs that the file is too short for, and nobody should set out to read those.
-        for runs in index.ledgers.values_mut() {
-            let count = runs.len();
-            runs.retain(|run| run.end() <= source.length);
-            index.has_gaps |= runs.len() < count;
+        if index.end > source.length {
+            index.voids.push(source.length..index.end);
         }
+        index.forget_void_runs();
         index
+    }
+
+    /// A survey must not count them, and nobody should set out to read them.
+    fn forget_void_runs(&mut self) {
+        if self.voids.is_empty() {
+            return;
+        }
+        let mut ledgers = std::mem::take(&mut self.ledgers);
+        for runs in ledgers.values_mut() {
+            self.is_truncated |= runs.iter().any(|run| !self.has_bytes_for(run) && self.vouches_for(run));
+            runs.retain(|run| self.has_bytes_for(run));
+        }
+        (self.ledgers, self.has_gaps) = (ledgers, true);
+    }
+
+    pub fn has_bytes_for(&self, run: &Run) -> bool {
+        self.voids.iter().all(|void| run.end() <= void.start || void.end <= run.offset)
     }
 
     pub fn add(&mut self, header: &Header) {
@@ -77,6 +90,9 @@ impl Index {
         for &(ledger, mark) in &header.marks {
             let known = self.marks.entry(ledger).or_default();
             *known = mark.max(*known);
+        }
+        if header.follows < header.offset {
+            self.voids.push(header.follows..header.offset);
         }
         self.end = self.end.max(header.end());
     }

@@ -184,7 +184,7 @@ impl Archive {
         }
         let offset = state.end.unwrap_or_else(|| self.index_locked(disk, &file, &state).end);
         state.end = Some(offset);
-        let (header, bytes) = chunk.encode(file.binding, offset, self.settings.run_bytes);
+        let (header, bytes) = chunk.encode(file.binding, state.length, offset, self.settings.run_bytes);
         disk.write(&file.name, offset, &bytes, access).or_full(&file.name)?;
 
         if offset == 0 {

@@ -30,9 +30,8 @@ impl Archive {
         let Some(file) = self.file(key) else { return Ok(0) };
         let index = self.index(disk, &file);
         for header in &index.unvouched {
-            let length = lock(&file.state).length;
             let (present, cut_off): (Vec<_>, Vec<_>) =
-                header.runs().partition(|(_, run)| run.end() <= length);
+                header.runs().partition(|(_, run)| index.has_bytes_for(run));
             let damaged =
                 present.iter().filter(|(ledger, run)| !self.check(disk, &file, *ledger, run)).count();
             if damaged == 0 && cut_off.is_empty() {
@@ -144,7 +143,7 @@ impl Archive {
         draft: &mut Draft,
         chunk: Chunk,
     ) -> Result<(), WriteError> {
-        let (header, bytes) = chunk.encode(file.binding, draft.length, self.settings.run_bytes);
+        let (header, bytes) = chunk.encode(file.binding, draft.length, draft.length, self.settings.run_bytes);
         disk.write(&draft.name, draft.length, &bytes, Access::Background).or_full(&draft.name)?;
         draft.length = header.end();
         draft.headers.extend_from_slice(&bytes[..header.length]);

@@ -138,3 +138,18 @@ fn entries_are_found_behind_bad_sectors_in_a_file_and_its_index() {
     assert_eq!(rig.chore(Chore::Store(KEY, entries(KEY, 1, 0..40))), ChoreResult::Done);
     assert_eq!(rig.held(Chore::Scrub(KEY), 1), [(0, 40)]);
 }
+
+#[test]
+fn entries_cut_off_a_file_do_not_come_back_when_it_grows_again() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..100);
+    rig.churn();
+    rig.disk.tamper(&format!("{KEY}.data"), |bytes| bytes.truncate(bytes.len() / 2));
+    let mut rig = rig.after_kill();
+    let [(0, kept)] = rig.held(Chore::Survey(KEY), 1)[..] else { panic!("the first half is intact") };
+    rig.chore(Chore::Store(KEY, entries(KEY, 1, 90..100)));
+    let mut rig = rig.after_kill();
+    assert_eq!(rig.held(Chore::Survey(KEY), 1), [(0, kept), (90, 100)]);
+    assert_eq!(rig.unreadable(KEY, 1, 0..kept), []);
+    assert!(rig.fence(KEY).damaged);
+}
