@@ -1,9 +1,10 @@
 //! Orders of events that once misled the reconcile loop. The simulator found them, and covers the rest.
 
+use ledger::protocol::ReadResult;
 use ledger::reconcile::{Answer, Census, News, Question, Standing};
 use ledger::{
     ClosedGeneration, DiskId, Extent, GenerationId, Holder, Incarnation, Key, LedgerId, OpenGeneration,
-    Replication, Revision, Seat, SeatSet, ShardId, Time, Versioned, WallTime,
+    Payload, Replication, Revision, Seat, SeatSet, ShardId, Time, Versioned, WallTime,
 };
 use store::reconciler::{Input, Output, Reconciler, Tuning};
 use store::{Chore, ChoreResult, Holdings};
@@ -14,8 +15,9 @@ fn seat(node: &str) -> Seat {
     Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) }
 }
 
-fn record(seats: [Option<&str>; 3], extra_holders: Vec<Holder>, vouched: &[usize]) -> ClosedGeneration {
-    let open = OpenGeneration { id: KEY.generation, seats: seats.map(|node| node.map(seat)).into() };
+fn record(seats: &[Option<&str>], extra_holders: Vec<Holder>, vouched: &[usize]) -> ClosedGeneration {
+    let open =
+        OpenGeneration { id: KEY.generation, seats: seats.iter().map(|node| node.map(seat)).collect() };
     let ledgers = [(LedgerId(1), Extent { entries: 1, bytes: 1 })].into();
     let closed = open.close(ledgers, extra_holders, WallTime(0)).unwrap();
     ClosedGeneration { vouched: SeatSet::from_iter(vouched.iter().copied()), ..closed }
@@ -69,7 +71,7 @@ fn reconciler() -> Reconciler {
 #[test]
 fn a_record_that_goes_before_the_watch_begins_is_noticed() {
     let mut reconciler = reconciler();
-    settle(&mut reconciler, Some(&record([Some("me"), Some("a"), Some("b")], Vec::new(), &[])));
+    settle(&mut reconciler, Some(&record(&[Some("me"), Some("a"), Some("b")], Vec::new(), &[])));
     reconciler.handle(Time(0), Input::News(News::Following(true)));
     assert!(settle(&mut reconciler, None).contains(&Chore::Drop(KEY)));
 }
@@ -82,9 +84,35 @@ fn an_extra_holder_has_caught_up_when_the_seats_no_longer_need_it() {
             let mut reconciler = reconciler();
             settle(
                 &mut reconciler,
-                Some(&record([Some("a"), Some("b"), None], vec![extra.clone()], vouched)),
+                Some(&record(&[Some("a"), Some("b"), None], vec![extra.clone()], vouched)),
             );
             assert_eq!(reconciler.progress().caught_up, is_caught_up, "{extra:?} with {vouched:?}");
         }
     }
+}
+
+#[test]
+fn the_last_copy_is_fetched_from_a_seat_outside_its_write_set() {
+    let closed = record(&[Some("outsider"), Some("me"), Some("a"), Some("b")], Vec::new(), &[]);
+    let mut reconciler = Reconciler::new(seat("me"), Replication::new(4, 3, 2).unwrap(), Tuning::default());
+    for second in 0..20 {
+        let now = Time(second * 1_000_000);
+        for output in reconciler.flush(now) {
+            let input = match output {
+                Output::Chore(Chore::Store(..)) => return,
+                Output::Chore(Chore::Survey(key)) => {
+                    Input::Chore(Some(key), ChoreResult::Held(Holdings::default()))
+                }
+                Output::Chore(chore) => Input::Chore(chore.key(), result(&chore)),
+                Output::Ask(question) => Input::Answer(answer(&question, Some(&closed))),
+                Output::Read(node, reads) => {
+                    let payloads = Vec::from_iter((node == "outsider").then(|| Payload::new("x")));
+                    Input::Read(vec![ReadResult { id: reads[0].id, shard: KEY.shard, payloads }])
+                }
+                Output::Fatal(backwards) => panic!("{backwards}"),
+            };
+            reconciler.handle(now, input);
+        }
+    }
+    panic!("the entry was never fetched");
 }

@@ -122,9 +122,9 @@ impl Pull {
             let unasked = |node| node != me && !self.mute.contains(node) && !want.denied.contains(node);
             let mut sources: Vec<_> = holders.filter(|holder| unasked(&holder.node)).collect();
             if sources.is_empty() {
-                // Another target may have pulled it from a holder that has since been lost.
-                let targets = closed.repairs.iter().map(|repair| &repair.target);
-                sources.extend(targets.filter(|target| unasked(&target.node)));
+                // Another target may have pulled it from a holder that has since been lost, and a recovery
+                // copies entries to seats outside their write set.
+                sources.extend(closed.named().filter(|named| unasked(&named.node)));
             }
             if sources.iter().any(|holder| roster.is_readable(holder)) {
                 sources.retain(|holder| roster.is_readable(holder));

@@ -127,7 +127,7 @@ impl Disk for FaultyDisk {
 
     fn read(&self, name: &str, offset: u64, length: usize, _: Access) -> io::Result<Vec<u8>> {
         self.log.borrow_mut().push(format!("read {name}"));
-        if offset == 0 && self.first_sector_is_bad.borrow().iter().any(|bad| bad == name) {
+        if offset < 512 && self.first_sector_is_bad.borrow().iter().any(|bad| bad == name) {
             return Err(io::Error::other("a bad sector"));
         }
         let written = &self.files.borrow()[self.find(name)?].written;
