@@ -19,7 +19,7 @@ impl Clock {
         Self {
             rate: if skewed { dice.within(600..=1600) } else { 1024 },
             monotonic_offset: dice.pick(&[0, 1 << 20, 1 << 40]),
-            wall_offset_millis: if skewed { dice.within(-60_000..=60_000) } else { 0 },
+            wall_offset_millis: if skewed { dice.within(-200_000..=200_000) } else { 0 },
         }
     }
 

@@ -14,7 +14,7 @@ impl World {
         self.env.checker.closed().iter().map(|(&key, closed)| (key, closed))
     }
 
-    pub fn inspect(&mut self, node: usize) -> Inspection {
+    fn inspect(&mut self, node: usize) -> Inspection {
         self.storage[node].inspect(self.scenario.settings.id)
     }
 

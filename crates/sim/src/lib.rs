@@ -26,6 +26,7 @@ mod scenario;
 mod soak;
 mod storage;
 mod trace;
+mod unreached;
 mod workload;
 mod world;
 

@@ -8,6 +8,9 @@ use clap::Parser;
 use probe::Bug;
 use sim::{Run, Soak};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// How much of a failed seed's trace a soak prints.
 const TRACE_LINES: usize = 60;
 
@@ -75,6 +78,9 @@ fn soak(args: &Args) -> bool {
         tally.entries,
         tally.virtual_seconds / 3600
     );
+    for mark in tally.unreached() {
+        println!("never reached: {mark}");
+    }
     for (seed, (violation, events)) in &tally.failures {
         println!("seed {seed} failed after {events} events: {violation}");
     }

@@ -135,13 +135,11 @@ impl Metadata {
             }
             Inquiry::Storage(question) => Finding::Storage(self.store.answer(&host.name(), question)),
         };
-        if env.trace.is_in_words() {
-            note!(
-                env,
-                "metadata runs for {host}: {}",
-                abridge(&format!("{:?} -> {finding:?}", question.inquiry))
-            );
-        }
+        note!(
+            env,
+            "metadata runs for {host}: {}",
+            abridge(&format!("{:?} -> {finding:?}", question.inquiry))
+        );
         if question.is_awaited {
             let latency = env.network.latency();
             env.agenda.after(latency, Event::Answer(Box::new(Answer { caller, finding })));

@@ -179,7 +179,18 @@ impl Network {
         agenda.after(self.dice.micros(100..=3_000_000), Event::Straggler(to, packet));
     }
 
-    pub fn enqueue(&mut self, agenda: &mut Agenda<Event>, to: Socket, packet: Packet) {
+    /// An append that outlives its connection turns up on the next one between the same machines.
+    pub fn admit_straggler(&mut self, agenda: &mut Agenda<Event>, mut to: Socket, packet: Packet) {
+        if self.ends[to.0].life != Life::Open && matches!(packet, Packet::Request(Request::Append { .. })) {
+            let hosts = |socket: Socket| (self.address(socket).host, self.address(socket.peer()).host);
+            let is_heir =
+                |&socket: &Socket| self.ends[socket.0].life == Life::Open && hosts(socket) == hosts(to);
+            to = (to.0..self.ends.len()).step_by(2).map(Socket).find(is_heir).unwrap_or(to);
+        }
+        self.enqueue(agenda, to, packet);
+    }
+
+    fn enqueue(&mut self, agenda: &mut Agenda<Event>, to: Socket, packet: Packet) {
         let due = agenda.now() + self.latency();
         let end = &mut self.ends[to.0];
         end.incoming.push_back((due, packet));

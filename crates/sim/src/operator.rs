@@ -4,14 +4,20 @@
 use std::time::Duration;
 
 use ledger::reconcile::{Answer, Question};
-use ledger::{ClosedGeneration, Key, Ranges};
+use ledger::{ClosedGeneration, Key, Ranges, Versioned};
 use metadata::{at_once, impasse};
 
 use crate::disk::Platter;
 use crate::host::Host;
-use crate::storage::Inspection;
+use crate::storage::Storage;
 use crate::trace::note;
 use crate::world::World;
+
+/// A generation that the operator has asked the nodes about.
+pub struct Scrutiny {
+    key: Key,
+    record: Versioned<ClosedGeneration>,
+}
 
 impl World {
     /// Nothing can notice two disks that go back in time together, so these come back empty.
@@ -54,46 +60,65 @@ impl World {
         }
     }
 
+    /// As the command does: has every named node scrub a generation, and gives up what none of them has.
     fn give_up_holes(&mut self) {
-        let mut disks: Vec<_> = (0..self.storage.len()).map(|node| self.inspect(node)).collect();
-        for key in self.env.checker.closed().keys().copied().collect::<Vec<_>>() {
-            let Answer::Read(_, standing) = self.metadata.store.answer("operator", &Question::Read(key))
-            else {
+        for before in std::mem::take(&mut self.under_scrutiny) {
+            let Scrutiny { key, record } = &before;
+            let held = record
+                .value
+                .named()
+                .map(|named| self.storage[Host::named(&named.node).number()].scrubbed(*key));
+            let Some(held) = held.collect::<Option<Vec<_>>>() else {
+                self.under_scrutiny.push(before);
                 continue;
             };
-            let before = standing.closed.expect("the checker follows the records");
-            let after =
-                ClosedGeneration { lost: holes(key, &before.value, &mut disks), ..before.value.clone() };
-            if after.lost != before.value.lost && !after.lost.is_empty() {
+            let after = ClosedGeneration { lost: holes(&record.value, &held), ..record.value.clone() };
+            if after.lost != record.value.lost
+                && self.read_closed(*key).is_some_and(|now| now.revision == record.revision)
+            {
                 probe::reached("operator: gives up entries that no holder has");
                 note!(self.env, "the operator gives up {:?} of {key}", after.lost);
                 self.env.checker.forgive();
-                self.env.checker.on_rewrite(key, &after);
-                let rewrite =
-                    Question::Rewrite { shard: key.shard, before: before.into(), after: after.into() };
+                self.env.checker.on_rewrite(*key, &after);
+                let rewrite = Question::Rewrite {
+                    shard: key.shard,
+                    before: record.clone().into(),
+                    after: after.into(),
+                };
                 self.metadata.store.answer("operator", &rewrite);
                 self.metadata.notify(&mut self.env);
             }
         }
+        if self.under_scrutiny.is_empty() && self.storage.iter().all(Storage::is_running) {
+            for key in self.env.checker.closed().keys().copied().collect::<Vec<_>>() {
+                let record = self.read_closed(key).expect("the checker follows the records");
+                self.storage.iter_mut().for_each(|storage| storage.scrub(&mut self.env, key));
+                self.under_scrutiny.push(Scrutiny { key, record });
+            }
+        }
+    }
+
+    fn read_closed(&self, key: Key) -> Option<Versioned<ClosedGeneration>> {
+        let Answer::Read(_, standing) = self.metadata.store.answer("operator", &Question::Read(key)) else {
+            return None;
+        };
+        standing.closed
     }
 }
 
-/// The entries that no node named in the record can give.
-fn holes(key: Key, closed: &ClosedGeneration, disks: &mut [Inspection]) -> Ranges {
+/// The entries that were given up before, and those that none of these nodes holds.
+fn holes(closed: &ClosedGeneration, held: &[&Ranges]) -> Ranges {
     let mut holes = Ranges::new();
     for (&ledger, extent) in &closed.ledgers {
-        let mut entry = 0;
-        while entry < extent.entries {
-            let runs = closed
-                .named()
-                .map(|holder| disks[Host::named(&holder.node).number()].read(key, ledger, entry).len());
-            let run = runs.max().unwrap_or(0) as u64;
-            if run == 0 {
-                let ranges = holes.entry(ledger).or_default();
-                let start = ranges.pop_if(|last| last.end == entry).map_or(entry, |last| last.start);
-                ranges.push(start..entry + 1);
-            }
-            entry += run.max(1);
+        let is_in = |ranges: &Ranges, entry| {
+            ranges.get(&ledger).into_iter().flatten().any(|range| range.contains(&entry))
+        };
+        let is_lost =
+            |&entry: &u64| is_in(&closed.lost, entry) || !held.iter().any(|held| is_in(held, entry));
+        for entry in (0..extent.entries).filter(is_lost) {
+            let ranges = holes.entry(ledger).or_default();
+            let start = ranges.pop_if(|last| last.end == entry).map_or(entry, |last| last.start);
+            ranges.push(start..entry + 1);
         }
     }
     holes

@@ -138,6 +138,7 @@ pub fn draw_store_settings(dice: &mut Dice) -> store::Settings {
         chunk_bytes: dice.scale(100..=4 << 10),
         run_bytes: dice.scale(20..=1 << 10),
         index_cache_bytes: dice.scale(1..=16 << 10),
+        sync_interval_micros: dice.pick(&[0, 1_000, 20_000]),
         ..store::Settings::tiny()
     }
 }
@@ -152,7 +153,7 @@ fn draw_retention(dice: &mut Dice) -> Retention {
 }
 
 fn draw_tuning(dice: &mut Dice) -> Tuning {
-    let balance = dice.chance(0.5);
+    let (balance, forgets) = (dice.chance(0.5), dice.chance(0.2));
     let usual = TopicTuning::default();
     let mut tiny_or = |tiny, usual: usize| if dice.chance(0.6) { dice.scale(tiny) as usize } else { usual };
     Tuning {
@@ -161,6 +162,8 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
         log: LogTuning {
             roll_bytes: tiny_or(200..=20_000, 1 << 30) as u64,
             roll_age_seconds: tiny_or(1..=5, 3600) as u64,
+            announce_bytes: tiny_or(1..=1_000, 256 << 10) as u64,
+            append_bytes: tiny_or(1..=1_000, 1 << 20),
         },
         topics: TopicTuning {
             tail_cache_bytes: tiny_or(1..=4_000, usual.tail_cache_bytes),
@@ -172,6 +175,11 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             state_entry_bytes: tiny_or(16..=200, usual.state_entry_bytes),
             probe_millis: tiny_or(50..=1_000, usual.probe_millis as usize) as u64,
             retention_interval_millis: tiny_or(100..=1_000, usual.retention_interval_millis as usize) as u64,
+            backlog_bytes_per_second: tiny_or(5_000..=100_000, usual.backlog_bytes_per_second as usize)
+                as u64,
+            delayed_entries_max: tiny_or(1..=10, usual.delayed_entries_max),
+            ack_delay_millis: tiny_or(1..=1_000, usual.ack_delay_millis as usize) as u64,
+            producer_memory_seconds: if forgets { 1 } else { usual.producer_memory_seconds },
             ..usual
         },
     }

@@ -53,7 +53,9 @@ pub fn abridge(full: &str) -> String {
 /// Adds a line to the trace of an [`Env`](crate::env::Env).
 macro_rules! note {
     ($env:expr, $($line:tt)*) => {
-        $env.trace.note($env.agenda.now(), format_args!($($line)*))
+        if $env.trace.is_in_words() {
+            $env.trace.note($env.agenda.now(), format_args!($($line)*))
+        }
     };
 }
 pub(crate) use note;

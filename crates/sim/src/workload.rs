@@ -91,6 +91,7 @@ impl Workload {
         Role::Producer(Producer::new(ProducerPlan {
             topic,
             name: dice.chance(0.6).then(|| format!("p{topic}-{number}")),
+            is_soon_forgotten: scenario.tuning.topics.producer_memory_seconds < 3600,
             entries: if is_flood { 250 } else { dice.within(10..=80) },
             eagerness: dice.pick(&[0.1, 0.3, 0.6]),
             burst_max: if is_flood { 80 } else { dice.pick(&[1, 2, 6]) },

@@ -16,6 +16,7 @@ use crate::host::{Address, Host};
 use crate::lease::Leases;
 use crate::metadata::{Answer, Finding, Metadata, Rewritten, is_in_touch};
 use crate::network::Network;
+use crate::operator::Scrutiny;
 use crate::scenario::{NAMESPACE, Scenario};
 use crate::storage::{DiskFailed, Storage};
 use crate::trace::note;
@@ -39,6 +40,7 @@ pub struct World {
     clients: Vec<Client>,
     workload: Workload,
     pub leases: Leases,
+    pub under_scrutiny: Vec<Scrutiny>,
 }
 
 impl World {
@@ -61,6 +63,7 @@ impl World {
             paused: BTreeMap::new(),
             events: 0,
             leases: Leases::default(),
+            under_scrutiny: Vec::new(),
             scenario,
             env,
             metadata,
@@ -156,7 +159,7 @@ impl World {
                 Host::Client(client) => self.clients[client].on_arrival(env, socket),
                 Host::Metadata => self.metadata.on_arrival(env, socket),
             },
-            Event::Straggler(socket, packet) => env.network.enqueue(&mut env.agenda, socket, packet),
+            Event::Straggler(socket, packet) => env.network.admit_straggler(&mut env.agenda, socket, packet),
             Event::Wake(Address { host, port }) => match host {
                 Host::Broker(broker) => self.brokers[broker].on_wake(env, port),
                 Host::Storage(node) => self.storage[node].on_wake(env, port),
@@ -244,6 +247,7 @@ impl World {
     pub fn stop(&mut self, host: Host, loses_power: bool) {
         note!(self.env, "{host} {}", if loses_power { "loses power" } else { "stops" });
         self.resume(host);
+        self.under_scrutiny.clear();
         match host {
             Host::Broker(broker) => self.brokers[broker].stop(&mut self.env, loses_power),
             Host::Storage(node) => self.storage[node].stop(&mut self.env, loses_power),

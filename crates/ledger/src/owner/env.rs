@@ -15,11 +15,15 @@ pub struct LogTuning {
     pub roll_bytes: u64,
     /// ...or when it holds anything and is about this old.
     pub roll_age_seconds: u64,
+    /// Marks are announced with each heartbeat, and after this much, which bounds what a fence reply holds.
+    pub announce_bytes: u64,
+    /// An append ends with the entry that takes it past this size.
+    pub append_bytes: usize,
 }
 
 impl Default for LogTuning {
     fn default() -> Self {
-        Self { roll_bytes: 1 << 30, roll_age_seconds: 3600 }
+        Self { roll_bytes: 1 << 30, roll_age_seconds: 3600, announce_bytes: 256 << 10, append_bytes: 1 << 20 }
     }
 }
 

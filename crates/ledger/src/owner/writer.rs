@@ -18,10 +18,6 @@ use crate::{
     ShardId, Time,
 };
 
-/// Marks are announced with each heartbeat, and after this much, which bounds what a fence reply holds.
-const ANNOUNCE_BYTES: u64 = 256 << 10;
-/// An append ends with the entry that takes it past this size.
-const APPEND_BYTES: usize = 1 << 20;
 /// A seat that keeps an append this long is slow.
 const SLOW_AFTER: Duration = Duration::from_secs(1);
 /// A live connection loses nothing, so this is a last resort; resending sooner would feed an overload.
@@ -135,7 +131,8 @@ impl Writer {
 
     /// Queues what each connected seat has not been sent.
     pub fn flush(&mut self, env: &mut Env) {
-        let announce = self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= ANNOUNCE_BYTES;
+        let announce =
+            self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= env.tuning.announce_bytes;
         let marks = if announce { self.take_new_marks() } else { Vec::new() };
         for seat in 0..self.progress.len() {
             let Some(place) = &self.generation.seats[seat] else { continue };
@@ -146,7 +143,7 @@ impl Writer {
                 self.progress[seat].connection = node.connection();
                 self.send_again(seat);
             }
-            self.send_unsent(seat, node, env.now.time);
+            self.send_unsent(seat, node, env.tuning.append_bytes, env.now.time);
             if announce {
                 let tickets = Ticket::default()..Ticket::default();
                 node.outgoing.appends.push(Append { marks: marks.clone(), ..self.empty_append(tickets) });
@@ -155,7 +152,7 @@ impl Writer {
         self.never_sent = self.end();
     }
 
-    fn send_unsent(&mut self, seat: usize, node: &mut Node, now: Time) {
+    fn send_unsent(&mut self, seat: usize, node: &mut Node, bytes_max: usize, now: Time) {
         let end = self.end();
         if self.progress[seat].resting {
             return;
@@ -175,7 +172,7 @@ impl Writer {
                     bytes += pending.entry.as_ref().map_or(0, |entry| entry.payload.bytes.len());
                     append.entries.extend(pending.entry.clone());
                 }
-                if bytes >= APPEND_BYTES {
+                if bytes >= bytes_max {
                     break;
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::meta::{Swap, Trim};
-use ledger::{ClosedGeneration, Key, ShardId};
+use ledger::{ClosedGeneration, Key, Position, ShardId};
 use store::Chore;
 
 use super::topic::Ordinal;
@@ -63,7 +63,16 @@ impl Checker {
             return Err("its generation is still open".into());
         }
         let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
-        let left: usize = topic.log[end..].iter().map(|stored| stored.payload.bytes.len()).sum();
+        let open = self.ledgers.open_generation(topic.shard);
+        // An entry of the open generation may be confirmed although no client has heard of it.
+        let unclosed = (0..)
+            .map_while(|entry| self.ledgers.written(topic.chain()?, Position { generation: open, entry }));
+        let closed = topic.log[end..]
+            .iter()
+            .filter(|stored| stored.position.generation < open)
+            .map(|stored| &stored.payload);
+        let left: usize =
+            closed.chain(unclosed.map(|written| &written.payload)).map(|payload| payload.bytes.len()).sum();
         if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| (left as u64) < limit) {
             return Err(format!("that would leave only {left} bytes"));
         }

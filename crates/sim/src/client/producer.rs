@@ -19,6 +19,7 @@ pub struct ProducerPlan {
     pub topic: usize,
     /// `None` leaves the choice to the broker.
     pub name: Option<String>,
+    pub is_soon_forgotten: bool,
     pub entries: u32,
     /// The chance of a burst at each tick, and its greatest size.
     pub eagerness: f64,
@@ -83,15 +84,13 @@ impl Producer {
         request.into()
     }
 
-    /// After an accepted loss a generated name may be unknown, and the application makes a new producer.
+    /// Once a generated name has been forgotten, the application makes a new producer.
     pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
         if refusal.error() == ServerError::ProducerFenced {
-            ensure!(
-                env.checker.has_forgiven(),
-                RightAnswer,
-                "a shared producer is refused for good: {refusal:?}"
-            );
-            self.name = None;
+            let may_be_forgotten =
+                self.plan.name.is_none() && (self.plan.is_soon_forgotten || env.checker.has_forgiven());
+            ensure!(may_be_forgotten, RightAnswer, "a producer is refused for good: {refusal:?}");
+            (self.name, self.next_sequence_id) = (None, 0);
             self.pending.clear();
         }
     }

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use ledger::protocol::{Reply, Request, Room};
 use ledger::reconcile::Answer;
-use ledger::{ClusterId, DiskId, Incarnation, Presence, Seat, StorageRecord, StorageState};
+use ledger::{ClusterId, DiskId, Incarnation, Key, Presence, Ranges, Seat, StorageRecord, StorageState};
 use store::reconciler::{Input, Progress};
-use store::{ConnectionId, Done, Job, Node, OpenError, Output, Setup};
+use store::{Chore, ChoreId, ChoreResult, ConnectionId, Done, Job, Node, OpenError, Output, Setup};
 
 pub use self::inspection::Inspection;
 use self::reconciling::Reconciling;
@@ -24,6 +24,9 @@ use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
 use crate::scenario::{Scenario, draw_store_settings};
 use crate::trace::note;
+
+/// The reconciler's chores have the ids below this.
+const OPERATOR_CHORES: u64 = 1 << 32;
 
 /// A job on its way to the disk, or back.
 pub struct Work {
@@ -58,6 +61,8 @@ struct Process {
     throttled: Vec<Socket>,
     word: Word,
     reconciling: Reconciling,
+    /// The scrubs that an operator has asked for, with what each has found.
+    scrubs: Vec<(Key, Option<Ranges>)>,
 }
 
 impl Storage {
@@ -114,6 +119,7 @@ impl Storage {
             sockets: BTreeSet::new(),
             throttled: Vec::new(),
             word: Word::default(),
+            scrubs: Vec::new(),
             reconciling: Reconciling::new(self.host(), &seat, scenario),
         });
         self.drain(env);
@@ -223,6 +229,18 @@ impl Storage {
         }
     }
 
+    pub fn scrub(&mut self, env: &mut Env, key: Key) {
+        let process = self.process.as_mut().expect("only a process scrubs");
+        process.node.chore(ChoreId(OPERATOR_CHORES + process.scrubs.len() as u64), Chore::Scrub(key));
+        process.scrubs.push((key, None));
+        self.drain(env);
+    }
+
+    /// What the last scrub of this generation found, once it is over.
+    pub fn scrubbed(&self, key: Key) -> Option<&Ranges> {
+        self.process.as_ref()?.scrubs.iter().rfind(|(asked, _)| *asked == key)?.1.as_ref()
+    }
+
     pub fn tend_watch(&mut self, env: &mut Env, is_in_touch: bool) {
         if let Some(process) = &mut self.process {
             process.reconciling.tend_watch(env, self.clock.read(env.now()).time, is_in_touch);
@@ -277,6 +295,9 @@ impl Storage {
                     let work = Box::new(Work { incarnation, stage: Stage::Queued(job) });
                     let delay = self.dice.micros(self.job_micros_max / 20..=self.job_micros_max);
                     env.agenda.after(delay, Event::Work(self.number, work));
+                }
+                Output::Chore(ChoreId(id @ OPERATOR_CHORES..), ChoreResult::Held(held)) => {
+                    process.scrubs[(id - OPERATOR_CHORES) as usize].1 = Some(held.ledgers);
                 }
                 Output::Chore(id, result) => {
                     note!(env, "{host} ends a chore: {result:?}");

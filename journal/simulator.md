@@ -1,0 +1,76 @@
+# The simulator
+
+**Problem.** The ledger protocol's known failures (`docs/promises.md` lists 29) nearly all need two or three faults
+within a few milliseconds. Tests on real processes meet a few hundred faults an hour, cannot replay one, and cannot
+see an fsync.
+
+**What it is.** `crates/sim` runs the real `shard::Lane`, `store::Node`, `store::reconciler` and the metadata crate's
+transactions in one thread and virtual time. A seed draws a cluster, its limits, its clients and its kinds of fault.
+The faults rage; they end, and every client must be served; all power fails, and a stranger must read everything
+back; at last every closed generation must have all its copies, and no disk anything else.
+
+`make soak` runs fresh seeds, `make replay SEED=n` tells one seed's story, and `make test` runs 1,000 fixed ones.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What runs | the binaries under a deterministic runtime; the state machines under drivers of our own | The state machines. They have no I/O, so it costs about 2 µs an event. The price is that the real drivers are not covered; `tests/` does that. |
+| Where to check | at the clients, after the run; on the wire, at the brokers | At the brokers, as each answer leaves. It judges answers that the network then loses, knows to the step which request came before which answer, and ends the trace at the cause. |
+| Is an entry synced? | cut the power and see; ask the store; search what the disks synced | Search. The simulated disk reports every synced byte, and an entry's own bytes must be on Qa disks before any client hears of it. It needs no knowledge of the file formats, and catches a missing fsync without any crash. |
+| Does a node hold a generation? | its own survey; read the disk | Copy the disk, cut the copy's power, start a node on it and read every entry. |
+| When do faults strike? | at random; in ambush; in plots | All three. An ambush waits for a swap, a fence, a copy or a receipt. A plot arranges a stranded owner or a misleading recovery. |
+| When may a second disk go bad? | never; when the checker finds the first whole; when its node says so | When the node says that it has caught up, since that is what an operator goes by. It found two of the bugs below. |
+| Regression tests | the failing seed; the faults that showed it; a direct test | A direct test where one is short, or else the faults. Any change to the code changes what a seed does. |
+
+The options not chosen were rejected by reasoning, except faults without plots. Seeds that caught a planted bug:
+
+| Planted bug | Random faults and ambushes | With plots, and a check on what seats say |
+|---|--:|--:|
+| a restart does not fence | 0 of 3,000 | 8 of 1,090 |
+| damage is read as absence | 0 of 3,000 | 8 of 1,943 |
+| no barrier | 3 of 3,000 | 8 of 1,674 |
+| a timeout counts as absent | 8 of 2,346 | 9 of 703 |
+| a doubtful denial counts as sure | 7 of 3,000 | 6 of 3,000 |
+
+We had guessed that enough random faults would do. A deposed owner that still has clients and a quorum of restarted
+seats practically never comes about by chance.
+
+## What it found
+
+- [A power cut left shards stuck](bugs/torn-flush-taken-for-damage.md), in a third of all seeds.
+- [One bad sector kept a node from starting](bugs/unreadable-identity.md).
+- [A node fetched the same entries for ever](bugs/bad-sectors-fetch-for-ever.md).
+- [Repaired damage stopped a later recovery](bugs/old-journal-gap-counted-again.md).
+- [A trimmed generation stayed on a disk](bugs/deleted-before-the-watch.md).
+- [An extra holder never caught up](bugs/extra-holder-caught-up.md).
+- [An entry was neither readable nor lost](bugs/neither-readable-nor-lost.md).
+
+**One limit that it found is still there**, in about 3 of 10,000 seeds. An owner that has not yet heard of a disk's loss can
+give that disk a seat, even after the node is back and has caught up. If a second seat's disk is then lost, and the owner
+fails before it has rolled, the recovery sees two losses and waits for `cluster accept-loss`, although nothing is missing.
+Closing it would take a guard on the storage records in every swap. The simulated operator accepts the loss in exactly this
+case, and the checks go on at full strength, so it is shown to cost no message.
+
+## Where the simulator was wrong
+
+Each of these failed seeds, and was changed in the simulator and not in the product.
+
+| It | But | Now |
+|---|---|---|
+| took a message for trimmed only once the metadata said so | a trim is decided in the state ledger, and clients can see it first | a skipped ledger must be one that the policy could have let go: closed, acked by all, over the size limit. The same test applies at the metadata write |
+| counted only entries that clients had heard of towards a size limit | a receipt to a closed connection is never sent | it counts all that was written to the open generation |
+| had its operator look for lost entries on copies of the disks | a restart can bring back what a running node has dropped | it asks the running nodes to scrub, as the command does |
+| kept the first name given to a producer on a connection | a client that timed out takes the second | it follows the latest |
+| let a watch stay half open for ever | the real one is probed twice a second | the other end finds out within 10 s |
+| resumed a compacted watch with every deletion since | the real one reports only keys that it had seen | as the real one, which is harsher |
+| demanded a start on a disk that was both empty and full | there is no room for an identity, and the node says so | that one refusal is allowed while the disk is full |
+| kept a bad sector bad when it was written to | real disks remap it | a write remaps it, and loses the rest of the sector |
+| lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
+
+## What it does not cover
+
+The drivers (`net`, `broker`, `storage`), etcd and its client, and the wire codecs, since messages travel as values. A
+store job runs whole or dies part-way, but two never interleave as they can on real threads. A trim's read and write are
+one step. Its clients use no chunks, exclusive producers, time to live, sticky key ranges, schemas or admin commands. After an
+operator has accepted a real loss it checks only that nothing panics, that everyone is served again, and that repair ends.
