@@ -66,6 +66,7 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | resumed a compacted watch with every deletion since | the real one reports only keys that it had seen | as the real one, which is harsher |
 | demanded a start on a disk that was both empty and full | there is no room for an identity, and the node says so | that one refusal is allowed while the disk is full |
 | kept a bad sector bad when it was written to | real disks remap it | a write remaps it, and loses the rest of the sector |
+| demanded that the *first* seed to fail with a planted bug show a wrong answer | a bug that loses data sometimes wedges a shard first | the search goes on until some seed shows one, within the same 50,000 |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
 
 ## What it does not cover

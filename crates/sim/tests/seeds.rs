@@ -1,7 +1,7 @@
 //! The fixed seeds, and the proof that the checks can fail.
 
 use probe::Bug;
-use sim::{Promise, Run, Soak};
+use sim::{Promise, Run, Soak, Violation};
 use strum::IntoEnumIterator;
 
 fn threads() -> usize {
@@ -29,15 +29,25 @@ fn one_seed_gives_one_run() {
     }
 }
 
-/// The search ends at the first seed that fails, which for most bugs is among the first hundred.
+/// For most bugs the search ends within the first hundred seeds.
 #[test]
 fn every_planted_bug_is_caught() {
     for bug in Bug::iter() {
-        let tally = Soak { seeds: 0..50_000, bug: Some(bug), threads: threads(), failures_max: 1 }.execute();
-        let (&seed, (violation, _)) =
-            tally.failures.first_key_value().unwrap_or_else(|| panic!("{bug} escaped"));
+        let (seed, violation) = first_wrong_answer(bug).unwrap_or_else(|| panic!("{bug} escaped"));
         println!("{bug} is caught by seed {seed}: {violation}");
-        assert_ne!(violation.promise, Promise::Progress, "{bug} should show as a wrong answer");
         assert_eq!(Run::new(seed).execute().violation, None, "seed {seed} fails without {bug} too");
+    }
+}
+
+/// A bug that loses data may also wedge a shard. That does not count: a promise's own check must see it.
+fn first_wrong_answer(bug: Bug) -> Option<(u64, Violation)> {
+    let mut seeds = 0..50_000;
+    loop {
+        let tally =
+            Soak { seeds: seeds.clone(), bug: Some(bug), threads: threads(), failures_max: 1 }.execute();
+        match tally.failures.into_iter().next()? {
+            (seed, (Violation { promise: Promise::Progress, .. }, _)) => seeds.start = seed + 1,
+            (seed, (violation, _)) => return Some((seed, violation)),
+        }
     }
 }
