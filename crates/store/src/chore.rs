@@ -69,7 +69,7 @@ impl Chore {
 #[derive(Debug, Default)]
 pub(crate) struct Buffered {
     pub keys: Vec<Key>,
-    pub ranges: Ranges,
+    pub entries: Vec<(LedgerId, EntryId)>,
 }
 
 pub(crate) fn run(
@@ -88,10 +88,10 @@ pub(crate) fn run(
         }
         Chore::ListDamaged => ChoreResult::Damaged(archive.take_damaged()),
         Chore::ForgetGaps => unreachable!("the node does it without a job"),
-        Chore::Survey(key) => survey(key, buffered.ranges, archive, disk)?,
+        Chore::Survey(key) => survey(key, &buffered, archive, disk)?,
         Chore::Scrub(key) => {
             archive.scrub(disk, key);
-            survey(key, buffered.ranges, archive, disk)?
+            survey(key, &buffered, archive, disk)?
         }
         Chore::Store(key, entries) => {
             let chunk = entries.into_iter().filter(|entry| entry.payload.is_intact()).collect();
@@ -109,7 +109,11 @@ pub(crate) fn run(
     })
 }
 
-fn survey(key: Key, mut ranges: Ranges, archive: &Archive, disk: &dyn Disk) -> Result<ChoreResult, Fatal> {
+fn survey(key: Key, buffered: &Buffered, archive: &Archive, disk: &dyn Disk) -> Result<ChoreResult, Fatal> {
+    let mut ranges = Ranges::new();
+    for &(ledger, id) in &buffered.entries {
+        ranges.entry(ledger).or_default().insert(id..id + 1);
+    }
     let file_bytes = archive.survey(disk, key, &mut ranges)?;
     ranges.retain(|_, ids| !ids.is_empty());
     let ledgers = ranges.into_iter().map(|(ledger, ids)| (ledger, ids.into_iter().collect())).collect();

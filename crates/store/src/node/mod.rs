@@ -92,9 +92,8 @@ impl Node {
         match &chore {
             Chore::List => buffered.keys = self.buffers.unsynced().collect(),
             Chore::Survey(key) | Chore::Scrub(key) => {
-                for slot in self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.slots()) {
-                    buffered.ranges.entry(slot.ledger).or_default().insert(slot.id..slot.id + 1);
-                }
+                let slots = self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.slots());
+                buffered.entries = slots.map(|slot| (slot.ledger, slot.id)).collect();
             }
             Chore::Store(..) if self.status().room < Room::Ample => {
                 return self.outputs.push_back(Output::Chore(id, ChoreResult::Full));
