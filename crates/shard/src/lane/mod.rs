@@ -46,6 +46,8 @@ use crate::topics::Shared;
 
 /// The pace of heartbeats, and of everything else that needs no precise time.
 const TICK: Duration = Duration::from_millis(250);
+/// Hundreds of heartbeats at once would hold publishes up for milliseconds, here and on the storage nodes.
+const TICKS_PER_FLUSH: usize = 24;
 /// How long a lookup or an attach waits for a takeover: within the clients' default operation timeout.
 const HOLD_FOR: Duration = Duration::from_secs(20);
 /// Beyond this many waiting lookups, or attaches to one shard, more are refused.
@@ -55,6 +57,8 @@ pub struct Lane {
     config: LaneConfig,
     clock: AwakeClock,
     next_tick: Time,
+    /// The shards that have yet to hear of the last tick.
+    unticked: Vec<ShardId>,
     env: Env,
     links: Links,
     directory: Directory,
@@ -89,6 +93,7 @@ impl Lane {
         Self {
             clock: AwakeClock::new(now.time),
             next_tick: now.time + TICK,
+            unticked: Vec::new(),
             env: Env::new(now, settings.replication, config.tuning.log, config.seed),
             links: Links::new(settings.id),
             directory: Directory::new(config.me.clone(), settings.shards),
@@ -137,6 +142,7 @@ impl Lane {
             self.next_tick = now + TICK;
             self.tick(out);
         }
+        self.tick_shards(TICKS_PER_FLUSH);
         if self.env.nodes.take_changed() {
             self.check_room();
             self.for_each_holding(|holding, env| holding.on_health_changed(env));
@@ -165,6 +171,9 @@ impl Lane {
 
     /// When [`Lane::flush`] must next be called, even without input.
     pub fn deadline(&self) -> Time {
+        if !self.unticked.is_empty() {
+            return self.clock.to_driver(self.env.now.time);
+        }
         let timer = self.timers.first().map_or(Time::NEVER, |&(due, _)| due);
         self.clock.to_driver(timer.min(self.next_tick).min(self.links.deadline()))
     }
@@ -182,7 +191,8 @@ impl Lane {
     fn tick(&mut self, out: &mut (impl Clients + Peers)) {
         self.links.tick(&mut self.env, out);
         self.sessions.tick(self.env.now.time, out, &mut self.shared.hang_up);
-        self.for_each_holding(|holding, env| holding.tick(env));
+        self.tick_shards(usize::MAX);
+        self.unticked = self.holdings().map(|holding| holding.shard).collect();
         self.spread_seats();
         self.raise_alerts();
         self.review_held_attaches(out);
@@ -191,6 +201,15 @@ impl Lane {
         self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
         self.balance();
         self.lookups_may_resolve = true;
+    }
+
+    fn tick_shards(&mut self, most: usize) {
+        for shard in self.unticked.split_off(self.unticked.len().saturating_sub(most)) {
+            if let Some(holding) = self.holdings[shard.0 as usize].as_deref_mut() {
+                holding.tick(&mut self.env);
+                self.touch(shard);
+            }
+        }
     }
 
     fn on_storage(&mut self, link: LinkId, reply: Reply, out: &mut (impl Clients + Peers)) {
