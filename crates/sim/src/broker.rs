@@ -99,6 +99,12 @@ impl Broker {
         self.threads.iter().all(|thread| thread.lane.stats().owned_shards == 0)
     }
 
+    /// How many producers and consumers it serves.
+    pub fn attached(&self) -> usize {
+        let stats = self.threads.iter().map(|thread| thread.lane.stats().topics);
+        stats.map(|topics| topics.producers + topics.consumers).sum()
+    }
+
     pub fn alerts(&self) -> impl Iterator<Item = String> {
         self.threads.iter().flat_map(|thread| thread.lane.stats().alerts)
     }

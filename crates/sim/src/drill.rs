@@ -13,11 +13,12 @@ use crate::trace::note;
 use crate::world::World;
 
 /// Each fault, with how soon every shard that it hits must be writing a new generation without the victim.
-pub const DRILLS: [(Fault, Duration); 8] = [
+pub const DRILLS: [(Fault, Duration); 9] = [
     (Fault::KillBroker, Duration::from_millis(100)),
     (Fault::RetireBroker, Duration::from_millis(1_500)),
     (Fault::PauseBroker, Duration::from_millis(2_500)),
     (Fault::PowerOffBroker, Duration::from_millis(2_500)),
+    (Fault::StrandOwner, Duration::from_millis(2_500)),
     (Fault::KillStorage, Duration::from_millis(1_200)),
     (Fault::PauseStorage, Duration::from_millis(2_000)),
     (Fault::PowerOffStorage, Duration::from_millis(2_000)),
@@ -46,6 +47,13 @@ impl World {
             Fault::PowerOffBroker | Fault::PowerOffStorage => self.stop(victim, true),
             Fault::PauseBroker | Fault::PauseStorage => drop(self.paused.insert(victim, Vec::new())),
             Fault::RetireBroker => _ = self.retire(victim.number()),
+            Fault::StrandOwner => {
+                let cluster: Vec<_> =
+                    (0..self.storage.len()).map(Host::Storage).chain([Host::Metadata]).collect();
+                self.env.network.cut(Cut { from: vec![victim], to: cluster.clone() });
+                self.env.network.cut(Cut { from: cluster, to: vec![victim] });
+                self.brokers[victim.number()].lose_watches(&mut self.env);
+            }
             // Nobody can reach it, so nobody's lease is better than another's.
             _ => self.env.network.cut(Cut { from: vec![Host::Metadata], to: self.nodes() }),
         }
@@ -64,6 +72,14 @@ impl World {
         }
 
         self.run_for(VIGIL);
+        if fault == Fault::StrandOwner {
+            let attached = self.brokers[victim.number()].attached();
+            ensure!(
+                attached == 0,
+                Detection,
+                "{victim} is cut off, but keeps {attached} producers and consumers"
+            );
+        }
         for (shard, old) in before {
             let claims = self.metadata.shard(shard).map_or(0, |record| record.epoch.0) - old.epoch.0;
             let needed = u64::from(old.owner.name == victim.name() && fault != Fault::CutMetadata);

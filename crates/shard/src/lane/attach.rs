@@ -92,7 +92,7 @@ impl Lane {
             asked: None,
             until: self.env.now.time + HOLD_FOR,
         };
-        match self.touch(shard) {
+        match self.touch(shard).filter(|holding| !holding.is_marooned) {
             Some(holding) if holding.is_ready() && holding.held.len() < HELD_MAX => {
                 self.release_attaches(shard, [attach], clients)
             }

@@ -18,6 +18,8 @@ pub struct Holding {
     pub claimed_from: Revision,
     /// Attaches that wait for the shard to be ready or for the catalogue, in order.
     pub held: Vec<HeldAttach>,
+    /// Neither its seats nor the metadata store answer, so its clients are sent elsewhere.
+    pub is_marooned: bool,
     pub is_touched: bool,
     /// When the lane's earliest timer for this shard is due.
     pub timer: Time,

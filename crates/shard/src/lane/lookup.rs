@@ -73,7 +73,7 @@ impl Lane {
     pub(super) fn destination(&self, shard: ShardId) -> Option<(LookupOutcome, &Member)> {
         let directory = &self.directory;
         let me = directory.member(directory.me());
-        if self.holding(shard).is_some_and(|holding| holding.epoch().is_some()) {
+        if self.holding(shard).is_some_and(|holding| holding.epoch().is_some() && !holding.is_marooned) {
             return me.map(|me| (LookupOutcome::Connect, me));
         }
         // With a stale view, the best guess is only someone better to ask.
@@ -91,7 +91,7 @@ impl Lane {
             |member: &Member| member.accused_at.is_some_and(|at| self.env.now.time - at < AVOID_FOR);
         match directory.member(owner).filter(|member| !is_this_lane && !is_suspect(member)) {
             Some(owner) => Some((outcome, owner)),
-            // This lane was deposed while cut off from the metadata store, and cannot learn by whom.
+            // This lane was deposed, or may have been, while cut off from the metadata store, and cannot learn by whom.
             None if is_this_lane && !directory.is_following() => {
                 directory.first_successor(shard).map(|first| (outcome, first))
             }

@@ -15,6 +15,7 @@ mod failover;
 mod holding;
 mod links;
 mod lookup;
+mod marooned;
 mod ownership;
 mod plan;
 mod session;
@@ -193,6 +194,7 @@ impl Lane {
         self.sessions.tick(self.env.now.time, out, &mut self.shared.hang_up);
         self.tick_shards(usize::MAX);
         self.unticked = self.holdings().map(|holding| holding.shard).collect();
+        self.review_marooned_shards(out);
         self.spread_seats();
         self.raise_alerts();
         self.review_held_attaches(out);

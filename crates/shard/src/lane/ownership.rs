@@ -51,6 +51,7 @@ impl Lane {
             claimed_at: self.env.now.time,
             claimed_from: current.map_or(Revision::ABSENT, |record| record.revision),
             held: Vec::new(),
+            is_marooned: false,
             is_touched: false,
             timer: Time::NEVER,
             unconfirmed_bytes: 0,

@@ -58,6 +58,13 @@ impl Sessions {
         }
     }
 
+    /// Those with a producer or consumer on any of these shards, which are in order.
+    pub fn clients_of(&self, shards: &[ShardId]) -> Vec<ClientId> {
+        let uses_one =
+            |session: &Session| session.routes.values().any(|shard| shards.binary_search(shard).is_ok());
+        self.by_client.iter().filter(|(_, session)| uses_one(session)).map(|(&client, _)| client).collect()
+    }
+
     fn shards_of(&self, client: ClientId) -> Vec<ShardId> {
         let mut shards: Vec<_> = self
             .by_client
