@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
 use ledger::protocol::Request;
-use ledger::{BrokerRecord, Incarnation, NodeName, Now, Owner};
+use ledger::{BrokerRecord, Incarnation, NodeName, Now, Owner, ShardId};
 use pulsar_wire::{Body, Command, Frame};
-use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers};
+use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers, admin};
 
 use crate::agenda::Alarm;
 use crate::check::violated;
@@ -156,6 +156,18 @@ impl Broker {
         }
     }
 
+    pub fn administer(&mut self, env: &mut Env, request: admin::Request, shards: u32) -> Option<()> {
+        let index = usize::from(
+            ShardId::of_topic(&request.topic.to_string(), shards).lane(self.record.as_ref()?.lanes),
+        );
+        let id = admin::RequestId(self.dice.any());
+        note!(env, "{} is asked {id:?}: {request:?}", self.host);
+        env.checker.on_admin_request(id, &request);
+        self.threads[index].handle(env, self.clock.read(env.now()), Input::Admin(id, request));
+        self.flush_soon(env, index);
+        Some(())
+    }
+
     /// Mostly at once, but now and then so late that more input comes first.
     fn flush_soon(&mut self, env: &mut Env, index: usize) {
         if self.dice.chance(0.7) {
@@ -179,6 +191,10 @@ impl Broker {
             thread.handle(env, now, Input::ClientDrained(ClientId(socket.0 as u64)));
         }
         thread.lane.flush(now, &mut Port { wiring: &mut thread.wiring, env });
+        for (id, outcome) in thread.lane.admin_outcomes() {
+            note!(env, "{} answers {id:?}: {outcome:?}", self.host);
+            env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
+        }
         if let Some(fatal) = thread.lane.fatal() {
             violated!(NoCrash, "{} stops: {fatal}", self.host);
         }

@@ -45,6 +45,8 @@ pub struct Scenario {
     pub drill: Option<(Fault, Duration)>,
     /// The faults end with the loss of more disks than the promise allows for.
     pub is_doomed: bool,
+    /// The first topic gets deleted, and the others begin one after another.
+    pub has_turnover: bool,
 }
 
 impl Scenario {
@@ -53,6 +55,7 @@ impl Scenario {
         match dice.index(100) {
             0..3 => usual.into_drill(dice),
             3..7 => usual.into_doomed(),
+            7..11 => usual.into_turnover(dice),
             _ => usual,
         }
     }
@@ -72,6 +75,19 @@ impl Scenario {
             lease: Duration::from_secs(10),
             faults: Vec::new(),
             drill: Some(dice.pick(&DRILLS)),
+            ..self
+        }
+    }
+
+    fn into_turnover(mut self, dice: &mut Dice) -> Self {
+        self.faults.extend(vec![Fault::DeleteTopic; self.faults.len() / 4 + 1]);
+        self.tuning.topics.retention_interval_millis = dice.scale(20..=500);
+        Self {
+            settings: ClusterSettings { shards: 1, ..self.settings },
+            topics: topics(4),
+            duration: dice.millis(3_000..=8_000),
+            strikes: self.strikes.max(8),
+            has_turnover: true,
             ..self
         }
     }
@@ -101,9 +117,7 @@ impl Scenario {
             // One node may be lost for good, and an ack quorum must remain.
             storage_nodes: usize::from(seats.max(ack_quorum + 1)) + dice.pick(&[0, 0, 1, 2]),
             racks: dice.pick(&[0, 0, 2, 3]),
-            topics: (0..dice.pick(&[1, 1, 2, 3]))
-                .map(|topic| format!("persistent://{NAMESPACE}/t{topic}"))
-                .collect(),
+            topics: topics(dice.pick(&[1, 1, 2, 3])),
             retention: dice.chance(0.25).then(|| draw_retention(dice)),
             tuning: draw_tuning(dice),
             reconcile: reconciler::Tuning {
@@ -124,8 +138,13 @@ impl Scenario {
             faults: Fault::iter().filter(|_| dice.chance(share_of_faults)).collect(),
             drill: None,
             is_doomed: false,
+            has_turnover: false,
         }
     }
+}
+
+fn topics(count: usize) -> Vec<String> {
+    (0..count).map(|topic| format!("persistent://{NAMESPACE}/t{topic}")).collect()
 }
 
 /// A storage node draws these anew at each start, since an operator may change any of them.

@@ -28,6 +28,11 @@ impl Workload {
         let count = self.dice.within(1..=3);
         let mut clients: Vec<_> = (0..count).map(|number| self.client(number, env, scenario)).collect();
         for topic in 0..scenario.topics.len() {
+            let begins_at = if scenario.has_turnover {
+                scenario.duration.as_micros() as u64 * topic as u64 / 3
+            } else {
+                0
+            };
             let producers = self.dice.pick(&[1, 1, 2, 3]);
             let mut roles: Vec<_> =
                 (0..producers).map(|number| self.producer(topic, number, scenario)).collect();
@@ -48,6 +53,7 @@ impl Workload {
                 } else {
                     0
                 };
+                let from = from.max(begins_at);
                 let client = self.dice.index(count);
                 clients[client].add(self.next_id(), scenario.topics[topic].clone(), role, Time(from));
             }

@@ -11,17 +11,22 @@ use crate::network::Socket;
 
 /// Who speaks, and to whom.
 #[derive(Clone, Copy)]
-struct Line {
-    broker: Incarnation,
-    socket: Socket,
+pub(super) struct Line {
+    pub broker: Incarnation,
+    pub socket: Socket,
 }
 
 impl Checker {
     pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
         self.step();
         let line = Line { broker, socket };
+        let is_forgotten =
+            self.topic_in(socket, command).is_some_and(|topic| self.topics[topic].is_forgotten);
         match command {
-            _ if self.has_forgiven => {}
+            Command::Message(message) if is_forgotten => {
+                self.check_forgotten_delivery(line, message, body.expect("a delivery has a body"))
+            }
+            _ if is_forgotten => {}
             Command::ProducerSuccess(success) => self.on_producer_success(line, success),
             Command::SendReceipt(receipt) => self.on_send_receipt(line, receipt),
             Command::Message(message) => {
@@ -182,7 +187,7 @@ impl Checker {
         }
     }
 
-    fn on_outcome(&mut self, line: Line, request_id: u64, succeeded: bool) {
+    pub(super) fn on_outcome(&mut self, line: Line, request_id: u64, succeeded: bool) {
         let now = self.now;
         let Some((asked_at, asked)) = self.asked.remove(&(line.socket, request_id)) else { return };
         match asked {
@@ -198,6 +203,11 @@ impl Checker {
                 }
             }
             _ if !succeeded => {}
+            Asked::Delete { topic } => {
+                probe::reached("operator: deletes a topic");
+                self.check_fresh(line, topic, asked_at, "a deletion");
+                self.topics[topic].deletions.push((asked_at, now));
+            }
             Asked::Subscribe { consumer_id } => {
                 let attachment = self.attachments.get_mut(&(line.socket, consumer_id)).expect("it was noted");
                 attachment.attached_at = Some(now);

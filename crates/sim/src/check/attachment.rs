@@ -22,7 +22,7 @@ pub struct Attachment {
     pub subscription: Option<String>,
     pub kind: SubType,
     start: Start,
-    requested_at: Step,
+    pub requested_at: Step,
     pub attached_at: Option<Step>,
     /// Unspent permits, oldest first, with the step at which each lot arrived.
     permits: VecDeque<(Step, u32)>,

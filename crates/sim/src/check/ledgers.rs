@@ -11,6 +11,9 @@ use memchr::memmem::Finder;
 
 use super::{Step, ensure, violated};
 
+/// More than a shard's few topics can use up, however often they are deleted.
+const LEDGERS_MAX: u32 = 64;
+
 /// One topic's, or the state ledger's, chain of ledgers.
 pub type Chain = (ShardId, LedgerId);
 
@@ -52,6 +55,11 @@ impl Ledgers {
 
     pub fn written(&self, chain: Chain, position: Position) -> Option<&Written> {
         self.written.get(&(chain, position))
+    }
+
+    /// What each of a shard's ledgers has at this position.
+    pub fn all_at(&self, shard: ShardId, position: Position) -> impl Iterator<Item = &Written> {
+        (1..=LEDGERS_MAX).filter_map(move |ledger| self.written((shard, LedgerId(ledger)), position))
     }
 
     pub fn note_synced(&mut self, now: Step, node: usize, bytes: Bytes) {

@@ -3,6 +3,7 @@
 //! The checker taps the wire at the brokers, so it judges even the answers that never arrive, and it
 //! knows to the step which request came before which answer. It shares no code with what it checks.
 
+mod admin;
 mod answers;
 mod attachment;
 mod ledgers;
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use ledger::meta::Retention;
 use ledger::protocol::Append;
 use ledger::{ClosedGeneration, ClusterSettings, Incarnation, Key, LedgerId, Payload, Position};
-use pulsar_wire::{MessageId, Metadata};
+use pulsar_wire::{Body, MessageId};
 
 use self::attachment::Attachment;
 use self::ledgers::Ledgers;
@@ -41,6 +42,7 @@ enum Asked {
     Ack { consumer_id: u64, covered: Vec<(Ordinal, Messages)> },
     Seek { topic: usize, subscription: Option<String>, target: Ordinal },
     LastMessageId { topic: usize },
+    Delete { topic: usize },
 }
 
 #[derive(Default)]
@@ -59,6 +61,8 @@ pub struct Checker {
     topics: Vec<Topic>,
     subscriptions: BTreeMap<(usize, String), Subscription>,
     asked: BTreeMap<(Socket, u64), (Step, Asked)>,
+    /// Each producer's topic.
+    producers: BTreeMap<u64, usize>,
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
     /// Each producer name, with the id of the one producer that may have it.
@@ -70,6 +74,11 @@ pub struct Checker {
     has_forgiven: bool,
 }
 
+/// Every payload begins with its topic's number.
+fn topic_of(body: &Bytes) -> Option<usize> {
+    Some((*Body { crc: 0, bytes: body.clone() }.payload().ok()?.first()?).into())
+}
+
 impl Checker {
     pub fn new(settings: ClusterSettings, topics: &[String], retention: Option<Retention>) -> Self {
         Self {
@@ -79,6 +88,7 @@ impl Checker {
             topics: topics.iter().map(|name| Topic::new(name, settings.shards)).collect(),
             subscriptions: BTreeMap::new(),
             asked: BTreeMap::new(),
+            producers: BTreeMap::new(),
             publishers: BTreeMap::new(),
             attachments: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -101,27 +111,26 @@ impl Checker {
     pub fn on_append(&mut self, broker: Incarnation, append: &Append) {
         let now = self.step();
         self.ledgers.note_append(now, broker, append);
-        if self.has_forgiven {
-            return;
-        }
         for entry in append.entries.iter().filter(|entry| entry.ledger != LedgerId::STATE) {
             let chain = (append.shard, entry.ledger);
-            if !self.topics.iter().any(|topic| topic.chain() == Some(chain)) {
-                let topic = self.topic_of(&entry.payload);
+            let Some(index) = topic_of(&entry.payload.bytes) else {
+                violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)
+            };
+            if !self.topics[index].is_forgotten && self.topics[index].chain() != Some(chain) {
+                if self.topics.iter().any(|topic| topic.former_ledgers.contains(&chain)) {
+                    probe::reached("operator: a deleted topic's ledger id goes to another");
+                }
+                let is_free = self.topics.iter().all(|topic| topic.chain() != Some(chain));
+                let topic = &mut self.topics[index];
+                let is_first = topic.ledger.replace(entry.ledger).is_none();
                 ensure!(
-                    topic.ledger.replace(entry.ledger).is_none() && topic.shard == append.shard,
+                    is_free && is_first && topic.shard == append.shard,
                     Order,
-                    "{} is written to a second chain, {chain:?}",
+                    "{} is written to {chain:?}",
                     topic.name
                 );
             }
         }
-    }
-
-    fn topic_of(&mut self, payload: &Payload) -> &mut Topic {
-        let producer = Metadata::of_body(&payload.bytes).map_or("", |metadata| metadata.producer_name);
-        let topic = self.topics.iter_mut().find(|topic| topic.senders.contains_key(producer));
-        topic.unwrap_or_else(|| violated!(RightAnswer, "{payload:?} is written, but no producer sent it"))
     }
 
     /// A producer's sends below `sequence_id` have timed out, and it will not repeat them.
@@ -131,18 +140,28 @@ impl Checker {
 
     pub fn forgive(&mut self) {
         self.has_forgiven = true;
-        self.subscriptions.clear();
-        self.topics.iter_mut().for_each(|topic| (topic.log, topic.last_since_loss) = Default::default());
+        (0..self.topics.len()).for_each(|topic| self.forget_topic(topic));
     }
 
-    /// A client has got a receipt. After a loss, that is all that there is to go by.
-    pub fn on_receipt_heard(&mut self, topic: usize, id: MessageId, sent_after_loss: bool) {
-        let last = &mut self.topics[topic].last_since_loss;
-        *last = (*last).max(position_of(id.ledger, id.entry).filter(|_| sent_after_loss));
+    /// From now on its log and cursors are not known.
+    fn forget_topic(&mut self, index: usize) {
+        let topic = &mut self.topics[index];
+        topic.former_ledgers.extend(topic.chain());
+        (topic.is_forgotten, topic.ledger, topic.log, topic.last_since_loss) = (true, None, Vec::new(), None);
+        topic.times_forgotten += 1;
+        self.subscriptions.retain(|(topic, _), _| *topic != index);
     }
 
-    pub fn has_forgiven(&self) -> bool {
-        self.has_forgiven
+    pub fn times_forgotten(&self, topic: usize) -> u32 {
+        self.topics[topic].times_forgotten
+    }
+
+    /// A client has got a receipt. After an accepted loss, that is all that there is to go by.
+    pub fn on_receipt_heard(&mut self, topic: usize, id: MessageId, times_forgotten_when_sent: u32) {
+        let topic = &mut self.topics[topic];
+        if self.has_forgiven && topic.times_forgotten == times_forgotten_when_sent {
+            topic.last_since_loss = topic.last_since_loss.max(position_of(id.ledger, id.entry));
+        }
     }
 
     /// The topic's last entry, unless it has none left.

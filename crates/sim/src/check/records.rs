@@ -24,7 +24,7 @@ impl Checker {
         let now = self.step();
         let Some(generation) = self.ledgers.note_swap(now, swap) else { return };
         self.closed.extend(swap.closed.clone().map(|closed| (Key { shard: swap.shard, generation }, closed)));
-        for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !self.has_forgiven) {
+        for topic in self.topics.iter_mut().filter(|topic| topic.shard == swap.shard && !topic.is_forgotten) {
             let extent = swap.closed.as_ref().and_then(|closed| closed.ledgers.get(&topic.ledger?));
             topic.close(now, &mut self.ledgers, generation, extent.map_or(0, |extent| extent.entries));
         }

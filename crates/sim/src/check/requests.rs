@@ -1,7 +1,8 @@
 //! What the checker learns when a client's request reaches a broker.
 
 use pulsar_wire::{
-    Ack, AckType, Body, Command, Frame, InitialPosition, Seek, SendMessage, Subscribe, Unsubscribe,
+    Ack, AckType, Body, Command, Frame, InitialPosition, Seek, SendMessage, SendReceipt, Subscribe,
+    Unsubscribe,
 };
 
 use super::attachment::{Attachment, unacked_in};
@@ -14,15 +15,17 @@ impl Checker {
     pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
         let now = self.step();
         match &frame.command {
-            _ if self.has_forgiven => {}
+            Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
+            command
+                if self.topic_in(socket, command).is_some_and(|topic| self.topics[topic].is_forgotten) => {}
             Command::Producer(producer) => {
                 let (topic, producer_id) = (self.topic_named(&producer.topic), producer.producer_id);
+                self.producers.insert(producer_id, topic);
                 self.await_answer(socket, producer.request_id, Asked::Producer { topic, producer_id });
             }
             Command::Send(send) => {
                 self.on_send(socket, send, frame.body.as_ref().expect("a send has a body"))
             }
-            Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
             Command::Flow(flow) => {
                 if let Some(attachment) = self.attachments.get_mut(&(socket, flow.consumer_id)) {
                     attachment.grant(now, flow.permits);
@@ -45,11 +48,37 @@ impl Checker {
         }
     }
 
-    fn topic_named(&self, name: &str) -> usize {
+    /// The topic that a request or an answer is about.
+    pub(super) fn topic_in(&self, socket: Socket, command: &Command) -> Option<usize> {
+        let producer = |id| self.producers.get(&id).copied();
+        let consumer = |id| Some(self.attachments.get(&(socket, id))?.topic);
+        let request = |id| match self.asked.get(&(socket, id))?.1 {
+            Asked::Producer { topic, .. } | Asked::LastMessageId { topic } | Asked::Seek { topic, .. } => {
+                Some(topic)
+            }
+            Asked::Subscribe { consumer_id } | Asked::Ack { consumer_id, .. } => consumer(consumer_id),
+            Asked::Delete { .. } => None,
+        };
+        match command {
+            Command::Send(SendMessage { producer_id, .. })
+            | Command::SendReceipt(SendReceipt { producer_id, .. }) => producer(*producer_id),
+            Command::Ack(ack) => consumer(ack.consumer_id),
+            Command::Seek(seek) => consumer(seek.consumer_id),
+            Command::Unsubscribe(request) => consumer(request.consumer_id),
+            Command::Message(message) => consumer(message.consumer_id),
+            Command::ProducerSuccess(success) => request(success.request_id),
+            Command::GetLastMessageIdResponse(response) => request(response.request_id),
+            Command::Success(success) => request(success.request_id),
+            Command::AckResponse(response) => request(response.request_id),
+            _ => None,
+        }
+    }
+
+    pub(super) fn topic_named(&self, name: &str) -> usize {
         self.topics.iter().position(|topic| topic.name == name).expect("clients use the scenario's topics")
     }
 
-    fn await_answer(&mut self, socket: Socket, request_id: u64, asked: Asked) {
+    pub(super) fn await_answer(&mut self, socket: Socket, request_id: u64, asked: Asked) {
         self.asked.insert((socket, request_id), (self.now, asked));
     }
 
@@ -62,7 +91,7 @@ impl Checker {
 
     fn on_subscribe(&mut self, socket: Socket, subscribe: &Subscribe) {
         let (topic, consumer_id) = (self.topic_named(&subscribe.topic), subscribe.consumer_id);
-        if subscribe.durable() {
+        if subscribe.durable() && !self.topics[topic].is_forgotten {
             let at_latest = subscribe.initial_position() == InitialPosition::Latest;
             self.subscriptions
                 .entry((topic, subscribe.subscription.clone()))

@@ -43,7 +43,13 @@ pub struct Topic {
     pub ledger: Option<LedgerId>,
     pub log: Vec<Stored>,
     pub senders: BTreeMap<String, Sender>,
+    /// It has been deleted, or an operator has accepted a loss.
+    pub is_forgotten: bool,
+    pub times_forgotten: u32,
+    pub former_ledgers: Vec<Chain>,
     pub last_since_loss: Option<Position>,
+    /// When each deletion was asked for, and when it was done.
+    pub deletions: Vec<(Step, Step)>,
 }
 
 pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
@@ -66,7 +72,11 @@ impl Topic {
             ledger: None,
             log: Vec::new(),
             senders: BTreeMap::new(),
+            is_forgotten: false,
+            times_forgotten: 0,
+            former_ledgers: Vec::new(),
             last_since_loss: None,
+            deletions: Vec::new(),
         }
     }
 

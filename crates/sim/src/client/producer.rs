@@ -40,8 +40,7 @@ struct Pending {
     send: SendMessage,
     body: Body,
     since: Time,
-    /// An operator had accepted a loss by then, so its receipt is good again.
-    is_after_loss: bool,
+    times_forgotten: u32,
 }
 
 pub struct Producer {
@@ -87,8 +86,8 @@ impl Producer {
     /// Once a generated name has been forgotten, the application makes a new producer.
     pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
         if refusal.error() == ServerError::ProducerFenced {
-            let may_be_forgotten =
-                self.plan.name.is_none() && (self.plan.is_soon_forgotten || env.checker.has_forgiven());
+            let may_be_forgotten = self.plan.name.is_none()
+                && (self.plan.is_soon_forgotten || env.checker.times_forgotten(self.plan.topic) > 0);
             ensure!(may_be_forgotten, RightAnswer, "a producer is refused for good: {refusal:?}");
             (self.name, self.next_sequence_id) = (None, 0);
             self.pending.clear();
@@ -153,12 +152,13 @@ impl Producer {
             num_messages: batch_size.map(|size| size as i32),
             ..Default::default()
         };
-        let body = Body::compose(&metadata, &session.dice.bytes(length));
+        let body =
+            Body::compose(&metadata, &[vec![self.plan.topic as u8], session.dice.bytes(length)].concat());
         self.pending.push_back(Pending {
             send,
             body,
             since: session.env.now(),
-            is_after_loss: session.env.checker.has_forgiven(),
+            times_forgotten: session.env.checker.times_forgotten(self.plan.topic),
         });
     }
 
@@ -184,8 +184,12 @@ impl Producer {
                     "{receipt:?} comes while {} has no receipt",
                     oldest.sequence_id
                 );
-                let is_after_loss = self.pending.pop_front().is_some_and(|sent| sent.is_after_loss);
-                session.env.checker.on_receipt_heard(self.plan.topic, receipt.message_id, is_after_loss);
+                let sent = self.pending.pop_front().expect("it is the oldest");
+                session.env.checker.on_receipt_heard(
+                    self.plan.topic,
+                    receipt.message_id,
+                    sent.times_forgotten,
+                );
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             Command::SendError(_) => return Wish::Reattach,

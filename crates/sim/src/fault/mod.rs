@@ -4,6 +4,7 @@
 //! [`Moment`], and hit the node that has it. Anything goes, with one limit, which is the promise's own:
 //! one disk at a time may be bad, and it counts as bad until it has caught up.
 
+mod admin;
 mod bad_disk;
 mod plot;
 
@@ -58,6 +59,9 @@ pub enum Fault {
     ResetConnection,
     MetadataOutage,
     JumpClock,
+    /// An operator unloads or inspects a topic, or moves a cursor.
+    Meddle,
+    DeleteTopic,
     /// One disk after another goes bad, each the moment that the last has caught up.
     SpoilDisksInTurn,
     StrandOwner,
@@ -247,6 +251,8 @@ impl World {
                 self.later(Act::MetadataReturns);
             }
             Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
+            Fault::Meddle => self.meddle(broker)?,
+            Fault::DeleteTopic => self.delete_topic(broker)?,
             Fault::StrandOwner => self.strand_owner()?,
             Fault::MisleadRecovery => self.mislead_recovery()?,
             Fault::JumpClock => match on_either {
