@@ -13,6 +13,7 @@ mod scenarios {
     mod lost_data;
     mod metadata_faults;
     mod node_faults;
+    mod operations;
     mod other_clients;
     mod repair;
     mod standalone;

@@ -141,3 +141,14 @@ func (f Features) TypedMessagesArriveAndAnIncompatibleSchemaIsRefused() {
 		check(err != nil && strings.Contains(err.Error(), "IncompatibleSchema"), "the change got %v", err)
 	}
 }
+
+func (f Features) APartitionedTopicSpreadsItsMessages() {
+	const topic = "three-partitions"
+	publish(f.producer(pulsar.ProducerOptions{Topic: topic, DisableBatching: true}), span(0, 30)...)
+	consumer, numbers, partitions := f.exclusive(topic), map[int]bool{}, map[string]bool{}
+	for range 30 {
+		got := receive(consumer.Receive)
+		numbers[numberOf(got)], partitions[got.Topic()] = true, true
+	}
+	check(len(numbers) == 30 && len(partitions) == 3, "got %v from %v", numbers, partitions)
+}

@@ -17,7 +17,7 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use load::Load;
 pub use raw_client::RawClient;
-pub use toolchain::{GO, PYTHON, Program, RUST};
+pub use toolchain::{GO, PYTHON, Program, RUST, promtool};
 
 /// How long anything may take. It ends a hung test, and is no limit on speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);

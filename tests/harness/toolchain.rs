@@ -36,9 +36,7 @@ pub static PYTHON: Program = LazyLock::new(|| {
 
 pub static GO: Program = LazyLock::new(|| {
     let (source, build) = prepare("go");
-    let provided = tools().join("go/bin/go");
-    let mut go = Command::new(if provided.exists() { provided } else { "go".into() });
-    succeed(go.current_dir(source).env("CGO_ENABLED", "0").args(["build", "-o"]).arg(&build));
+    succeed(tool("go/bin/go").current_dir(source).env("CGO_ENABLED", "0").args(["build", "-o"]).arg(&build));
     vec![text(build)]
 });
 
@@ -48,6 +46,17 @@ pub static RUST: Program = LazyLock::new(|| {
     succeed(cargo.current_dir(source).args(["build", "--locked", "--target-dir"]).arg(&build));
     vec![text(build.join("debug/pulsar-rs-client"))]
 });
+
+pub fn promtool() -> Command {
+    prepare("promtool");
+    tool("promtool")
+}
+
+/// The copy in `target/tools` if one had to be fetched, and else the one on the path.
+fn tool(path: &str) -> Command {
+    let fetched = tools().join(path);
+    Command::new(if fetched.exists() { fetched.as_os_str() } else { fetched.file_name().unwrap() })
+}
 
 /// Makes sure that the language is installed. Returns where its source is, and where to build.
 fn prepare(language: &str) -> (PathBuf, PathBuf) {

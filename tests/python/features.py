@@ -116,3 +116,11 @@ class Features:
             assert consumer.receive(PATIENCE_MS).value().name == "Ada"
             other = encoding(ShipWithoutAName)
             refused(pulsar.IncompatibleSchema, lambda: self.client.create_producer(topic, schema=other))
+
+    def a_partitioned_topic_spreads_its_messages(self):
+        topic = "three-partitions"
+        publish(self.client.create_producer(topic), range(30))
+        consumer = subscribe(self.client, topic)
+        messages = [consumer.receive(PATIENCE_MS) for _ in range(30)]
+        assert sorted(int(message.data()) for message in messages) == list(range(30))
+        assert len({message.topic_name() for message in messages}) == 3

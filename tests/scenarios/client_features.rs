@@ -1,5 +1,5 @@
 //! What the official Java client can do. The scenarios are the methods of the classes in `java/src`,
-//! and all but `Delivery` and `Expiry` were first checked against Pulsar 4.2.4.
+//! and the first four classes were checked against Pulsar 4.2.4.
 
 use crate::harness::{Client, Cluster, ledgerline, succeed};
 
@@ -33,6 +33,11 @@ fn readers_and_seeking() {
 #[test]
 fn dead_letters_retries_chunks_and_access_modes() {
     run("Delivery");
+}
+
+#[test]
+fn what_is_not_supported_is_refused() {
+    run("Refusals");
 }
 
 #[test]

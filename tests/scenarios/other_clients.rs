@@ -1,6 +1,6 @@
 //! The official Python and Go clients, and pulsar-rs.
 
-use crate::harness::{Client, Cluster, GO, PYTHON, Program, RUST};
+use crate::harness::{Client, Cluster, GO, PATIENCE, PYTHON, Program, RUST};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
@@ -13,7 +13,11 @@ fn up(program: &Program, class: &str) -> (Cluster, Client) {
 }
 
 fn features(program: &Program) {
-    let (_cluster, mut client) = up(program, "Features");
+    let (cluster, mut client) = up(program, "Features");
+    // Only the admin API makes partitions, and these clients have none.
+    let path = "/admin/v2/persistent/public/default/three-partitions/partitions";
+    let url = cluster.node("broker-0").ready_url.replace("/ready", path);
+    net::call::http(PATIENCE).put(url).content_type("application/json").send("3").unwrap();
     client.call_all();
 }
 

@@ -88,11 +88,6 @@ pub fn main() -> ExitCode {
     });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            // Other threads may still be logging. Keeping the lock makes the reason the log's last line.
-            let _last_word = std::io::stderr().lock();
-            eprintln!("error: {error:#}");
-            std::process::exit(1)
-        }
+        Err(error) => process::fail(&error),
     }
 }

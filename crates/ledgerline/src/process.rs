@@ -13,8 +13,28 @@ pub fn prepare() {
 
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter);
-    logs.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    if logs_as_json() {
+        logs.json().flatten_event(true).with_span_list(false).init();
+    } else {
+        logs.with_ansi(stderr().is_terminal()).init();
+    }
+}
+
+fn logs_as_json() -> bool {
+    std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|format| format == "json")
+}
+
+/// Ends the process, with the reason as the last line of its log.
+pub fn fail(error: &anyhow::Error) -> ! {
+    // Other threads may still be logging. They wait for this lock, which is never released.
+    let _last_word = stderr().lock();
+    if logs_as_json() {
+        tracing::error!("{error:#}");
+    } else {
+        eprintln!("error: {error:#}");
+    }
+    std::process::exit(1)
 }
 
 /// The usual soft limit is 1,024, and a broker holds thousands of sockets.

@@ -1,5 +1,6 @@
 //! One scenario for each function. To show that something does not come, each checks what comes next.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
@@ -31,6 +32,7 @@ scenarios! {
     a_delayed_message_is_never_early,
     seeking_by_time_undoes_acks,
     a_pattern_finds_its_topics,
+    a_partitioned_topic_spreads_its_messages,
     a_schema_is_returned_and_an_incompatible_one_refused,
 }
 
@@ -123,5 +125,19 @@ async fn a_schema_is_returned_and_an_incompatible_one_refused(client: &Client, t
     ensure!(stored.is_some_and(|stored| stored.schema_data == named.schema_data), "the schema changed");
     let refusal = producer(client, topic, options(&weighed)).await.err();
     ensure!(format!("{refusal:?}").contains("IncompatibleSchema"), "the change got {refusal:?}");
+    Ok(())
+}
+
+async fn a_partitioned_topic_spreads_its_messages(client: &Client, _: &str) -> Result<()> {
+    let topic = "persistent://public/default/three-partitions";
+    publish(&mut producer(client, topic, Default::default()).await?, 0..30).await?;
+    let mut consumer = subscribe(client, topic).await?;
+    let (mut numbers, mut partitions) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..30 {
+        let (number, message) = receive(&mut consumer).await?;
+        numbers.insert(number);
+        partitions.insert(message.topic);
+    }
+    ensure!(numbers.len() == 30 && partitions.len() == 3, "got {numbers:?} from {partitions:?}");
     Ok(())
 }

@@ -1,0 +1,45 @@
+# For `promtool test rules`: no alert fires on a healthy cluster, and each fires on its own trouble.
+rule_files: [alerts.yml]
+
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-broker"}', values: 1x70}
+      - {series: ledgerline_broker_ready, values: 1x70}
+      - {series: ledgerline_broker_shards_stuck, values: 0x70}
+      - {series: ledgerline_broker_throttled_clients, values: 0x70}
+      - {series: ledgerline_meta_ready, values: 1x70}
+      - {series: ledgerline_meta_database_bytes, values: 1e8x70}
+      - {series: ledgerline_storage_full, values: 0x70}
+      - {series: ledgerline_storage_free_bytes, values: 50x70}
+      - {series: ledgerline_storage_stored_bytes, values: 50x70}
+      - {series: ledgerline_storage_generations_stuck, values: 0x70}
+      - {series: ledgerline_storage_generations_behind, values: 0x40 9x29}
+      - {series: ledgerline_storage_damaged_runs_total, values: 0x70}
+      - {series: ledgerline_storage_journal_gaps_total, values: 0x70}
+      - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.002"}', values: 0+100x70}
+      - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 70m, exp_samples: []}
+
+  - name: every trouble at once
+    interval: 1m
+    input_series:
+      - {series: 'up{job="ledgerline-broker"}', values: 0x70}
+      - {series: ledgerline_broker_shards_stuck, values: 1x70}
+      - {series: ledgerline_broker_throttled_clients, values: 40x70}
+      - {series: ledgerline_meta_ready, values: 0x70}
+      - {series: ledgerline_meta_database_bytes, values: 5e9x70}
+      - {series: ledgerline_storage_full, values: 1x70}
+      - {series: ledgerline_storage_free_bytes, values: 1x70}
+      - {series: ledgerline_storage_stored_bytes, values: 99x70}
+      - {series: ledgerline_storage_generations_stuck, values: 1x70}
+      - {series: ledgerline_storage_generations_behind, values: 9x70}
+      - {series: ledgerline_storage_damaged_runs_total, values: 0x40 1x29}
+      - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
+      - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 70m
+        exp_samples: [{value: 12}]

@@ -1,0 +1,87 @@
+# Each alert has a runbook of the same name in docs/operations.md. A page means that traffic has stopped,
+# or that one more failure would stop it or lose data.
+groups:
+  - name: ledgerline
+    rules:
+      - alert: ShardStuck
+        expr: ledgerline_broker_shards_stuck > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has shards that cannot go on; its log says what they wait for"
+
+      - alert: EntriesUnavailable
+        expr: ledgerline_storage_generations_stuck > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} lacks entries that no other node can give it"
+
+      - alert: MetadataWithoutQuorum
+        expr: absent(ledgerline_meta_ready == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No etcd member serves, so no broker could be replaced"
+
+      - alert: StorageFull
+        expr: ledgerline_storage_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full"
+
+      - alert: NodeDown
+        expr: up{job=~"ledgerline-.+"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: NodeNotReady
+        expr: ledgerline_broker_ready == 0 or ledgerline_meta_ready == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve; its /ready says why"
+
+      - alert: StorageFilling
+        expr: ledgerline_storage_free_bytes / (ledgerline_storage_free_bytes + ledgerline_storage_stored_bytes) < 0.15
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its room left"
+
+      - alert: RepairSlow
+        expr: ledgerline_storage_generations_behind > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has been missing copies for an hour"
+
+      - alert: DiskDamaged
+        expr: increase(ledgerline_storage_damaged_runs_total[1h]) > 0 or ledgerline_storage_journal_gaps_total > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has read damaged data from its disk"
+
+      - alert: DiskSlow
+        expr: histogram_quantile(0.99, rate(ledgerline_storage_journal_sync_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One in a hundred syncs on {{ $labels.instance }} takes over 20 ms"
+
+      - alert: BrokerOverloaded
+        expr: avg_over_time(ledgerline_broker_throttled_clients[5m]) >= 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps leaving clients unread"
+
+      - alert: MetadataLarge
+        expr: ledgerline_meta_database_bytes > 4 * 1024 * 1024 * 1024
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "etcd on {{ $labels.instance }} has used half of its 8 GiB"
