@@ -6,6 +6,7 @@
 mod harness;
 
 mod scenarios {
+    mod admin;
     mod bad_input;
     mod client_features;
     mod commands;

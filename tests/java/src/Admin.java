@@ -1,0 +1,146 @@
+import java.util.List;
+import java.util.Set;
+import org.apache.pulsar.client.admin.PulsarAdminException.*;
+import org.apache.pulsar.client.api.*;
+import org.apache.pulsar.common.policies.data.*;
+
+final class Admin extends Administered {
+    Admin(PulsarClient client) throws Exception {
+        super(client);
+    }
+
+    void whatTheOpenMessagingDriverCalls() throws Exception {
+        String cluster = admin.clusters().getClusters().get(0), namespace = "benchmark/ns-1";
+        Check.that(!admin.tenants().getTenants().contains("benchmark"), "the tenant exists too early");
+        admin.tenants().createTenant("benchmark", TenantInfo.builder().adminRoles(Set.of()).allowedClusters(Set.of(cluster)).build());
+        admin.namespaces().createNamespace(namespace);
+        admin.namespaces().setPersistence(namespace, new PersistencePolicies(3, 3, 2, 1.0));
+        var policy = BacklogQuota.RetentionPolicy.producer_exception;
+        admin.namespaces().setBacklogQuota(namespace, BacklogQuota.builder().limitSize(-1).limitTime(-1).retentionPolicy(policy).build());
+        admin.namespaces().setDeduplicationStatus(namespace, true);
+        admin.topics().createPartitionedTopic("persistent://" + namespace + "/test", 16);
+        Check.equal(16, admin.topics().getList(namespace).size());
+        Check.equal(List.of("persistent://" + namespace + "/test"), admin.topics().getPartitionedTopicList(namespace));
+    }
+
+    void tenantsAndNamespacesGoOnlyWhenEmpty() throws Exception {
+        admin.brokers().healthcheck();
+        Check.equal(2, admin.brokers().getActiveBrokers().size());
+        admin.tenants().createTenant("harbor", TenantInfo.builder().adminRoles(Set.of("ops")).build());
+        Check.equal(Set.of("ops"), admin.tenants().getTenantInfo("harbor").getAdminRoles());
+        Check.refused(NotFoundException.class, () -> admin.namespaces().createNamespace("nobody/east"));
+        admin.namespaces().createNamespace("harbor/east");
+        Check.refused(ConflictException.class, () -> admin.namespaces().createNamespace("harbor/east"));
+        Check.equal(List.of("harbor/east"), admin.namespaces().getNamespaces("harbor"));
+        admin.topics().createNonPartitionedTopic("harbor/east/freight");
+        Check.refused(ConflictException.class, () -> admin.namespaces().deleteNamespace("harbor/east"));
+        Check.refused(ConflictException.class, () -> admin.tenants().deleteTenant("harbor"));
+        admin.topics().delete("harbor/east/freight");
+        admin.namespaces().deleteNamespace("harbor/east");
+        admin.tenants().deleteTenant("harbor");
+        Check.refused(NotFoundException.class, () -> admin.tenants().getTenantInfo("harbor"));
+    }
+
+    void policiesAreKeptOrElseRefused() throws Exception {
+        String namespace = freshNamespace();
+        var namespaces = admin.namespaces();
+        namespaces.setRetention(namespace, new RetentionPolicies(46 * 60, -1));
+        namespaces.setNamespaceMessageTTL(namespace, 3600);
+        var evicting = BacklogQuota.builder().limitSize(1 << 30).retentionPolicy(BacklogQuota.RetentionPolicy.consumer_backlog_eviction);
+        namespaces.setBacklogQuota(namespace, evicting.build());
+        Check.equal(new RetentionPolicies(46 * 60, -1), namespaces.getRetention(namespace));
+        Check.equal(3600, namespaces.getPolicies(namespace).message_ttl_in_seconds);
+        Check.equal(1L << 30, namespaces.getBacklogQuotaMap(namespace).values().iterator().next().getLimitSize());
+
+        var holding = evicting.retentionPolicy(BacklogQuota.RetentionPolicy.producer_request_hold).build();
+        Check.refused(PreconditionFailedException.class, () -> namespaces.setBacklogQuota(namespace, holding));
+        Check.refused(PreconditionFailedException.class, () -> namespaces.setPersistence(namespace, new PersistencePolicies(5, 5, 3, 0)));
+        Check.refused(ServerSideErrorException.class, () -> namespaces.setCompactionThreshold(namespace, 1));
+    }
+
+    void deduplicationCanBeTurnedOff() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        admin.namespaces().setDeduplicationStatus(namespace, false);
+        Check.eventually("the owner hears of it", () -> {
+            try (var producer = producer(topic).create()) {
+                producer.newMessage().sequenceId(1).value(payload(0)).send();
+                return ((MessageIdAdv) producer.newMessage().sequenceId(1).value(payload(0)).send()).getLedgerId() >= 0;
+            }
+        });
+    }
+
+    void aNamespaceCanForbidCreationByUse() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        admin.namespaces().setAutoTopicCreation(namespace, AutoTopicCreationOverride.builder().allowAutoTopicCreation(false).build());
+        Check.refused(PulsarClientException.TopicDoesNotExistException.class, () -> producer(topic).create());
+        admin.topics().createNonPartitionedTopic(topic);
+        publish(topic, List.of(0));
+    }
+
+    void statisticsComeFromWhicheverBrokerOwnsTheTopic() throws Exception {
+        for (int round = 0; round < 8; round++) {
+            String topic = freshTopic();
+            try (var consumer = consumer(topic, SubscriptionType.Shared).consumerName("clerk").subscribe();
+                    var producer = producer(topic).producerName("crane").create()) {
+                List<MessageId> ids = publish(producer, range(0, 5));
+                consumer.acknowledge(expect(consumer, range(0, 5)).get(0));
+                TopicStats stats = admin.topics().getStats(topic);
+                SubscriptionStats billing = stats.getSubscriptions().get("billing");
+                Check.equal(List.of(5L, 5L, "crane"), List.of(stats.getMsgInCounter(), stats.getMsgOutCounter(), stats.getPublishers().get(0).getProducerName()));
+                Check.equal(List.of(4L, 4L, "Shared", "clerk"), List.of(billing.getMsgBacklog(), billing.getUnackedMessages(), billing.getType(), billing.getConsumers().get(0).getConsumerName()));
+                Check.equal(5L, admin.topics().getInternalStats(topic).ledgers.get(0).entries);
+                Check.equal(0, ids.get(4).compareTo(admin.topics().getLastMessageId(topic)));
+            }
+        }
+        Check.refused(NotFoundException.class, () -> admin.topics().getStats(freshTopic()));
+    }
+
+    void subscriptionsAreCreatedMovedAndDeleted() throws Exception {
+        String topic = freshTopic();
+        admin.topics().createSubscription(topic, "billing", MessageId.latest);
+        Check.refused(ConflictException.class, () -> admin.topics().createSubscription(topic, "billing", MessageId.latest));
+        List<MessageId> ids = publish(topic, range(0, 6));
+        admin.topics().skipMessages(topic, "billing", 2);
+        Check.equal(4L, backlog(topic));
+        admin.topics().skipAllMessages(topic, "billing");
+        Check.equal(0L, backlog(topic));
+        admin.topics().resetCursor(topic, "billing", 0L);
+        Check.equal(6L, backlog(topic));
+        admin.topics().resetCursor(topic, "billing", ids.get(2), true);
+        try (var consumer = consumer(topic, SubscriptionType.Exclusive).subscribe()) {
+            expect(consumer, range(3, 6));
+            Check.refused(PreconditionFailedException.class, () -> admin.topics().deleteSubscription(topic, "billing"));
+        }
+        admin.topics().deleteSubscription(topic, "billing");
+        Check.equal(List.of(), admin.topics().getSubscriptions(topic));
+    }
+
+    private long backlog(String topic) throws Exception {
+        return admin.topics().getStats(topic).getSubscriptions().get("billing").getMsgBacklog();
+    }
+
+    void clientsCarryOnThroughAnUnloadAndADeletedTopicStartsAfresh() throws Exception {
+        String topic = freshTopic();
+        try (var consumer = consumer(topic, SubscriptionType.Exclusive).subscribe(); var producer = producer(topic).create()) {
+            admin.topics().unload(topic);
+            publish(producer, range(0, 3));
+            expect(consumer, range(0, 3));
+            Check.refused(PreconditionFailedException.class, () -> admin.topics().delete(topic));
+        }
+        admin.topics().delete(topic);
+        Check.refused(NotFoundException.class, () -> admin.topics().delete(topic));
+        Check.that(!admin.topics().getList("public/default").contains(topic), "it is still listed");
+        expectUnacked(topic, List.of());
+    }
+
+    void aClientMayLookUpOverHttp() throws Exception {
+        String topic = freshTopic();
+        admin.topics().createPartitionedTopic(topic, 4);
+        try (var overHttp = PulsarClient.builder().serviceUrl(httpUrl).build();
+                var consumer = consumer(topic, SubscriptionType.Shared).subscribe();
+                var producer = overHttp.newProducer().topic(topic).enableBatching(false).create()) {
+            publish(producer, range(0, 8));
+            Check.equal(range(0, 8), sorted(numbers(receive(consumer, 8))));
+        }
+    }
+}
