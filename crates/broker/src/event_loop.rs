@@ -58,6 +58,7 @@ impl EventLoop {
             }
             let ended = self.clock.time();
             self.outside.pace.count_turn(began, ended);
+            self.outside.stats.busy += ended - began;
             if !network.has_work() {
                 thread::sleep(began + self.outside.pace.turn_interval - ended);
             }
@@ -212,6 +213,7 @@ impl EventLoop {
         self.outside.stats.turns += 1;
         if self.now.time >= self.report_due {
             self.report_due = self.now.time + REPORT_INTERVAL;
+            self.outside.stats.age = self.now.time - Time::default();
             self.outside.stats.throttled_clients = self.throttle.held();
             self.outside.lane.publish(Report { lane: self.lane.stats(), sockets: self.outside.stats });
         }

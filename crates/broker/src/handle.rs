@@ -31,6 +31,9 @@ pub struct SocketStats {
     pub malformed_frames: u64,
     pub overrun_links: u64,
     pub turns: u64,
+    /// The time spent in them, and in all.
+    pub busy: Duration,
+    pub age: Duration,
 }
 
 #[derive(Clone)]

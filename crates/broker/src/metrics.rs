@@ -2,6 +2,7 @@
 //! costs the same with 50,000 topics as with one.
 
 use net::status::Metrics;
+use shard::topics::Latencies;
 
 use crate::handle::Report;
 
@@ -28,6 +29,8 @@ const COUNTERS: &[Row<u64>] = &[
     ("malformed_frames",      "Frames that closed their connection",       |r| r.sockets.malformed_frames),
     ("overrun_links",         "Storage links closed for not keeping up",   |r| r.sockets.overrun_links),
     ("turns",                 "Turns of the lanes' loops",                 |r| r.sockets.turns),
+    ("lane_microseconds",     "Time that the lanes have run",              |r| r.sockets.age.as_micros() as u64),
+    ("lane_busy_microseconds", "The part of it that they worked",          |r| r.sockets.busy.as_micros() as u64),
 ];
 
 #[rustfmt::skip]
@@ -53,6 +56,15 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     for (name, help, value) in GAUGES {
         metrics.gauge(&format!("broker_{name}"), help, reports.iter().map(value).sum::<usize>() as u64);
     }
+    let latencies =
+        reports.iter().map(|report| &report.lane.latencies).fold(Latencies::default(), Latencies::merged);
+    let help = "Time from reading a publish to writing its receipt";
+    metrics.histogram(
+        "broker_publish_seconds",
+        help,
+        latencies.total.as_secs_f64(),
+        latencies.buckets().collect(),
+    );
     let last_takeover = reports.iter().map(|report| report.lane.counters.last_takeover.0).max();
     let help = "When a claimed shard was last ready to serve, since 1970";
     metrics.gauge("broker_last_takeover_milliseconds", help, last_takeover.unwrap_or(0));

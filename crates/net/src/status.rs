@@ -12,6 +12,8 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 pub use axum::{self, Router};
 pub use prometheus_client;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::{Metric, Registry};
@@ -39,9 +41,31 @@ impl Metrics {
         self.add(name, help, ConstGauge::new(value));
     }
 
-    /// For histograms and labelled families, whose clones share their values.
+    /// Each bucket is an upper bound and its own count. The last bound is [`f64::MAX`].
+    pub fn histogram(&mut self, name: &str, help: &str, sum: f64, buckets: Vec<(f64, u64)>) {
+        self.add(name, help, ConstHistogram { sum, buckets });
+    }
+
+    /// For live histograms and labelled families, whose clones share their values.
     pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
         self.0.register(name, help, metric);
+    }
+}
+
+#[derive(Debug)]
+struct ConstHistogram {
+    sum: f64,
+    buckets: Vec<(f64, u64)>,
+}
+
+impl EncodeMetric for ConstHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let count = self.buckets.iter().map(|(_, count)| count).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.sum, count, &self.buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }
 

@@ -4,6 +4,7 @@
 //! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
 //! one thread share, so that their requests leave in common frames.
 
+mod account;
 mod copies;
 mod copyset;
 mod decision;
@@ -20,6 +21,7 @@ mod takeover;
 mod trim;
 mod writer;
 
+pub use account::{Account, Ending, LedgerEnd, Said, Witness};
 pub use copies::extra_holders;
 pub use copyset::Rank;
 pub use decision::{Decision, Recovered, Testimony, decide};

@@ -6,7 +6,7 @@ use probe::Bug;
 
 use super::decision::decide_despite_loss;
 use super::plea::Plea;
-use super::{Decision, Env, Testimony, decide, extra_holders};
+use super::{Account, Decision, Ending, Env, Testimony, decide, extra_holders};
 use crate::meta::{Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copy, Fence, Fenced};
 use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, Time};
@@ -57,7 +57,7 @@ impl Recovery {
         }
     }
 
-    pub fn flush(&mut self, env: &mut Env) {
+    pub fn flush(&mut self, env: &mut Env, account: &mut Account) {
         if self.repeat_at <= env.now.time {
             self.repeat(env);
         }
@@ -68,9 +68,12 @@ impl Recovery {
                 node.outgoing.fences.push(self.fence);
             }
         }
-        if self.copying.is_none() {
-            let decision = decide(self.replication, &self.testimonies).or_else(|| self.plead(env));
-            self.copying = decision.map(|decision| self.begin_copy(decision, env));
+        if self.copying.is_none()
+            && let Some(decision) = decide(self.replication, &self.testimonies).or_else(|| self.plead(env))
+        {
+            account.decided = env.now.time;
+            account.ending = Some(Ending::new(&self.generation, &self.testimonies, &decision));
+            self.copying = Some(self.begin_copy(decision, env));
         }
         self.send_copies(env);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::recovery::Recovery;
 use super::swap::{Outcome, PendingSwap};
-use super::{Env, Loss, ShardLog};
+use super::{Account, Env, Loss, ShardLog};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copied, Fence, Fenced};
 use crate::{
@@ -22,6 +22,7 @@ pub struct Takeover {
     shard: ShardId,
     epoch: Epoch,
     phase: Phase,
+    pub account: Account,
 }
 
 #[derive(Debug)]
@@ -65,7 +66,8 @@ impl Takeover {
         let open = current.and_then(|record| record.value.open.clone());
         let claim = ShardRecord { epoch, owner: me, open, written_by: Default::default() };
         let expected = current.map_or(Revision::ABSENT, |record| record.revision);
-        Self { shard, epoch, phase: Phase::Claiming(PendingSwap::start(shard, expected, claim, None, env)) }
+        let phase = Phase::Claiming(PendingSwap::start(shard, expected, claim, None, env));
+        Self { shard, epoch, phase, account: Account::default() }
     }
 
     /// The epoch of the claim, once it has applied.
@@ -83,7 +85,7 @@ impl Takeover {
                 Earlier::Reading(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
         if let Some(recovery) = &mut recovering.recovery {
-            recovery.flush(env);
+            recovery.flush(env, &mut self.account);
         }
         if recovering.later.is_some() {
             if recovering.recheck.is_none() && recovering.recheck_at <= env.now.time {
@@ -95,6 +97,7 @@ impl Takeover {
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
             && let Some(swap) = PendingSwap::open_next(self.shard, &recovering.claim, closed, env)
         {
+            self.account.copied = env.now.time;
             self.phase = Phase::Opening { swap, earlier: std::mem::take(earlier) };
         }
     }
@@ -113,6 +116,7 @@ impl Takeover {
         match &mut self.phase {
             Phase::Claiming(swap) if swap.awaits(id) => match swap.on_reply(reply, env) {
                 Outcome::Applied { record, .. } => {
+                    self.account.claimed = env.now.time;
                     self.phase = Phase::Recovering(Recovering::new(self.shard, record.clone(), env));
                     Ok(Progress::Claimed(record))
                 }
@@ -123,6 +127,7 @@ impl Takeover {
             Phase::Recovering(recovering) => recovering.on_meta(id, reply, env).map(|()| Progress::Pending),
             Phase::Opening { swap, earlier } if swap.awaits(id) => match swap.on_reply(reply, env) {
                 Outcome::Applied { record, closed } => {
+                    self.account.opened = env.now.time;
                     let closed = earlier.drain(..).chain(closed).collect();
                     Ok(Progress::Opened(Box::new(ShardLog::new(self.shard, record, closed, env))))
                 }

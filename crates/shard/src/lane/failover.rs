@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledger::protocol::Suspicion;
 use ledger::{NodeName, Replication, ShardId, Time};
+use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::directory::{Directory, Known};
@@ -36,7 +37,7 @@ pub struct Failover {
     reports: BTreeMap<NodeName, (Time, Vec<Suspicion>)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
     FirstUse,
     /// The record names this broker, which does not have the shard: a claim's reply was lost.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledger::owner::{Env, ShardLog, Takeover};
-use ledger::{Epoch, Revision, ShardId, Time};
+use ledger::owner::{Account, Env, ShardLog, Takeover};
+use ledger::{Epoch, NodeName, Revision, ShardId, Time};
 
 use super::attach::HeldAttach;
 use super::failover::Reason;
@@ -16,6 +16,9 @@ pub struct Holding {
     pub claimed_at: Time,
     /// The revision that the claim replaced. The store can never rightly show an older one.
     pub claimed_from: Revision,
+    pub predecessor: Option<NodeName>,
+    /// The takeover's, from its end until the shard has loaded.
+    pub account: Account,
     /// Attaches that wait for the shard to be ready or for the catalogue, in order.
     pub held: Vec<HeldAttach>,
     /// Neither its seats nor the metadata store answer, so its clients are sent elsewhere.

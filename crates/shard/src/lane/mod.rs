@@ -20,8 +20,9 @@ mod ownership;
 mod plan;
 mod session;
 mod stats;
+mod timeline;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledger::log::LogEvent;
@@ -37,11 +38,13 @@ use self::clock::AwakeClock;
 pub use self::config::{LaneConfig, Tuning};
 use self::directory::Directory;
 use self::failover::Failover;
+pub use self::failover::Reason;
 use self::holding::Holding;
 use self::links::Links;
 use self::lookup::HeldLookup;
 use self::session::Sessions;
 pub use self::stats::{Counters, Fatal, LaneStats};
+pub use self::timeline::Timeline;
 use crate::port::{Clients, Input, LinkId, Peers};
 use crate::topics::Shared;
 
@@ -85,6 +88,7 @@ pub struct Lane {
     is_out_of_room: bool,
     alerts: BTreeMap<ShardId, String>,
     counters: Counters,
+    timelines: VecDeque<Timeline>,
     fatal: Option<Fatal>,
 }
 
@@ -114,6 +118,7 @@ impl Lane {
             is_out_of_room: false,
             alerts: BTreeMap::new(),
             counters: Counters::default(),
+            timelines: VecDeque::new(),
             fatal: None,
             config,
         }

@@ -50,6 +50,8 @@ impl Lane {
             reason,
             claimed_at: self.env.now.time,
             claimed_from: current.map_or(Revision::ABSENT, |record| record.revision),
+            predecessor: current.map(|record| record.value.owner.name.clone()),
+            account: Default::default(),
             held: Vec::new(),
             is_marooned: false,
             is_touched: false,
@@ -165,6 +167,7 @@ impl Lane {
         self.counters.takeover_time += took;
         self.counters.last_takeover = self.env.now.wall;
         holding.phase = Phase::Serving(open);
+        self.record_timeline(&mut holding);
         let held = std::mem::take(&mut holding.held);
         self.holdings[shard.0 as usize] = Some(holding);
         self.release_attaches(shard, held, clients);
@@ -196,6 +199,7 @@ impl Lane {
                 self.on_shard_record(shard, newest, clients);
             }
             Ok(Progress::Opened(mut log)) => {
+                holding.account = std::mem::take(&mut takeover.account);
                 let epoch = log.record().value.epoch;
                 let cx =
                     &mut Context { now: self.env.now, log: &mut *log, clients, shared: &mut self.shared };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledger::{GenerationId, ShardId, WallTime};
 
 use super::Lane;
-use crate::topics::TopicStats;
+use crate::topics::{Latencies, Leaders, TopicStats};
 
 /// A takeover or a write that has been stuck for this long needs an operator's eye.
 const ALERT_AFTER: Duration = Duration::from_secs(5);
@@ -24,6 +24,8 @@ pub struct LaneStats {
     pub following: bool,
     pub counters: Counters,
     pub topics: TopicStats,
+    pub latencies: Latencies,
+    pub leaders: Leaders,
     /// One sentence for each shard that is stuck, saying what to do.
     pub alerts: Vec<String>,
 }
@@ -65,6 +67,8 @@ impl Lane {
             following: self.directory.is_following(),
             counters: self.counters,
             topics: self.shared.stats(),
+            latencies: self.shared.latencies,
+            leaders: self.shared.leaders.clone(),
             alerts: self
                 .alerts
                 .iter()

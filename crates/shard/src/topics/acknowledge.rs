@@ -151,7 +151,7 @@ impl Topics {
                 .find(|consumer| consumer.route == route)
                 .expect("a routed consumer is attached");
             response.unacked_messages = subscription.unacked_by(consumer);
-            response.backlog = subscription.cursor.unacked_before(chain.end());
+            response.backlog = subscription.cursor.backlog(chain.end());
             response.sub_type = kind_name(subscription.kind).into();
             response.consumer_name = consumer.name.to_string();
             response.available_permits = consumer.permits.total().max(0).cast_unsigned();

@@ -14,6 +14,7 @@ impl Topics {
     /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get
     /// an error that clients retry, and sends get no answer: their producers resend them.
     pub fn abandon(mut self, next_url: Option<&str>, clients: &mut impl Clients, shared: &mut Shared) {
+        shared.leaders.withdraw(self.shard);
         for held in self.held {
             clients.send(held.client, &moved(held.request.request_id()), None);
             shared.detached.push((held.client, held.request.attachment()));

@@ -24,6 +24,7 @@ const CROWDED_MEMORY: Duration = Duration::from_secs(300);
 impl Topics {
     pub(super) fn keep_house(&mut self, elapsed: Duration, cx: &mut Context<impl Log, impl Clients>) {
         self.turns.shrink();
+        cx.shared.leaders.withdraw(self.shard);
         let mut wants_roll = false;
         for ledger in self.table.ledgers() {
             self.table[ledger].shrink();
@@ -32,6 +33,7 @@ impl Topics {
                 continue;
             }
             self.table[ledger].meter.sample(elapsed);
+            cx.shared.leaders.offer(self.shard, &self.table[ledger]);
             self.drop_lost_readers(ledger, cx);
             self.forget_producers(ledger, cx);
             let retention = cx.shared.retention.get(self.table[ledger].name.namespace()).copied();

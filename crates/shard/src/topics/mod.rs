@@ -15,6 +15,8 @@ mod deduplication;
 mod dialect;
 mod handover;
 mod housekeeping;
+mod latencies;
+mod leaders;
 mod operator;
 mod producers;
 mod publish;
@@ -40,6 +42,8 @@ use ledger::{Epoch, LedgerId, Payload, Position, ShardId, Time};
 use pulsar_wire::{Command, Frame, Success, TopicName};
 
 use self::agenda::Agenda;
+pub use self::latencies::Latencies;
+pub use self::leaders::Leaders;
 use self::producers::Producer;
 use self::reads::{Reader, Reads};
 use self::rivals::Held;
@@ -92,6 +96,11 @@ pub struct Topics {
 impl Topics {
     pub fn has(&self, topic: &TopicName) -> bool {
         self.table.find(topic).is_some()
+    }
+
+    /// `None` for the state ledger.
+    pub fn name_of(&self, ledger: LedgerId) -> Option<&TopicName> {
+        (1..=self.table.len()).contains(&(ledger.0 as usize)).then(|| &self.table[ledger].name)
     }
 
     /// Takes a command from a producer or consumer that has asked to [attach](Self::attach).

@@ -5,7 +5,7 @@
 //! send stored first, it would lift the mark, and the resend would pass for a duplicate and be lost.
 
 use ledger::log::Log;
-use ledger::{LedgerId, Payload, Position};
+use ledger::{LedgerId, Payload, Position, Time};
 use probe::Bug;
 use pulsar_wire::{Body, Message, MessageId, SendError, SendMessage, SendReceipt, ServerError};
 
@@ -25,6 +25,7 @@ pub struct Publish {
     name: NameId,
     stamp: Stamp,
     summary: Summary,
+    arrived: Time,
 }
 
 impl Topics {
@@ -64,7 +65,8 @@ impl Topics {
             self.deliver_early(ledger, &body, cx);
         }
         let ticket = cx.log.append(ledger, Payload { crc: body.crc, bytes: body.bytes });
-        self.turns.take(ticket, Step::Publish(Publish { client, receipt, ledger, name, stamp, summary }));
+        let publish = Publish { client, receipt, ledger, name, stamp, summary, arrived: cx.now.time };
+        self.turns.take(ticket, Step::Publish(publish));
     }
 
     pub(super) fn published(
@@ -75,6 +77,7 @@ impl Topics {
     ) {
         let receipt = SendReceipt { message_id: message_id(position), ..publish.receipt };
         cx.clients.send(publish.client, &receipt.into(), None);
+        cx.shared.latencies.record(cx.now.time - publish.arrived);
 
         let (body, summary) = (body_of(payload), publish.summary);
         let stats = &mut cx.shared.stats;

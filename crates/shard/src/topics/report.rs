@@ -74,7 +74,7 @@ impl Subscription {
             name: self.name.clone(),
             durable: self.durable,
             kind: (!self.consumers.is_empty()).then(|| kind_name(self.kind).into()),
-            backlog: self.cursor.unacked_before(chain.end()),
+            backlog: self.cursor.backlog(chain.end()),
             delayed: self.delayed() as u64,
             acked_through: plain(chain.id_before(self.cursor.floor())),
             acked_ranges: self.cursor.ranges() as u64,

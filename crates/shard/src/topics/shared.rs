@@ -12,6 +12,7 @@ use smol_str::SmolStr;
 
 use super::backlog_pace::BacklogPace;
 use super::dialect::Dialect;
+use super::{Latencies, Leaders};
 use crate::admin::{Outcome, RequestId};
 use crate::port::{ClientId, Clients};
 
@@ -116,6 +117,8 @@ pub struct Shared {
     pub hang_up: Vec<ClientId>,
     /// The answers to an operator's requests.
     pub outcomes: Vec<(RequestId, Outcome)>,
+    pub latencies: Latencies,
+    pub leaders: Leaders,
     pub(super) tuning: TopicTuning,
     /// How many the cluster has.
     pub(super) shards: u32,
@@ -137,6 +140,8 @@ impl Shared {
             detached: Vec::new(),
             hang_up: Vec::new(),
             outcomes: Vec::new(),
+            latencies: Latencies::default(),
+            leaders: Leaders::default(),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),

@@ -24,6 +24,8 @@ pub struct Cursor {
     floor: Offset,
     /// Acked ranges above the floor, from start to end. No two touch.
     ranges: BTreeMap<Offset, Offset>,
+    /// Their lengths, summed.
+    acked_above_floor: u64,
     /// Batches that are acked in part.
     partial: BTreeMap<Offset, AckSet>,
     /// Entries above the floor whose acks the state ledger lacks.
@@ -54,6 +56,11 @@ impl Cursor {
     pub fn unacked_before(&self, end: Offset) -> u64 {
         let acked: u64 = self.ranges.range(..end).map(|(start, &stop)| stop.min(end) - start).sum();
         end.saturating_sub(self.floor) - acked
+    }
+
+    /// The same for the `end` of the whole chain, without a visit to every hole.
+    pub fn backlog(&self, end: Offset) -> u64 {
+        end.saturating_sub(self.floor).saturating_sub(self.acked_above_floor)
     }
 
     /// The offset just past the oldest `count` unacked entries.
@@ -98,7 +105,9 @@ impl Cursor {
     pub fn ack_before(&mut self, end: Offset) {
         self.floor = self.floor.max(end);
         while let Some(range) = self.ranges.first_entry().filter(|range| *range.key() <= self.floor) {
-            self.floor = self.floor.max(range.remove());
+            let (start, end) = range.remove_entry();
+            self.acked_above_floor -= end - start;
+            self.floor = self.floor.max(end);
         }
         while let Some(batch) = self.partial.first_entry().filter(|batch| *batch.key() < self.floor) {
             batch.remove();
@@ -131,9 +140,11 @@ impl Cursor {
             self.ranges.range(..=end).next_back().filter(|(_, stop)| **stop >= start)
         {
             self.ranges.remove(&first);
+            self.acked_above_floor -= stop - first;
             (start, end) = (start.min(first), end.max(stop));
         }
         self.ranges.insert(start, end);
+        self.acked_above_floor += end - start;
     }
 
     pub fn apply(&mut self, acks: Acks) {
