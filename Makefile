@@ -8,7 +8,7 @@ build: tools
 
 ## Run every test: unit, simulated, and real processes under stock clients.
 test: tools
-	scripts/provide java python go promtool
+	scripts/provide java python go chromium promtool
 	cargo test --workspace --locked --no-fail-fast
 
 ## Simulate fresh seeds on every core, and print how often each fault and rare branch was reached.

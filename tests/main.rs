@@ -10,6 +10,7 @@ mod scenarios {
     mod bad_input;
     mod client_features;
     mod commands;
+    mod console;
     mod disk_faults;
     mod lost_data;
     mod metadata_faults;

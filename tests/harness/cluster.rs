@@ -64,6 +64,7 @@ impl Cluster {
         };
         let service_url = format!("pulsar://127.0.0.1:{port}");
         let manifest = Manifest { system: "ledgerline".into(), service_url, nodes: vec![node] };
+        manifest.write(&dir).unwrap();
         let mut cluster = Self { manifest, dir, running: BTreeMap::new(), _slot: slot };
         cluster.start("standalone");
         cluster

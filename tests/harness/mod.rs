@@ -1,5 +1,6 @@
 //! Starts real clusters, breaks them, and leaves no process behind.
 
+mod browser;
 mod client;
 mod cluster;
 mod disk;
@@ -13,6 +14,7 @@ mod toolchain;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+pub use browser::Browser;
 pub use client::Client;
 pub use cluster::Cluster;
 pub use load::Load;

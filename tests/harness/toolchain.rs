@@ -58,6 +58,14 @@ fn tool(path: &str) -> Command {
     Command::new(if fetched.exists() { fetched.as_os_str() } else { fetched.file_name().unwrap() })
 }
 
+pub static CHROMIUM: Program = LazyLock::new(|| {
+    prepare("chromium");
+    // Root can have no sandbox, and nothing but loopback is to be reached.
+    let flags = "chromium --headless --no-sandbox --disable-gpu --disable-dev-shm-usage --no-proxy-server \
+                 --disable-background-networking --disable-component-update --no-first-run";
+    flags.split(' ').map(String::from).collect()
+});
+
 /// Makes sure that the language is installed. Returns where its source is, and where to build.
 fn prepare(language: &str) -> (PathBuf, PathBuf) {
     succeed(Command::new(tests().join("../scripts/provide")).arg(language));

@@ -21,8 +21,8 @@ use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::any;
 
-pub use self::api::Broker;
-use self::failure::Failure;
+pub use self::api::{Api, Broker};
+pub use self::failure::Failure;
 pub use self::path::escape;
 
 /// The routes under `/admin` and `/lookup`.

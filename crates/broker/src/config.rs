@@ -18,7 +18,7 @@ pub struct Config {
     pub listen: SocketAddr,
     /// The host name by which clients reach this broker.
     pub advertise: String,
-    /// Where to serve `/ready` and `/metrics`.
+    /// Where to serve the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     /// The client URLs of the etcd members.
     pub etcd: metadata::Location,

@@ -6,6 +6,7 @@ use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
+use console::Console;
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
 use metadata::{Client, Membership};
 use net::{Clock, Network};
@@ -36,12 +37,13 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone()));
+    let console = Console::new(config.name.clone(), overview.clone());
     let routes = net::status::router(overview.clone()).merge(admin::router(desk.clone()));
-    tokio::spawn(net::status::serve(http, routes));
+    tokio::spawn(net::status::serve(http, routes.merge(console.router(desk.clone()))));
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, membership) = tokio::select! {
-        started = start(config, http_port, &overview, &desk, failures) => started?,
+        started = start(config, http_port, &overview, &desk, console, failures) => started?,
         () = signals.next() => return Ok(()),
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads, "the broker has joined");
@@ -68,11 +70,12 @@ async fn start(
     http_port: u16,
     overview: &Arc<Overview>,
     desk: &Desk,
+    console: Arc<Console>,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Membership), Error> {
     let client = config.etcd.connect(None).await?;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
-    let lanes = (0..config.threads.get()).map(|index| IdleLane::open(config, index));
+    let lanes = (0..config.threads.get()).map(|index| IdleLane::open(config, index, &console));
     let lanes = lanes.collect::<Result<Vec<_>, _>>()?;
     let handles: Vec<_> = lanes.iter().map(|lane| lane.handle.clone()).collect();
 
@@ -91,6 +94,7 @@ async fn start(
         lane.spawn(config, me.clone(), client.settings(), membership.clone(), failures.clone())?;
     }
     desk.open(client.clone(), handles.clone());
+    console.start(client.clone())?;
     overview.started(me.incarnation, client.settings(), handles.clone());
 
     let overview = Arc::clone(overview);
@@ -99,6 +103,7 @@ async fn start(
             handle.send(changes.iter().cloned().map(Input::Change).collect());
         }
         overview.observe(&changes);
+        console.observe(&changes);
     });
     Ok((client, membership))
 }
@@ -116,13 +121,13 @@ struct IdleLane {
 }
 
 impl IdleLane {
-    fn open(config: &Config, index: u16) -> Result<Self, Error> {
+    fn open(config: &Config, index: u16, console: &Console) -> Result<Self, Error> {
         let first = config.listen.port();
         let port = first.checked_add(index).filter(|_| first != 0);
         let port = port.ok_or(Error::Ports { port: first, threads: config.threads.get() })?;
         let mut network = Network::new()?;
         network.listen(bind("listen", SocketAddr::new(config.listen.ip(), port))?, net::Callers::Anyone)?;
-        let (handle, inbox) = LaneHandle::new(network.waker());
+        let (handle, inbox) = LaneHandle::new(network.waker(), console.timelines.clone());
         Ok(Self { index, network, handle, inbox })
     }
 

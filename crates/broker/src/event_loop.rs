@@ -215,7 +215,8 @@ impl EventLoop {
             self.report_due = self.now.time + REPORT_INTERVAL;
             self.outside.stats.age = self.now.time - Time::default();
             self.outside.stats.throttled_clients = self.throttle.held();
-            self.outside.lane.publish(Report { lane: self.lane.stats(), sockets: self.outside.stats });
+            let report = Report { lane: self.lane.stats(), sockets: self.outside.stats };
+            self.outside.lane.publish(report, self.lane.timelines());
         }
     }
 }

@@ -5,9 +5,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use console::Timelines;
 use net::Waker;
 use shard::admin::{Outcome, Request, RequestId};
-use shard::{Input, LaneStats};
+use shard::{Input, LaneStats, Timeline};
 use tokio::sync::oneshot;
 
 /// A lane that lets this much pile up is beyond recovery, and the process ends.
@@ -44,13 +45,14 @@ struct Shared {
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
+    timelines: Timelines,
 }
 
 impl LaneHandle {
-    pub fn new(waker: Arc<Waker>) -> (Self, Receiver<Vec<Input>>) {
+    pub fn new(waker: Arc<Waker>, timelines: Timelines) -> (Self, Receiver<Vec<Input>>) {
         let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
         let report = Mutex::new((Instant::now(), Report::default()));
-        (Self(Arc::new(Shared { inbox, waker, report, askers: Mutex::default() })), receiver)
+        (Self(Arc::new(Shared { inbox, waker, report, askers: Mutex::default(), timelines })), receiver)
     }
 
     pub fn send(&self, inputs: Vec<Input>) {
@@ -77,7 +79,8 @@ impl LaneHandle {
         asker.and_then(|asker| asker.send(outcome).ok());
     }
 
-    pub fn publish(&self, report: Report) {
+    pub fn publish(&self, report: Report, timelines: impl Iterator<Item = Timeline>) {
+        timelines.for_each(|timeline| self.0.timelines.push(timeline));
         *self.0.report.lock().expect("a panic ends the process") = (Instant::now(), report);
     }
 

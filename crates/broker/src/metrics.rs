@@ -35,6 +35,7 @@ const COUNTERS: &[Row<u64>] = &[
 
 #[rustfmt::skip]
 const GAUGES: &[Row<usize>] = &[
+    ("lanes",             "Threads that serve shards",                   |_| 1),
     ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len()),

@@ -6,6 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use ledger::meta::Change;
 use ledger::{ClusterSettings, Incarnation, NodeName};
 use net::status::{Metrics, Status};
+use shard::LaneStats;
 
 use crate::handle::{LaneHandle, Report};
 
@@ -81,6 +82,12 @@ impl Overview {
 
     fn reports(&self) -> Vec<Report> {
         self.state().lanes.iter().map(LaneHandle::report).collect()
+    }
+}
+
+impl console::Lanes for Overview {
+    fn stats(&self) -> Vec<LaneStats> {
+        self.reports().into_iter().map(|report| report.lane).collect()
     }
 }
 

@@ -21,7 +21,7 @@ pub struct Args {
     /// The host name by which others reach this node.
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
-    /// Where to serve /ready and /metrics.
+    /// Where to serve the console, the admin API, /ready and /metrics.
     #[arg(long, value_name = "IP:PORT")]
     http: Option<SocketAddr>,
     /// The client URLs of the etcd members.

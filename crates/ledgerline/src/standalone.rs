@@ -48,7 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     let ready_url = format!("http://{}/ready", broker.http);
     let greeting = format!(
-        "Ready for clients at pulsar://{}:{}, with HTTP at http://{}\n\
+        "Ready for clients at pulsar://{}:{}, with the console at http://{}\n\
          Standalone keeps a single copy of its data, in {}. If that disk is lost, so are the messages.",
         broker.advertise,
         broker.listen.port(),

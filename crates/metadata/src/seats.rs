@@ -42,6 +42,12 @@ pub async fn census(store: &impl Store, node: &str) -> Result<Census, Error> {
     })
 }
 
+/// The closed generations that name a node, as holder or as repair target.
+pub async fn generations_of(store: &impl Store, node: &str) -> Result<Vec<Key>, Error> {
+    let items = store.list(key::seats_of(node)).await?;
+    Ok(items.iter().filter_map(|item| key::parse_seat(node, &item.key)).collect())
+}
+
 /// Oldest first.
 pub async fn closed_generations(store: &impl Store, shard: ShardId) -> Result<Vec<ClosedGeneration>, Error> {
     Ok(store.list(key::closed_of(shard)).await?.iter().map(Item::decode).collect::<Result<_, _>>()?)

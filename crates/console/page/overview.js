@@ -1,0 +1,111 @@
+// The first page: whether the data is safe, and then everything else.
+
+import { chart } from "./chart.js";
+import { fact, h, meter, panel, prose, table, topicLink } from "./dom.js";
+import { byteRate, bytes, count, counted, millis, percent, rate } from "./format.js";
+import { handoverTable } from "./takeovers.js";
+
+const CONCERNS = {
+  safe: ["good", "All data is safe"],
+  single: ["plain", "Running, with a single copy"],
+  unknown: ["warn", "Not everything could be checked"],
+  reduced: ["warn", "Some data has fewer copies than it should"],
+  waiting: ["bad", "Some topics are waiting"],
+  endangered: ["bad", "Some data may be out of reach"],
+};
+const TONES = { up: "good", silent: "bad", stuck: "bad", full: "bad", lost: "plain", unknown: "plain" };
+const URGENCY = ["bad", "warn", "good", "plain"];
+/** With more nodes than this, the table scrolls, and a strip above it shows them all. */
+const FEW_NODES = 8;
+
+export const toneOf = (node) => TONES[node.state] ?? "warn";
+
+export const headlineOf = (survey) => CONCERNS[survey.concern];
+
+export function overview(survey) {
+  return [
+    verdict(survey),
+    h(
+      ".three",
+      chart(survey, "messages", "Messages a second", rate, [["published", "published"], ["delivered", "delivered"]]),
+      chart(survey, "throughput", "Throughput", byteRate, [["bytesIn", "in"], ["bytesOut", "out"]]),
+      chart(survey, "latency", "Publish latency in the broker", millis, [["p50", "median"], ["p99", "99th percentile"]]),
+    ),
+    h(".two", brokers(survey), storage(survey), busiest(survey.leaders), behind(survey.leaders)),
+    h(".two", panel("takeovers", "Takeovers", "that running brokers remember", handoverTable(survey.handovers)), repair(survey.repair)),
+  ];
+}
+
+function verdict(survey) {
+  const [tone, headline] = headlineOf(survey);
+  const promise = `Every message has ${survey.copies} copies, and is on ${counted(survey.confirmedBy, "disk")} before it is acknowledged.`;
+  const finding = ({ concern, what, advice }) => h(`li.${CONCERNS[concern][0]}`, h("b", prose(what)), " ", prose(advice));
+  return h(
+    `section.verdict.${tone}`,
+    { id: "verdict" },
+    h("span.seal", { "aria-hidden": true }, { good: "✓", plain: "1" }[tone] ?? "!"),
+    h(".words", h("h1", { role: "status" }, headline), tone === "good" && h("p", promise), h("ul", survey.findings.map(finding))),
+    h(
+      ".facts",
+      fact("topics", count(survey.topics)),
+      fact("producers", count(survey.producers)),
+      fact("consumers", count(survey.consumers)),
+      fact("on disk", bytes(survey.storedBytes)),
+    ),
+  );
+}
+
+function brokers({ brokers }) {
+  const cells = (node) => [count(node.shards), rate(node.published), rate(node.delivered), millis(node.p99)];
+  return nodes("brokers", "Brokers", brokers, [">Shards", ">In/s", ">Out/s", ">Publish p99", ">Busy"], cells);
+}
+
+function storage({ storage }) {
+  const cells = (node) => [rate(node.entries), byteRate(node.bytes), millis(node.p99), bytes(node.storedBytes)];
+  return nodes("storage", "Storage nodes", storage, [">Entries/s", ">Writes", ">Sync p99", ">Stored", ">Disk"], cells);
+}
+
+/** Those in trouble come first. */
+function nodes(id, title, all, headings, cells) {
+  const byName = all.toSorted((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const tile = (node) =>
+    h(`span.tile.${toneOf(node)}`, { title: `${node.name}: ${node.state}, ${percent(node.load)}` }, h("span", { style: `height: ${percent(node.load ?? 0)}` }));
+  const row = (node) => [
+    h(`span.node.${toneOf(node)}`, { title: node.rack ? `In rack ${node.rack}` : "" }, node.name, node.state !== "up" && h("span.tag", node.state)),
+    ...cells(node),
+    h("span.load", meter(node.load, node.load > 0.85 ? "warn" : "plain"), h("span", percent(node.load))),
+  ];
+  const rows = byName.toSorted((a, b) => URGENCY.indexOf(toneOf(a)) - URGENCY.indexOf(toneOf(b))).map(row);
+  const running = all.filter((node) => !["silent", "lost"].includes(node.state)).length;
+  const strip = all.length > FEW_NODES && h(".strip", byName.map(tile));
+  return panel(id, title, `${running} of ${all.length} running`, strip, table(["Name", ...headings], rows, "None has registered yet."));
+}
+
+function busiest({ busiest }) {
+  const rows = busiest.map(({ topic, rates }) => [topicLink(topic), rate(rates.messages_in), rate(rates.messages_out), byteRate(rates.bytes_in)]);
+  return panel("busiest", "Busiest topics", "", table(["Topic", ">In/s", ">Out/s", ">Writes"], rows, "No topic is in use yet."));
+}
+
+function behind({ behind }) {
+  const rows = behind.map(({ topic, subscription, consumers, backlog }) => [
+    topicLink(topic),
+    h("span.name.short", { title: subscription }, subscription),
+    consumers ? count(consumers) : h("span.tag.warn", "none"),
+    count(backlog),
+  ]);
+  const headings = ["Topic", "Subscription", ">Consumers", ">Backlog"];
+  return panel("behind", "Subscriptions furthest behind", "in entries", table(headings, rows, "No subscription has a backlog."));
+}
+
+function repair({ leavers, fetching, bytes }) {
+  const task = (title, { left, peak }) =>
+    h(
+      ".task",
+      h("b", title),
+      h("span.faint", left ? `${counted(left, "generation")} to go` : "done"),
+      meter(left ? 1 - left / peak : 1, left ? "warn" : "good"),
+    );
+  const tasks = leavers.filter(({ peak }) => peak > 0).map((leaver) => task(`Replacing the copies on ${leaver.node}`, leaver));
+  if (fetching.left > 0) tasks.push(task("Fetching missing copies", fetching));
+  return panel("repair", "Repair", bytes > 0 && `copying ${byteRate(bytes)}`, tasks.length ? h(".scroll", tasks) : h("p.empty", "Nothing needs repair."));
+}

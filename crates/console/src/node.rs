@@ -1,0 +1,90 @@
+//! A broker or a storage node, as the last visits found it.
+
+use std::time::{Duration, Instant};
+
+use ledger::Incarnation;
+
+use crate::bulletin::Bulletin;
+use crate::sample::{Histogram, Sample};
+use crate::visit::{Line, Visit};
+
+/// Every generation that closes is behind for a moment, until its holders have compared it with their index.
+const SETTLING: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Broker,
+    Storage,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub incarnation: Incarnation,
+    pub is_being_visited: bool,
+    pub line: Option<Line>,
+    /// The last visit failed.
+    pub is_silent: bool,
+    pub bulletin: Bulletin,
+    now: Option<(Instant, Sample)>,
+    then: Option<(Instant, Sample)>,
+    level_at: Option<Instant>,
+}
+
+impl Node {
+    pub fn new(incarnation: Incarnation) -> Self {
+        Self { incarnation, ..Self::default() }
+    }
+
+    pub fn visited(&mut self, visit: Option<Visit>) {
+        let Some(Visit { line, at, sample, bulletin }) = visit else {
+            return *self = Self { is_silent: true, ..Self::new(self.incarnation) };
+        };
+        (self.is_being_visited, self.is_silent, self.line, self.bulletin) =
+            (false, false, Some(line), bulletin);
+        self.read(at, sample);
+    }
+
+    pub fn read(&mut self, at: Instant, sample: Sample) {
+        if sample.get("storage_generations_behind") == Some(0.0) {
+            self.level_at = Some(at);
+        }
+        self.then = self.now.replace((at, sample));
+    }
+
+    pub fn gauge(&self, name: &str) -> Option<u64> {
+        Some(self.now.as_ref()?.1.get(name)? as u64)
+    }
+
+    /// The closed generations of which a storage node lacks something.
+    pub fn behind(&self) -> u64 {
+        let is_settling = self.level_at.is_some_and(|at| at.elapsed() < SETTLING);
+        self.gauge("storage_generations_behind").filter(|_| !is_settling).unwrap_or(0)
+    }
+
+    /// A counter's growth in a second.
+    pub fn rate(&self, name: &str) -> Option<f64> {
+        let seconds = match self.growth("broker_lane_microseconds_total") {
+            // A broker's counters are up to a report old, so they are timed by the lanes' own clocks.
+            Some(micros) => micros / 1e6 / self.gauge("broker_lanes")? as f64,
+            None => (self.now.as_ref()?.0 - self.then.as_ref()?.0).as_secs_f64(),
+        };
+        Some(self.growth(name)? / seconds).filter(|rate| rate.is_finite())
+    }
+
+    /// The share of their time that a broker's lanes have worked.
+    pub fn busy(&self) -> Option<f64> {
+        Some(
+            self.rate("broker_lane_busy_microseconds_total")?
+                / self.rate("broker_lane_microseconds_total")?,
+        )
+    }
+
+    pub fn histogram(&self, name: &str) -> Histogram {
+        let samples = self.now.as_ref().zip(self.then.as_ref());
+        samples.map(|((_, now), (_, then))| now.histogram_since(then, name)).unwrap_or_default()
+    }
+
+    fn growth(&self, name: &str) -> Option<f64> {
+        self.now.as_ref()?.1.since(&self.then.as_ref()?.1, name)
+    }
+}

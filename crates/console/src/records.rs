@@ -1,0 +1,35 @@
+//! The records that every broker watches, as last seen.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledger::meta::Change;
+use ledger::{BrokerRecord, NodeName, ShardId, ShardRecord, StorageRecord};
+
+#[derive(Clone, Default)]
+pub struct Records {
+    /// Whether they are current.
+    pub following: bool,
+    pub brokers: BTreeMap<NodeName, BrokerRecord>,
+    pub storage: BTreeMap<NodeName, StorageRecord>,
+    pub shards: BTreeMap<ShardId, Arc<ShardRecord>>,
+}
+
+impl Records {
+    pub fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Following(following) => self.following = *following,
+            Change::Broker(name, record) => set(&mut self.brokers, name, record),
+            Change::Storage(name, record) => set(&mut self.storage, name, record),
+            Change::Shard(shard, record) => drop(self.shards.insert(*shard, record.value.clone().into())),
+            _ => {}
+        }
+    }
+}
+
+fn set<T: Clone>(records: &mut BTreeMap<NodeName, T>, name: &NodeName, record: &Option<T>) {
+    match record {
+        Some(record) => records.insert(name.clone(), record.clone()),
+        None => records.remove(name),
+    };
+}

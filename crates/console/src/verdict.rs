@@ -1,0 +1,192 @@
+//! Whether the data is safe, why not, and what to do. It says "safe" only of what it has seen.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::{Key, NodeName, Seat, StorageState};
+use serde::Serialize;
+
+use crate::counted;
+use crate::node::{Node, Role};
+use crate::survey::Survey;
+
+/// From the least to the worst. The page has a headline for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Concern {
+    /// Worth knowing, and no threat to any data.
+    Safe,
+    /// The cluster keeps one copy by design.
+    Single,
+    Unknown,
+    /// Some data has fewer copies than it should.
+    Reduced,
+    /// Clients are held up.
+    Waiting,
+    /// Confirmed data may have no copy within reach.
+    Endangered,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub concern: Concern,
+    pub what: String,
+    pub advice: String,
+}
+
+fn finding(concern: Concern, what: impl Into<String>, advice: impl Into<String>) -> Finding {
+    Finding { concern, what: what.into(), advice: advice.into() }
+}
+
+impl Survey {
+    /// The worst first.
+    pub fn findings(&self) -> Vec<Finding> {
+        let mut findings: Vec<_> = self.stuck_shards().chain(self.absent_nodes()).collect();
+        findings.extend(self.running_nodes());
+        findings
+            .extend([self.coinciding_absences(), self.thin_writes(), self.ownerless()].into_iter().flatten());
+        if !self.records.following {
+            let advice =
+                "Publishing goes on, but no failover or repair can. Bring back a majority of its members.";
+            findings.push(finding(Concern::Unknown, "This broker cannot reach etcd.", advice));
+        }
+        if self.replication.write_quorum() == 1 {
+            let advice = "If its disk is lost, so are the messages. Run a cluster for data that matters.";
+            findings.push(finding(Concern::Single, "Every message is kept once.", advice));
+        }
+        findings.sort_by_key(|finding| Reverse(finding.concern));
+        findings
+    }
+
+    /// Alerts that differ only in their numbers have one cause, and make one finding.
+    fn stuck_shards(&self) -> impl Iterator<Item = Finding> {
+        let mut causes = BTreeMap::<Vec<&str>, BTreeSet<&String>>::new();
+        for alert in self.all(Role::Broker).flat_map(|(_, node)| &node.bulletin.alerts) {
+            let words = alert.split(' ').filter(|word| word.contains(char::is_alphabetic));
+            causes.entry(words.collect()).or_default().insert(alert);
+        }
+        causes.into_values().filter_map(|mut alerts| {
+            let first = alerts.pop_first()?;
+            let (what, advice) = first.rsplit_once("; ").unwrap_or((first, ""));
+            let more = counted(alerts.len() as u64, "other shard");
+            let more = if alerts.is_empty() { String::new() } else { format!(" The same goes for {more}.") };
+            Some(finding(Concern::Waiting, sentence(what) + &more, sentence(advice)))
+        })
+    }
+
+    fn absent_nodes(&self) -> impl Iterator<Item = Finding> {
+        let absent = self.repair.leavers.iter().filter(|(_, leaver)| leaver.is_unreachable);
+        absent.filter_map(|(name, leaver)| {
+            let is_lost = self.records.storage[name].state == StorageState::Lost;
+            let how = if is_lost { "was declared lost" } else { "does not answer" };
+            let advice = if is_lost {
+                "Repair is making those copies again. It needs a node that has none of them, with room."
+            } else {
+                "Bring it back. If it stays away, repair makes its copies again on other nodes."
+            };
+            Some(match leaver.generations.as_ref().map(Vec::len) {
+                None => finding(Concern::Reduced, format!("{name} {how}."), advice),
+                Some(0) if is_lost => return None,
+                Some(0) => {
+                    finding(Concern::Safe, format!("{name} {how}."), "No closed generation depends on it.")
+                }
+                Some(held) => {
+                    let held = counted(held as u64, "generation");
+                    finding(Concern::Reduced, format!("{name} {how}, and had a copy of {held}."), advice)
+                }
+            })
+        })
+    }
+
+    fn running_nodes(&self) -> impl Iterator<Item = Finding> {
+        type Test = fn(&Node) -> bool;
+        #[rustfmt::skip]
+        let symptoms: [(Test, _, _, _); 5] = [
+            (|node| node.gauge("storage_generations_stuck") > Some(0), Concern::Endangered,
+             "Repair finds no copy of some entries for", "Bring back the nodes that are down, and run `ledgerline cluster verify`."),
+            (|node| node.gauge("storage_caught_up") == Some(0), Concern::Reduced,
+             "Still catching up after a start:", "Take no other storage node down until that is done."),
+            (|node| node.behind() > 0, Concern::Reduced,
+             "Missing copies are being fetched by", "Nothing to do but wait."),
+            (|node| node.gauge("storage_caught_up").is_none() && !node.is_silent, Concern::Unknown,
+             "No word yet from", ""),
+            (|node| node.gauge("storage_full") == Some(1), Concern::Safe,
+             "No room is left on", "Add nodes or space, or shorten the retention."),
+        ];
+        symptoms.into_iter().filter_map(|(has, concern, what, advice)| {
+            let is_lost = |name: &NodeName| self.records.storage[name].state == StorageState::Lost;
+            let nodes = self.all(Role::Storage).filter(|(name, node)| has(node) && !is_lost(name));
+            Some(finding(concern, format!("{what} {}.", listed(nodes.map(|(name, _)| name))?), advice))
+        })
+    }
+
+    /// A confirmed entry is sure of Qa copies only, until its generation has closed and been reconciled.
+    fn coinciding_absences(&self) -> Option<Finding> {
+        let mut absences = BTreeMap::<Key, usize>::new();
+        let absent = self.repair.leavers.values().filter(|leaver| leaver.is_unreachable);
+        absent
+            .flat_map(|leaver| leaver.generations.iter().flatten())
+            .for_each(|&key| *absences.entry(key).or_default() += 1);
+        let open =
+            self.open_seats().map(|seats| seats.iter().flatten().filter(|seat| self.is_absent(seat)).count());
+        let quorum = self.replication.ack_quorum();
+        let thin = absences.into_values().chain(open).filter(|&absent| absent >= quorum).count();
+        let what =
+            format!("{quorum} or more holders are away at once for {}.", counted(thin as u64, "generation"));
+        let advice = "Bring one of them back now, and leave its disk as it is: it may have the only copy.";
+        (thin > 0).then(|| finding(Concern::Endangered, what, advice))
+    }
+
+    fn thin_writes(&self) -> Option<Finding> {
+        let is_thin = |seats: &&[Option<Seat>]| {
+            seats.iter().any(|seat| seat.as_ref().is_none_or(|seat| self.is_absent(seat)))
+        };
+        let (thin, copies) = (self.open_seats().filter(is_thin).count(), self.replication.write_quorum());
+        let what =
+            format!("New messages get fewer than {copies} copies in {}.", counted(thin as u64, "shard"));
+        let advice = "Those shards move to other storage nodes by themselves, if enough are running.";
+        (thin > 0).then(|| finding(Concern::Reduced, what, advice))
+    }
+
+    fn ownerless(&self) -> Option<Finding> {
+        let owners = self.records.shards.values().map(|shard| &shard.owner.name);
+        let orphans = owners.filter(|owner| self.is_silent(Role::Broker, owner)).count();
+        let silent = listed(self.all(Role::Broker).filter(|(_, node)| node.is_silent).map(|(name, _)| name));
+        let what = silent.map(|silent| format!("No answer from {silent}."));
+        if orphans == 0 {
+            return Some(finding(
+                Concern::Safe,
+                what?,
+                "Brokers keep no data, and the others serve every shard.",
+            ));
+        }
+        let advice = format!("Other brokers have yet to take over {}.", counted(orphans as u64, "shard"));
+        Some(finding(Concern::Waiting, what.unwrap_or("A broker has gone.".into()), advice))
+    }
+
+    fn open_seats(&self) -> impl Iterator<Item = &[Option<Seat>]> {
+        self.records.shards.values().filter_map(|shard| Some(&shard.open.as_ref()?.seats[..]))
+    }
+
+    fn is_absent(&self, seat: &Seat) -> bool {
+        let is_gone = self.records.storage.get(&seat.node).is_none_or(|node| node.has_lost(seat.disk));
+        is_gone || self.is_silent(Role::Storage, &seat.node)
+    }
+}
+
+fn sentence(clause: &str) -> String {
+    let mut letters = clause.chars();
+    letters.next().map(|first| format!("{}{}.", first.to_uppercase(), letters.as_str())).unwrap_or_default()
+}
+
+/// `None` for no names.
+fn listed<'a>(names: impl Iterator<Item = &'a NodeName>) -> Option<String> {
+    Some(match &names.collect::<Vec<_>>()[..] {
+        [] => return None,
+        [only] => only.to_string(),
+        [first, second] => format!("{first} and {second}"),
+        [first, second, rest @ ..] => {
+            format!("{first}, {second} and {}", counted(rest.len() as u64, "other"))
+        }
+    })
+}

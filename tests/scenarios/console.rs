@@ -1,0 +1,116 @@
+//! The web console, in a real browser, while nodes fail.
+
+use crate::harness::{Browser, Cluster, Load, eventually};
+
+const SAFE: &[&str] = &["All data is safe"];
+
+fn console(cluster: &Cluster, broker: &str) -> Browser {
+    let mut browser = Browser::new(cluster);
+    browser.open(cluster.node(broker).ready_url.trim_end_matches("ready"));
+    browser
+}
+
+#[test]
+fn it_follows_traffic_through_a_broker_kill() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 3 --shards 16");
+    let mut load = Load::start(&cluster);
+    let mut page = console(&cluster, "broker-0");
+    page.sees("#verdict", SAFE);
+    page.sees("#brokers", &["3 of 3 running"]);
+    page.sees("#storage", &["3 of 3 running"]);
+    for numbers in [".chart .reading b", "#brokers td.number", "#storage td.number", ".fact b"] {
+        let cells =
+            format!("[...document.querySelectorAll('{numbers}')].map((cell) => parseFloat(cell.innerText))");
+        let all_known =
+            format!("{cells}.every((number) => number >= 0) && {cells}.some((number) => number > 0)");
+        eventually(&format!("every {numbers} is a number"), || page.run(&all_known) == true);
+    }
+
+    eventually("broker-1 serves a topic", || load.topics_on(&cluster, "broker-1") > 0);
+    cluster.kill("broker-1");
+    load.advance();
+    page.sees("#takeovers", &["broker-1 failed"]);
+    page.sees("#verdict", SAFE);
+    page.run(
+        "[...document.querySelectorAll('#takeovers a')].find((a) => a.innerText.includes('failed')).click()",
+    );
+    page.sees("#steps", &["broker-1 →", "Fence and decide"]);
+    page.sees("#ending", &["has all that it ever took", "storage-0", "storage-1", "storage-2"]);
+
+    page.click(".brand");
+    page.click("#busiest a");
+    page.sees("#chain .open", &["storage-0", "storage-1", "storage-2"]);
+    page.sees("#subscriptions", &["Shared"]);
+
+    // A page that has lost its broker must not go on saying that all is well.
+    cluster.kill("broker-0");
+    page.sees("#pulse", &["No news since"]);
+    page.sees("main.stale", &[]);
+    cluster.start("broker-0");
+    page.sees("#pulse", SAFE);
+    load.advance();
+}
+
+#[test]
+fn it_shows_where_the_log_ended_and_which_node_a_shard_waits_for() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("freight", &["a", "b", "c"]);
+    cluster.restart("broker");
+    let mut page = console(&cluster, "broker-0");
+    page.click("#takeovers a");
+    page.sees("#ending tr", &["freight", "1:2"]);
+    page.click("#ending a");
+    page.sees("#chain .link", &["Ledger 1", "closed", "3 entries"]);
+    page.click(".brand");
+
+    // The owner dies while one seat is down, and another restarts.
+    ["broker", "storage-2"].into_iter().for_each(|nodes| cluster.kill(nodes));
+    cluster.restart("storage-1");
+    cluster.start("broker");
+    page.sees("#verdict h1", &["Some topics are waiting"]);
+    page.sees("#verdict li", &["Shard 0", "without storage-2", "Bring it back", "ledgerline storage forget"]);
+    cluster.start("storage-2");
+    page.sees("#verdict", SAFE);
+}
+
+#[test]
+fn it_follows_a_repair_and_warns_of_a_second_loss() {
+    let mut cluster = Cluster::up("--meta 1 --storage 4 --brokers 1 --shards 1");
+    cluster.kill("storage-3");
+    cluster.produce("freight", &["a"]);
+    cluster.restart("broker");
+    cluster.produce("freight", &["b"]);
+    let mut page = console(&cluster, "broker-0");
+    page.sees("#verdict", &["All data is safe", "storage-3 does not answer"]);
+
+    cluster.kill("storage-0");
+    page.sees("#verdict", &["fewer copies", "storage-0 does not answer, and had a copy of"]);
+    page.sees("#repair", &["storage-0", "to go"]);
+    cluster.pause("storage-1");
+    page.sees("#verdict", &["out of reach", "leave its disk as it is"]);
+    cluster.resume("storage-1");
+
+    cluster.start("storage-3");
+    assert!(cluster.operate("storage forget storage-0 --yes").0);
+    page.sees("#repair", &["storage-0", "done"]);
+    page.sees("#verdict", SAFE);
+    page.enter("#search", "freight");
+    let first = page.sees("#chain .link", &["Ledger 1", "storage-3"]);
+    assert!(!first.contains("storage-0"), "{first}");
+}
+
+#[test]
+fn standalone_has_it_too_and_names_are_only_text() {
+    let cluster = Cluster::standalone();
+    let mut page = console(&cluster, "standalone");
+    page.sees("#verdict", &["single copy"]);
+    let (topic, subscription) = ("<img>#?&%", "<b>late");
+    cluster.produce(topic, &["a"]);
+    cluster.consume(&format!("{topic} -n 1 --subscription {subscription}"));
+    cluster.produce(topic, &["b", "c"]);
+    page.sees("#behind tr", &[topic, subscription, "none", "2"]);
+    page.click("#behind a");
+    page.sees("#chain .open", &["3 entries", "standalone"]);
+    page.enter("#search", "nothing");
+    page.sees("main", &["does not exist"]);
+}
