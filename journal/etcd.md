@@ -44,7 +44,7 @@ holds data was opened.
 
 One member is used at a time, with `require-leader` and a 750 ms timeout that doubles while nobody answers. A write is never sent twice
 by the client: a swap that applied and was then overtaken would come back as "lost". Measured from the fault to a write that is seen on
-the watch: **0.77 to 0.80 s**, for a killed and for a frozen member, in six runs.
+the watch: **0.77 to 0.80 s**, for a killed and for a frozen member, in six runs. A broker that only watches probes its member every second.
 
 ## Watches
 
@@ -55,3 +55,16 @@ small records, and needs this same path anyway for a compacted history. etcd com
 
 `etcd-client` needs `protoc` to build. Asking for an installed one would break a plain `cargo build`, and our own gRPC messages would be
 a client to maintain. A ten-line script runs the one that `protoc-bin-vendored` downloads.
+
+## With 46 hours of history
+
+We made about 72,000 real closed generations by rolling all 1,024 shards every second for 85 s, under 50,000 topics. A record then had about
+22 ledgers, against Harbormesh's 50. Three members, 8 storage nodes and 4 brokers shared one busy machine.
+
+| | |
+|---|---|
+| etcd's database; a member's memory | 113 MB; about 550 MB |
+| All three members ready after a stop | 2.7 s, and 7.4 s in another run |
+| Storage nodes ready, with 27,000 generations each | 2.5 s, and 5.0 s |
+| Brokers ready | 0.3 s, and 1.0 s. They watch no closed generation. |
+| A broker with a quarter of the shards (12,500 topics) killed, until the last is served again | 0.15 s; 0.34 s while the storage nodes' CPUs were saturated |

@@ -41,3 +41,24 @@ A node drops a generation only after one linearizable read, guarded by its clust
 that names the node. Two additions came from thinking it through. Work on one generation is serial, or a drop that was decided before the
 node became a target could run after the survey on which it took the seat. And nothing is dropped after a start until etcd has shown that
 it knows every generation on the disk, or metadata from a backup could disown what repair has moved there since.
+
+## Measured
+
+All on one shared, busy machine with one disk, five storage nodes, and 20,000 messages a second going on.
+
+| | Result |
+|---|---|
+| Limit 64 MiB/s, 2 MiB for each sync | Each survivor held 60 to 70 MB/s. 2 GB copied, and `cluster verify` found three copies of all 725,944 entries. |
+| Limit 30 MB/s, 2 MiB for each sync | About 29 MB/s each; publish p50 rose from about 2.0 ms to between 2.1 and 3.8. |
+| Limit 30 MB/s, 256 KiB for each sync | About 27 MB/s each; p50 between 1.9 and 2.6 ms. Kept, with a limit of 36 MiB/s. |
+
+The p99 of those runs says nothing, since quiet seconds reached 50 ms. Repair only ever runs at its limit, so the limit is the dial between
+its speed and the publishers' latency.
+
+## Wrong guesses
+
+- "The first present holder plans." A node that has just been forgotten is still present until its lease ends, so a third of its generations
+  waited for that, and repair came in two waves. A holder whose copy is readable now goes first.
+- "Looking through the pending generations at each step is cheap." With 27,000 generations on a node, ten times the design's, catching up after
+  a start used a whole core and did 180 a second. With queues it does 650 at a fifth of a core, with eight such nodes on one disk; at that
+  rate a node with 2,800 has caught up in about five seconds.

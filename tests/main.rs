@@ -17,6 +17,8 @@ mod scenarios {
     mod node_faults;
     mod operations;
     mod other_clients;
+    mod placement;
     mod repair;
+    mod retention;
     mod standalone;
 }

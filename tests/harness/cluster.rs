@@ -148,6 +148,10 @@ impl Cluster {
         self.signal(nodes, Signal::CONT);
     }
 
+    pub(super) fn process_id(&self, name: &str) -> u32 {
+        self.running[name].id()
+    }
+
     fn signal(&self, nodes: &str, signal: Signal) {
         let processes = self.nodes(nodes).into_iter().filter_map(|node| self.running.get(&node.name));
         processes.for_each(|process| process.signal(signal));

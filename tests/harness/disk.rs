@@ -1,6 +1,7 @@
 //! What can happen to a node's disk.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -21,6 +22,37 @@ pub struct Snapshot {
 impl Cluster {
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.node(name).data_dir.expect("a broker has no disk")
+    }
+
+    /// The size of the nodes' files that have `part` in their names.
+    pub fn file_bytes(&self, nodes: &str, part: &str) -> u64 {
+        let dirs = self.nodes(nodes).into_iter().filter_map(|node| node.data_dir);
+        let files = dirs.flat_map(|dir| fs::read_dir(dir).unwrap().flatten());
+        let named = files.filter(|file| file.file_name().to_string_lossy().contains(part));
+        named.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    }
+
+    /// Gives each storage node a small file system of its own, which lasts as long as its process. Returns
+    /// false where the kernel lets no test mount one.
+    pub fn use_small_disks(&mut self, megabytes: u32) -> bool {
+        let mounting = |dir: &Path| {
+            let script = format!(r#"mount -t tmpfs -o size={megabytes}m small "$0" && exec "$@""#);
+            ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, dir.to_str().unwrap()]
+                .map(String::from)
+        };
+        let [program, flags @ ..] = mounting(&self.dir);
+        for node in self.manifest.nodes.iter_mut().filter(|node| node.answers_to("storage")) {
+            node.command.splice(..0, mounting(node.data_dir.as_ref().unwrap()));
+        }
+        Command::new(program).args(flags).arg("true").status().is_ok_and(|status| status.success())
+    }
+
+    /// Takes every free byte of a running node's [small disk](Self::use_small_disks), and returns the file.
+    pub fn fill(&self, name: &str) -> PathBuf {
+        let path = format!("/proc/{}/root{}/ballast", self.process_id(name), self.data_dir(name).display());
+        let error = io::copy(&mut io::repeat(0), &mut File::create(&path).unwrap()).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        path.into()
     }
 
     /// Replaces a stopped node's disk with an empty one.

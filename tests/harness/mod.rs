@@ -8,6 +8,7 @@ mod load;
 mod operator;
 mod process;
 mod raw_client;
+mod records;
 mod slot;
 mod toolchain;
 
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 pub use browser::Browser;
 pub use client::Client;
 pub use cluster::Cluster;
+pub use disk::Snapshot;
 pub use load::Load;
 pub use raw_client::RawClient;
 pub use toolchain::{GO, PYTHON, Program, RUST, promtool};

@@ -17,6 +17,13 @@ impl Cluster {
         succeed(self.client("produce").arg(topic).args(messages));
     }
 
+    /// In messages of 100 kB.
+    #[track_caller]
+    pub fn produce_megabytes(&self, topic: &str, megabytes: usize) {
+        let message = "x".repeat(100_000);
+        (0..megabytes).for_each(|_| self.produce(topic, &[message.as_str(); 10]));
+    }
+
     /// `flags` begins with the topic, and must say how many messages to wait for.
     #[track_caller]
     pub fn consume(&self, flags: &str) -> Vec<String> {

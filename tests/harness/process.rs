@@ -27,6 +27,10 @@ impl Process {
         Self { child, watchdog: watchdog.spawn().unwrap() }
     }
 
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process_group(Pid::from_child(&self.child), signal).unwrap();
     }

@@ -42,6 +42,25 @@ fn a_minute_without_quorum_interrupts_nothing() {
     load.finish(&mut cluster);
 }
 
+/// Frozen members keep their connections open, so every request waits for its timeout.
+#[test]
+fn without_etcd_clients_can_still_attach_and_a_storage_node_can_die() {
+    let mut cluster = Cluster::up("--meta 3 --storage 4 --brokers 1");
+    cluster.produce("topic", &["a"]);
+    assert_eq!(cluster.consume("topic -s old -n 1"), ["a"]);
+    let mut load = Load::start(&cluster);
+    cluster.pause("meta");
+    eventually("the broker has noticed", || cluster.metric("broker", "ledgerline_broker_ready") == 0.0);
+    cluster.kill("storage-0");
+    load.advance();
+    cluster.produce("topic", &["b"]);
+    assert_eq!(cluster.consume("topic -s old -n 1"), ["b"]);
+    assert_eq!(cluster.consume("topic -s new -n 2"), ["a", "b"]);
+    load.advance();
+    cluster.resume("meta");
+    load.finish(&mut cluster);
+}
+
 /// Swaps the metadata for `wrong` under running nodes. They must all stop and name the `reason`, and
 /// the right metadata must then find every message where it was.
 fn running_nodes_stop_and_harm_nothing(

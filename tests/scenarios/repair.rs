@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::time::Instant;
 
 use crate::harness::{Cluster, Load, assert_mentions, eventually};
 
@@ -37,14 +36,82 @@ fn a_silent_node_is_replaced_and_a_second_can_then_be_lost() {
     let mut cluster = Cluster::up(&format!("{EAGER} --storage 5"));
     let mut load = load_on(&cluster, "storage-0");
     cluster.kill("storage-0");
-    let (passed, report) = cluster.operate("cluster verify");
-    assert!(!passed && report.contains("2 intact copies"), "{report}");
     load.advance();
     await_three_copies(&cluster);
     cluster.kill("storage-1");
     await_three_copies(&cluster);
     cluster.kill("storage-2");
     load.finish(&mut cluster);
+}
+
+#[test]
+fn a_repair_outlives_its_planner_its_sources_and_its_target() {
+    let slow = "--set storage:reconcile.repair_bytes_per_second=500000";
+    let mut cluster = Cluster::init(&format!("--meta 1 --brokers 1 --shards 1 --storage 5 {slow}"));
+    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    let bulk = "x".repeat(100_000);
+    (0..8).for_each(|_| cluster.produce("bulk", &[bulk.as_str(); 10]));
+    cluster.start("storage-3");
+    cluster.kill("storage-0");
+    assert!(cluster.operate("storage forget storage-0 --yes").0);
+    let await_pull = |cluster: &Cluster, node: &str| {
+        eventually(&format!("{node} pulls"), || metric(cluster, node, "pulled_bytes_total") > 0);
+    };
+    await_pull(&cluster, "storage-3");
+    cluster.start("storage-4");
+    cluster.kill("storage-3");
+    await_pull(&cluster, "storage-4");
+    cluster.restart("storage-1");
+    cluster.restart("storage-2");
+    await_three_copies(&cluster);
+
+    cluster.start("storage-3");
+    cluster.kill("storage-1");
+    assert_eq!(cluster.consume("bulk -n 80"), vec![bulk; 80]);
+}
+
+#[test]
+fn what_has_the_fewest_copies_is_repaired_first() {
+    let patient =
+        "--set storage:reconcile.repair_after_seconds=3600 --set broker:tuning.topics.snapshot_gap_bytes=0";
+    let mut cluster = Cluster::init(&format!("--meta 1 --brokers 1 --shards 1 --storage 5 {patient}"));
+    cluster.configure("storage-2", "reconcile.repair_bytes_per_second=1");
+    cluster.configure("storage-4", "reconcile.repair_bytes_per_second=2000000");
+    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    cluster.produce_megabytes("older", 6);
+    cluster.start("storage-3");
+    cluster.kill("storage-2");
+    eventually("the first generation closes", || metric(&cluster, "storage-0", "closed_generations") == 1);
+    cluster.produce_megabytes("newer", 6);
+    cluster.restart("broker");
+    eventually("the second closes", || metric(&cluster, "storage-0", "closed_generations") == 2);
+    cluster.kill("broker");
+    for node in ["storage-1", "storage-3"] {
+        cluster.kill(node);
+        assert!(cluster.operate(&format!("storage forget {node} --yes")).0);
+    }
+
+    // The older generation is left on two nodes, and the newer on one. Only storage-4 gets anywhere.
+    cluster.start("storage-2");
+    cluster.start("storage-4");
+    let pulled = |generation| cluster.file_bytes("storage-4", &format!("-generation-{generation}."));
+    eventually("the newer generation is pulled", || {
+        let (older, is_done) = (pulled(1), pulled(2) > 5_000_000);
+        assert!(is_done || older < 2_000_000, "the generation with two copies went first");
+        is_done
+    });
+    eventually("the older one follows", || pulled(1) > 5_000_000);
+}
+
+#[test]
+fn verify_counts_open_generations_too() {
+    let mut cluster = Cluster::up("--meta 1 --brokers 1 --shards 1 --storage 3");
+    cluster.produce("topic", &["a", "b"]);
+    await_three_copies(&cluster);
+    cluster.kill("storage-0");
+    let (passed, report) = cluster.operate("cluster verify");
+    assert!(!passed);
+    assert_mentions(&report, &["1 open", "2 intact copies"]);
 }
 
 #[test]
@@ -101,7 +168,7 @@ fn striped_nodes_are_drained_and_give_their_space_back() {
     let load = load_on(&cluster, "storage-0");
     for node in ["storage-0", "storage-1"] {
         let (passed, report) = cluster.operate(&format!("storage drain {node}"));
-        assert!(passed, "{report}");
+        assert!(passed && report.contains("seats moved"), "{report}");
         eventually("the drained node is empty", || metric(&cluster, node, "generations") == 0);
         cluster.kill(node);
     }
@@ -120,58 +187,18 @@ fn a_node_is_forgotten_only_when_it_is_down_and_the_operator_insists() {
     cluster.kill("storage-0");
     assert_mentions(&cluster.operate("storage forget storage-9").1, &["no storage node", "storage-3"]);
     assert_mentions(&cluster.operate("storage forget storage-0").1, &["acknowledged messages", "--yes"]);
-    assert!(!cluster.operate("cluster verify").0);
+    let (passed, report) = cluster.operate("cluster verify");
+    assert!(!passed && report.contains("2 intact copies"), "{report}");
     assert!(cluster.operate("storage forget storage-0 --yes").0);
     await_three_copies(&cluster);
     load.finish(&mut cluster);
 }
 
 #[test]
-fn retention_gives_back_disk_space_and_records_and_a_stuck_subscription_pins_only_its_own() {
-    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
-    cluster.produce("stuck", &["first"]);
-    cluster.consume("stuck -s slow -n 1");
-    cluster.produce("stuck", &["unacked"]);
-    let bulk = "x".repeat(100_000);
-    (0..20).for_each(|_| cluster.produce("bulk", &[bulk.as_str(); 10]));
-    let stored = || cluster.nodes("storage").iter().map(|node| generation_bytes(&cluster, &node.name)).max();
-    eventually("the bulk is in the generations' files", || stored() > Some(15_000_000));
-
-    assert!(cluster.operate("retention set public/default --age 1s --size 10GiB").0);
-    assert_mentions(
-        &cluster.operate("retention get public/default").1,
-        &["1s", "10.0 GiB", "backlog  no limit"],
-    );
-    let began = Instant::now();
-    eventually("the bulk's space is back", || stored() < Some(1_000_000));
-    println!("space came back in {:?}", began.elapsed());
-
-    assert_eq!(cluster.consume("stuck -s slow -n 1"), ["unacked"]);
-    let began = Instant::now();
-    eventually("no record or file is left of the first generation", || {
-        let files = cluster
-            .nodes("storage")
-            .into_iter()
-            .flat_map(|node| fs::read_dir(node.data_dir.unwrap()).unwrap());
-        let mut names = files.map(|file| file.unwrap().file_name().into_string().unwrap());
-        !names.any(|name| name.contains("-generation-1."))
-            && cluster.operate("cluster verify").1.starts_with("0 closed")
-    });
-    println!("records went in {:?}", began.elapsed());
-}
-
-fn generation_bytes(cluster: &Cluster, node: &str) -> u64 {
-    let files = fs::read_dir(cluster.data_dir(node)).unwrap().flatten();
-    let generations = files.filter(|file| file.file_name().to_string_lossy().contains("-generation-"));
-    generations.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
-}
-
-#[test]
 fn a_scrub_finds_rot_that_no_reader_has_met() {
     let mut cluster =
         Cluster::up(&format!("{EAGER} --storage 3 --set storage:reconcile.scrub_every_seconds=1"));
-    let bulk = "x".repeat(100_000);
-    (0..10).for_each(|_| cluster.produce("bulk", &[bulk.as_str(); 10]));
+    cluster.produce_megabytes("bulk", 10);
     let largest = || {
         let files = fs::read_dir(cluster.data_dir("storage-0")).unwrap().flatten();
         let data = files.filter(|file| file.file_name().to_string_lossy().ends_with(".data"));

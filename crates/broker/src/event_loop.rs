@@ -204,7 +204,7 @@ impl EventLoop {
             self.feed(network, closed);
         }
         // Storage first, so that the disks work while the clients are written to.
-        self.outside.links.values().for_each(|&id| network.flush_one(id));
+        self.outside.written_links.drain(..).for_each(|id| network.flush_one(id));
         network.flush();
         if self.lane.accepts_publishes() {
             self.throttle.release_some(network);

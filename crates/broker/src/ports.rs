@@ -27,6 +27,8 @@ pub struct Outside {
     pub limits: Limits,
     pub pace: Pace,
     pub links: FxHashMap<LinkId, ConnectionId>,
+    /// The links that were written to in this turn.
+    pub written_links: Vec<ConnectionId>,
     /// Links that were closed here while the lane was running, and of which it has yet to hear.
     pub broken_links: VecDeque<Input>,
     pub stats: SocketStats,
@@ -36,8 +38,8 @@ pub struct Outside {
 
 impl Outside {
     pub fn new(limits: Limits, pace: Pace, membership: Membership, lane: LaneHandle) -> Self {
-        let (links, broken_links, stats) = Default::default();
-        Self { limits, pace, links, broken_links, stats, lane, membership }
+        let (links, written_links, broken_links, stats) = Default::default();
+        Self { limits, pace, links, written_links, broken_links, stats, lane, membership }
     }
 }
 
@@ -91,6 +93,7 @@ impl Peers for Ports<'_> {
             return self.break_link(link);
         }
         self.network.write(id, |output| protocol::encode(&request, output));
+        self.outside.written_links.push(id);
     }
 
     fn disconnect(&mut self, link: LinkId) {

@@ -1,6 +1,5 @@
 //! From what a watch sees to what a broker or a storage node hears.
 
-use ledger::ShardId;
 use ledger::meta::Change;
 use ledger::reconcile::News;
 
@@ -44,8 +43,8 @@ impl Event {
     pub fn change(&self) -> Result<Option<Change>, Fatal> {
         let item = self.item();
         let under = |prefix| self.key().strip_prefix(prefix);
-        Ok(if let Some(shard) = under(key::SHARDS).and_then(|number| number.parse().ok()) {
-            item.map(Item::versioned).transpose()?.map(|record| Change::Shard(ShardId(shard), record))
+        Ok(if let Some(shard) = key::parse_shard(self.key()) {
+            item.map(Item::versioned).transpose()?.map(|record| Change::Shard(shard, record))
         } else if let Some(name) = under(key::BROKERS) {
             Some(Change::Broker(name.into(), item.map(Item::decode).transpose()?))
         } else if let Some(name) = under(key::STORAGE) {

@@ -34,6 +34,11 @@ pub fn shard(shard: ShardId) -> String {
     format!("{SHARDS}{:010}", shard.0)
 }
 
+/// The inverse of [`shard`].
+pub fn parse_shard(key: &str) -> Option<ShardId> {
+    key.strip_prefix(SHARDS)?.parse().ok().map(ShardId)
+}
+
 pub fn impasse(shard: ShardId) -> String {
     format!("{IMPASSES}{:010}", shard.0)
 }

@@ -90,8 +90,8 @@ impl MemoryStore {
         feed::changes(self.0.borrow().events_after(revision)).expect("this program wrote the records")
     }
 
-    pub fn answer(&self, node: &str, question: &Question) -> Answer {
-        at_once(seats::answer(self, node, question))
+    pub fn answer(&self, question: &Question) -> Answer {
+        at_once(seats::answer(self, question))
     }
 
     /// Starts or ends a storage node's lease.

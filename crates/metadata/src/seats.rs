@@ -6,13 +6,16 @@
 use std::collections::BTreeSet;
 
 use ledger::reconcile::{Answer, Census, Question, Standing};
-use ledger::{ClosedGeneration, Key, ShardId, ShardRecord};
+use ledger::{ClosedGeneration, Key, OpenGeneration, Revision, Seat, ShardId, ShardRecord};
 
 use crate::kv::{Item, Op, Store, Txn};
 use crate::{Error, key};
 
+/// More shards than this are not asked for one by one, since etcd limits a transaction's operations.
+const GETS_MAX: usize = 100;
+
 /// Answers a storage node's question. A failure is for the caller to turn into [`Answer::Unknown`].
-pub async fn answer(store: &impl Store, node: &str, question: &Question) -> Result<Answer, Error> {
+pub async fn answer(store: &impl Store, question: &Question) -> Result<Answer, Error> {
     Ok(match question {
         Question::Read(key) => Answer::Read(*key, standing(store, *key).await?),
         Question::Rewrite { shard, before, after } => {
@@ -20,7 +23,7 @@ pub async fn answer(store: &impl Store, node: &str, question: &Question) -> Resu
             store.transact(txn.guarded(key::closed(*shard, after.id), before.revision)).await?;
             Answer::Tried(Key { shard: *shard, generation: after.id })
         }
-        Question::Census => Answer::Census(census(store, node).await?),
+        Question::Census { me, among } => Answer::Census(census(store, me, among.as_deref()).await?),
     })
 }
 
@@ -31,21 +34,51 @@ pub async fn standing(store: &impl Store, Key { shard, generation }: Key) -> Res
     Ok(Standing { open: open.map(|open| open.id), closed: read.record(1)? })
 }
 
-pub async fn census(store: &impl Store, node: &str) -> Result<Census, Error> {
-    let read = store.transact(Txn::of([key::SHARDS.into(), key::seats_of(node)].map(Op::List))).await?;
-    let shards: Vec<ShardRecord> = read.reads[0].iter().map(Item::decode).collect::<Result<_, _>>()?;
-    let open_seats = shards.into_iter().filter_map(|shard| shard.open).flat_map(|open| open.seats).flatten();
-    let closed = |item: &Item| Some((key::parse_seat(node, &item.key)?, item.revision));
-    Ok(Census {
-        open: open_seats.filter(|seat| seat.node == node).collect(),
-        closed: read.reads[1].iter().filter_map(closed).collect(),
+async fn census(store: &impl Store, me: &Seat, among: Option<&[ShardId]>) -> Result<Census, Error> {
+    let mut open = open_seats(store, &me.node, among).await?;
+    open.retain(|(_, seat)| seat != me);
+    Ok(if open.is_empty() {
+        Census::Closed(closed_seats(store, &me.node).await?)
+    } else {
+        Census::Open(open.into_iter().map(|(shard, _)| shard).collect())
     })
 }
 
 /// The closed generations that name a node, as holder or as repair target.
 pub async fn generations_of(store: &impl Store, node: &str) -> Result<Vec<Key>, Error> {
+    Ok(closed_seats(store, node).await?.into_iter().map(|(key, _)| key).collect())
+}
+
+/// How many open generations name a node, and how many closed ones. One that closes meanwhile is not missed.
+pub async fn count(store: &impl Store, node: &str) -> Result<(usize, usize), Error> {
+    Ok((open_seats(store, node, None).await?.len(), closed_seats(store, node).await?.len()))
+}
+
+/// A node's seats in open generations: of every shard, or at least of those `among`.
+async fn open_seats(
+    store: &impl Store,
+    node: &str,
+    among: Option<&[ShardId]>,
+) -> Result<Vec<(ShardId, Seat)>, Error> {
+    let txn = match among.filter(|among| among.len() <= GETS_MAX) {
+        Some(among) => Txn::of(among.iter().map(|&shard| Op::Get(key::shard(shard)))),
+        None => Txn::of([Op::List(key::SHARDS.into())]),
+    };
+    let mut found = Vec::new();
+    for item in store.transact(txn).await?.reads.iter().flatten() {
+        let mut seats = item.decode::<ShardRecord>()?.open.into_iter().flat_map(|open| open.seats).flatten();
+        found.extend(key::parse_shard(&item.key).zip(seats.find(|seat| seat.node == node)));
+    }
+    Ok(found)
+}
+
+async fn closed_seats(store: &impl Store, node: &str) -> Result<Vec<(Key, Revision)>, Error> {
     let items = store.list(key::seats_of(node)).await?;
-    Ok(items.iter().filter_map(|item| key::parse_seat(node, &item.key)).collect())
+    Ok(items.iter().filter_map(|item| Some((key::parse_seat(node, &item.key)?, item.revision))).collect())
+}
+
+pub async fn open_generation(store: &impl Store, shard: ShardId) -> Result<Option<OpenGeneration>, Error> {
+    Ok(store.get::<ShardRecord>(key::shard(shard)).await?.and_then(|record| record.value.open))
 }
 
 /// Oldest first.

@@ -133,7 +133,7 @@ impl Metadata {
             Inquiry::Broker(id, request) => {
                 Finding::Broker(*id, self.store.request(&host.name(), (**request).clone()))
             }
-            Inquiry::Storage(question) => Finding::Storage(self.store.answer(&host.name(), question)),
+            Inquiry::Storage(question) => Finding::Storage(self.store.answer(question)),
         };
         note!(
             env,

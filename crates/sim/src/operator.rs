@@ -85,7 +85,7 @@ impl World {
                     before: record.clone().into(),
                     after: after.into(),
                 };
-                self.metadata.store.answer("operator", &rewrite);
+                self.metadata.store.answer(&rewrite);
                 self.metadata.notify(&mut self.env);
             }
         }
@@ -99,7 +99,7 @@ impl World {
     }
 
     fn read_closed(&self, key: Key) -> Option<Versioned<ClosedGeneration>> {
-        let Answer::Read(_, standing) = self.metadata.store.answer("operator", &Question::Read(key)) else {
+        let Answer::Read(_, standing) = self.metadata.store.answer(&Question::Read(key)) else {
             return None;
         };
         standing.closed

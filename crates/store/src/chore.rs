@@ -31,7 +31,7 @@ pub enum Chore {
     Store(Key, Vec<Entry>),
     /// Removes a generation. A late append or a restart can bring a piece back, to be dropped again.
     Drop(Key),
-    /// Says which ledgers are still wanted. The others go once that frees half of the file.
+    /// Says which ledgers are still wanted. The others go once that frees a third of the file.
     Reclaim(Key, Vec<LedgerId>),
 }
 

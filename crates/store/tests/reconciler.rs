@@ -49,7 +49,7 @@ fn answer(question: &Question, record: Option<&ClosedGeneration>) -> Answer {
     let closed = record.map(|record| Versioned { revision: Revision(1), value: record.clone() });
     match question {
         Question::Read(key) => Answer::Read(*key, Standing { open: Some(KEY.generation.next()), closed }),
-        Question::Census => Answer::Census(Census { open: Vec::new(), closed: vec![(KEY, Revision(1))] }),
+        Question::Census { .. } => Answer::Census(Census::Closed(vec![(KEY, Revision(1))])),
         Question::Rewrite { .. } => panic!("unexpected {question:?}"),
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! Health only steers placement and reads. No decision about what is stored depends on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use probe::Bug;
+use rustc_hash::FxBuildHasher;
 
 use crate::protocol::{Append, Class, Copy, Fence, Read, Room, Status, Welcome};
 use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time};
@@ -37,7 +39,9 @@ pub struct Outgoing {
 #[derive(Debug)]
 pub struct Node {
     pub record: StorageRecord,
+    /// Add to it only through [`Nodes::address`].
     pub outgoing: Outgoing,
+    is_addressed: bool,
     /// How many of this thread's open seats are here.
     pub seats: u32,
     /// Who answers on the write connection, while there is one.
@@ -52,7 +56,11 @@ pub struct Node {
 
 #[derive(Debug, Default)]
 pub struct Nodes {
-    by_name: BTreeMap<NodeName, Node>,
+    /// Sorted, so that walks do not depend on the order of the news.
+    by_name: IndexMap<NodeName, Node, FxBuildHasher>,
+    /// Those that may have outgoing requests. A flush visits these few, however many nodes there are.
+    addressed: Vec<NodeName>,
+    connected: usize,
     changed: bool,
 }
 
@@ -114,6 +122,10 @@ impl Node {
         out.drain(..count.min(out.len()));
     }
 
+    pub fn has_reads_out(&self) -> bool {
+        self.reads_out.iter().any(|out| !out.is_empty())
+    }
+
     /// For how long its oldest unanswered read of the class has waited.
     pub(super) fn read_delay(&self, class: Class, now: Time) -> Duration {
         self.reads_out[class as usize].front().map_or(Duration::ZERO, |&asked| now - asked)
@@ -141,7 +153,28 @@ impl Nodes {
         self.by_name.get_mut(name)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (&NodeName, &Node)> {
+    /// The node, with a promise that the next flush sends what is queued for it.
+    pub(super) fn address(&mut self, name: &NodeName) -> Option<&mut Node> {
+        let node = self.by_name.get_mut(name)?;
+        if !std::mem::replace(&mut node.is_addressed, true) {
+            self.addressed.push(name.clone());
+        }
+        Some(node)
+    }
+
+    /// Takes what is queued for each node.
+    pub fn send_outgoing(&mut self, mut send: impl FnMut(&NodeName, &Node, Outgoing)) {
+        for name in self.addressed.drain(..) {
+            let Some(node) = self.by_name.get_mut(&name) else { continue };
+            node.is_addressed = false;
+            if !node.outgoing.is_empty() {
+                let outgoing = std::mem::take(&mut node.outgoing);
+                send(&name, node, outgoing);
+            }
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&NodeName, &Node)> {
         self.by_name.iter()
     }
 
@@ -150,7 +183,7 @@ impl Nodes {
     }
 
     pub fn connected(&self) -> usize {
-        self.by_name.values().filter(|node| node.occupant.is_some()).count()
+        self.connected
     }
 
     /// Whether anything has changed that a shard might act on, since the last call.
@@ -166,6 +199,7 @@ impl Nodes {
                 let node = Node {
                     record,
                     outgoing: Outgoing::default(),
+                    is_addressed: false,
                     seats: 0,
                     occupant: None,
                     connection: 0,
@@ -173,9 +207,12 @@ impl Nodes {
                     slow_until: Time::default(),
                     reads_out: Default::default(),
                 };
-                self.by_name.insert(name, node);
+                self.by_name.insert_sorted(name, node);
             }
-            (None, _) => drop(self.by_name.remove(&name)),
+            (None, _) => {
+                self.disconnected(&name);
+                self.by_name.shift_remove(&name);
+            }
         }
     }
 
@@ -212,7 +249,9 @@ impl Nodes {
 
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Node)) {
         if let Some(node) = self.by_name.get_mut(name) {
+            self.connected -= usize::from(node.occupant.is_some());
             change(node);
+            self.connected += usize::from(node.occupant.is_some());
             self.changed = true;
         }
     }

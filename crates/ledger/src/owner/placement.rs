@@ -9,7 +9,13 @@ use smol_str::SmolStr;
 
 use super::copyset::{self, Member};
 use super::{Env, Health, Node};
+use crate::protocol::Room;
 use crate::{NodeName, Seat, StorageState};
+
+/// All lanes together have at most this part of the cluster's free space unconfirmed. It is small because a
+/// lane's figures can be some seconds old.
+const UNCONFIRMED_PART: usize = 32;
+const UNCONFIRMED_BYTES_MIN: usize = 64 << 10;
 
 struct Candidate {
     seat: Seat,
@@ -24,7 +30,7 @@ impl Env {
     pub(super) fn best_health(&self) -> Option<usize> {
         let (mut seats, mut sum) = (0, 0);
         for health in [Health::Good, Health::Poor, Health::Full] {
-            let count = self.count(health).min(self.replication.write_quorum() - seats);
+            let count = self.count(health, self.replication.write_quorum() - seats);
             seats += count;
             sum += count * health as usize;
         }
@@ -34,12 +40,25 @@ impl Env {
     /// Whether a quorum needs a full node's reserve. Messages must then stay out of the log: they would
     /// use the reserve up, and the first that no seat took would hold up every ack and barrier behind it.
     pub fn is_out_of_room(&self) -> bool {
-        let with_room = self.count(Health::Good) + self.count(Health::Poor);
-        with_room < self.replication.ack_quorum() && self.count(Health::Full) > 0
+        let quorum = self.replication.ack_quorum();
+        let with_room = self.count(Health::Good, quorum) + self.count(Health::Poor, quorum);
+        with_room < quorum && self.count(Health::Full, 1) > 0
     }
 
-    fn count(&self, health: Health) -> usize {
-        self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == health).count()
+    /// How much this lane may have unconfirmed without risk to the reserves. When the last nodes fill, what
+    /// is on its way must still fit, or it would stop the acks and trims that make room.
+    pub fn room_for_unconfirmed(&self) -> usize {
+        let has_room =
+            |node: &&Node| node.record.state == StorageState::Active && node.status().room == Room::Ample;
+        let nodes = self.nodes.iter().map(|(_, node)| node).filter(has_room);
+        let free = nodes.map(|node| node.status().free_bytes).fold(0, u64::saturating_add);
+        let share = free as usize / self.replication.write_quorum() / self.rank.lanes / UNCONFIRMED_PART;
+        share.max(UNCONFIRMED_BYTES_MIN)
+    }
+
+    /// Every shard asks at every tick, so the walk stops as soon as there are `enough`.
+    fn count(&self, health: Health, enough: usize) -> usize {
+        self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == health).take(enough).count()
     }
 
     /// Up to E good seats. Poor, full and then empty ones serve only to make up a write set.

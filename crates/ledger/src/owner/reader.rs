@@ -154,7 +154,7 @@ impl Reader {
                 now - *asked < HEDGE_ANYWAY && read_health(holder, env) != Health::Down
             };
             let is_hedge = read.awaited.as_ref().is_some_and(may_yet_answer);
-            let node = env.nodes.get_mut(name).expect("a connected node is known");
+            let node = env.nodes.address(name).expect("a connected node is known");
             if is_hedge && node.read_delay(read.class, now) >= wait {
                 probe::reached("reader: did not hedge to a holder that is behind");
             } else {

@@ -62,7 +62,7 @@ impl Recovery {
             self.repeat(env);
         }
         for seat in self.generation.seats.iter().flatten() {
-            if let Some(node) = env.nodes.get_mut(&seat.node).filter(|node| node.occupant().is_some())
+            if let Some(node) = env.nodes.address(&seat.node).filter(|node| node.occupant().is_some())
                 && first_time(&mut self.fenced, &seat.node, node.connection())
             {
                 node.outgoing.fences.push(self.fence);
@@ -180,7 +180,8 @@ impl Recovery {
         if wants_substitute {
             copying.substitute_at = env.now.time + SUBSTITUTE_AFTER;
         }
-        for (name, node) in env.nodes.iter_mut() {
+        let mut takers = Vec::new();
+        for (name, node) in env.nodes.iter() {
             let Some(holder) = node.holder().filter(|holder| !copying.done_by.contains(holder)) else {
                 continue;
             };
@@ -189,10 +190,14 @@ impl Recovery {
             if (is_seat || may_substitute) && first_time(&mut self.offered, name, node.connection()) {
                 probe::reached("recovery: copied entries");
                 wants_substitute &= is_seat;
-                let entries =
-                    copying.decision.recovered.iter().map(|recovered| recovered.entry.clone()).collect();
-                node.outgoing.copies.push(Copy { fence: self.fence, entries });
+                takers.push(name.clone());
             }
+        }
+        for name in takers {
+            let entries =
+                copying.decision.recovered.iter().map(|recovered| recovered.entry.clone()).collect();
+            let node = env.nodes.address(&name).expect("it was just listed");
+            node.outgoing.copies.push(Copy { fence: self.fence, entries });
         }
     }
 

@@ -136,7 +136,7 @@ impl Writer {
         let marks = if announce { self.take_new_marks() } else { Vec::new() };
         for seat in 0..self.progress.len() {
             let Some(place) = &self.generation.seats[seat] else { continue };
-            let Some(node) = env.nodes.get_mut(&place.node).filter(|node| node.occupies(place)) else {
+            let Some(node) = env.nodes.address(&place.node).filter(|node| node.occupies(place)) else {
                 continue;
             };
             if self.progress[seat].connection != node.connection() {

@@ -28,7 +28,12 @@ pub enum Question {
         before: Box<Versioned<ClosedGeneration>>,
         after: Box<ClosedGeneration>,
     },
-    Census,
+    /// Asks after the open generations that name an earlier incarnation or disk than `me`.
+    Census {
+        me: Seat,
+        /// The shards that had one at the last census. Every shard's record is too much to read again and again.
+        among: Option<Vec<ShardId>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,12 +53,12 @@ pub struct Standing {
     pub closed: Option<Versioned<ClosedGeneration>>,
 }
 
-/// One linearizable read of all that names a node.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Census {
-    /// Its seats in open generations.
-    pub open: Vec<Seat>,
-    pub closed: Vec<(Key, Revision)>,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Census {
+    /// These shards still write to a generation that names the node's past.
+    Open(Vec<ShardId>),
+    /// None does, and a read made after that found these closed generations to name the node.
+    Closed(Vec<(Key, Revision)>),
 }
 
 /// What a storage node's watch sees.
@@ -83,7 +88,7 @@ impl Question {
         match self {
             Self::Read(key) => Some(*key),
             Self::Rewrite { shard, after, .. } => Some(Key { shard: *shard, generation: after.id }),
-            Self::Census => None,
+            Self::Census { .. } => None,
         }
     }
 }

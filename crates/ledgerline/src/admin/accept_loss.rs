@@ -126,6 +126,6 @@ impl Hole {
         let lost = self.merged_with(self.record.value.lost.clone());
         let after = ClosedGeneration { lost, ..self.record.value.clone() }.into();
         let rewrite = Question::Rewrite { shard: self.key.shard, before: self.record.into(), after };
-        Ok(seats::answer(etcd, "", &rewrite).await.map(drop)?)
+        Ok(seats::answer(etcd, &rewrite).await.map(drop)?)
     }
 }

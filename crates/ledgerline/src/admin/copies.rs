@@ -1,4 +1,4 @@
-//! Having every node read its closed generations from its disk, and counting the intact copies.
+//! Having every node read its generations from its disk, and counting the intact copies.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,17 +22,28 @@ const SHARDS_AT_ONCE: usize = 16;
 /// A scrub yields to the journal, and a generation may be a gigabyte.
 const SCRUB_PATIENCE: Duration = Duration::from_secs(600);
 
-type Nodes = BTreeMap<NodeName, StorageRecord>;
+/// Those that are running.
+pub type Nodes = BTreeMap<NodeName, StorageRecord>;
+/// A generation's intact entries, by each node that was asked and that answered.
+pub type Held = BTreeMap<NodeName, Ranges>;
 
 /// A generation, and what was found of it while its record stood still.
 pub struct Scrubbed {
     pub key: Key,
     pub record: Versioned<ClosedGeneration>,
-    /// By each node that the record names and that answered.
-    pub held: BTreeMap<NodeName, Ranges>,
+    pub held: Held,
 }
 
 pub async fn scrub_all(etcd: &Client, mut visit: impl FnMut(Scrubbed)) -> Result<()> {
+    for_each_shard(etcd, scrub_shard, |closed| closed.into_iter().for_each(&mut visit)).await
+}
+
+/// Examines several shards at a time, under a progress bar.
+pub async fn for_each_shard<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    etcd: &Client,
+    examine: fn(Client, Arc<Nodes>, ShardId) -> F,
+    mut visit: impl FnMut(T),
+) -> Result<()> {
     let (mut nodes, present) = (cluster::storage_nodes(etcd).await?, cluster::present_nodes(etcd).await?);
     nodes.retain(|name, _| present.contains(name));
     let (nodes, turns) = (Arc::new(nodes), Arc::new(Semaphore::new(SHARDS_AT_ONCE)));
@@ -41,27 +52,28 @@ pub async fn scrub_all(etcd: &Client, mut visit: impl FnMut(Scrubbed)) -> Result
         let (etcd, nodes, turns) = (etcd.clone(), nodes.clone(), turns.clone());
         shards.spawn(async move {
             let _turn = turns.acquire().await?;
-            scrub_shard(&etcd, &nodes, shard).await
+            examine(etcd, nodes, shard).await
         });
     }
     let bar = ProgressBar::new(shards.len() as u64);
     while let Some(shard) = shards.join_next().await {
-        shard??.into_iter().for_each(&mut visit);
+        visit(shard??);
         bar.inc(1);
     }
     bar.finish_and_clear();
     Ok(())
 }
 
-async fn scrub_shard(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Vec<Scrubbed>> {
+/// Its closed generations.
+pub async fn scrub_shard(etcd: Client, nodes: Arc<Nodes>, shard: ShardId) -> Result<Vec<Scrubbed>> {
     let mut generations = Vec::new();
-    for closed in seats::closed_generations(etcd, shard).await? {
+    for closed in seats::closed_generations(&etcd, shard).await? {
         let key = Key { shard, generation: closed.id };
-        let mut current = seats::standing(etcd, key).await?.closed;
+        let mut current = seats::standing(&etcd, key).await?.closed;
         // A trim or a repair meanwhile would look like a loss.
         while let Some(record) = current {
-            let held = scrub(&record.value, key, nodes).await;
-            current = seats::standing(etcd, key).await?.closed;
+            let held = scrub(key, record.value.named().map(|named| &named.node).collect(), &nodes).await;
+            current = seats::standing(&etcd, key).await?.closed;
             if current.take_if(|current| *current == record).is_some() {
                 generations.push(Scrubbed { key, record, held });
             }
@@ -70,9 +82,9 @@ async fn scrub_shard(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Vec
     Ok(generations)
 }
 
-async fn scrub(closed: &ClosedGeneration, key: Key, nodes: &Nodes) -> BTreeMap<NodeName, Ranges> {
+pub async fn scrub(key: Key, names: Vec<&NodeName>, nodes: &Nodes) -> Held {
     let mut scrubs = JoinSet::new();
-    for (name, node) in nodes.iter().filter(|(name, _)| closed.named().any(|named| named.node == **name)) {
+    for (name, node) in nodes.iter().filter(|(name, _)| names.contains(name)) {
         let (name, node) = (name.clone(), node.clone());
         scrubs.spawn(async move {
             let path = format!("/holdings/{}/{}", key.shard, key.generation);

@@ -61,17 +61,21 @@ async fn await_empty(etcd: &Client, name: &str) -> Result<()> {
     let bar = ProgressBar::new(0).with_style(style).with_prefix(name.to_owned());
     let (mut most, mut fewest, mut moved_at) = (0, u64::MAX, Instant::now());
     while fewest > 0 {
-        match seats::census(etcd, name).await {
-            Ok(census) => {
-                let left = (census.open.len() + census.closed.len()) as u64;
+        match seats::count(etcd, name).await {
+            Ok((open, closed)) => {
+                let left = (open + closed) as u64;
+                most = most.max(left);
                 if left < fewest {
                     (fewest, moved_at) = (left, Instant::now());
+                    // The bar needs a terminal, and a script's log should show progress too.
+                    if bar.is_hidden() {
+                        eprintln!("{name}: {}/{most} seats moved", most - left);
+                    }
                 }
-                most = most.max(left);
                 bar.set_length(most);
                 bar.set_position(most - left);
                 if moved_at.elapsed() > STALLED_AFTER {
-                    bar.suspend(|| eprintln!("{}", stalled(census.open.len(), census.closed.len())));
+                    bar.suspend(|| eprintln!("{}", stalled(open, closed)));
                     moved_at = Instant::now();
                 }
             }

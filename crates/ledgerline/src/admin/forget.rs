@@ -26,8 +26,8 @@ pub fn run(args: &Args) -> Result<()> {
         let is_running = fetch(&node, "/ready", Duration::from_secs(2)).await.is_ok();
         ensure!(!is_running, "{name} is running; `storage drain` empties it without any risk");
 
-        let census = seats::census(&etcd, name).await?;
-        let (disk, open, closed) = (node.disk, census.open.len(), census.closed.len());
+        let (open, closed) = seats::count(&etcd, name).await?;
+        let disk = node.disk;
         println!(
             "{name} (disk {disk}) has seats in {open} open and {closed} closed generations. If it is forgotten:\n\
              - The closed ones are copied again at once. That risks nothing, and happens anyway in time.\n\

@@ -101,8 +101,8 @@ impl Client {
         persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
     }
 
-    pub async fn answer(&self, node: &str, question: Question) -> reconcile::Answer {
-        let answer = seats::answer(self, node, &question).await;
+    pub async fn answer(&self, question: Question) -> reconcile::Answer {
+        let answer = seats::answer(self, &question).await;
         answer.inspect_err(|error| self.report(error)).unwrap_or(reconcile::Answer::Unknown(question.key()))
     }
 

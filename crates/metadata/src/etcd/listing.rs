@@ -3,6 +3,7 @@
 //! No promise rests on a lease, and failover does not wait for one. Nobody expires while etcd has no
 //! quorum, because a new leader starts every lease afresh.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -18,7 +19,10 @@ use crate::kv::{Lease, Op, Store, Txn};
 use crate::{Error, Fatal, key};
 
 const LEASE_SECONDS: i64 = 10;
-const RENEW_EVERY: Duration = Duration::from_secs(2);
+const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// A record that has not changed, on a lease that has not ended, is as it was written unless another process
+/// has the same name. So it is read back only at every so many renewals.
+const READ_BACK_EVERY: u32 = 10;
 const RETRY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -32,6 +36,13 @@ struct Keeper {
     key: String,
     lease: AtomicI64,
     changed: Notify,
+}
+
+/// The record was last found as `put` would write it, lease and all.
+struct Trust {
+    put: Op,
+    /// Those that may yet pass without a look.
+    renewals: Range<u32>,
 }
 
 impl Client {
@@ -92,32 +103,40 @@ impl Keeper {
     }
 
     async fn keep<R: Serialize>(self: Arc<Self>, current: impl Fn() -> Option<R>) {
-        let mut pause = RENEW_EVERY;
+        let (mut pause, mut trust) = (RENEW_EVERY, None);
         loop {
             let _ = tokio::time::timeout(pause, self.changed.notified()).await;
             pause = RETRY;
             let Some(record) = current() else { continue };
-            match self.refresh(&record).await {
+            match self.refresh(&record, &mut trust).await {
                 Ok(()) => pause = RENEW_EVERY,
                 Err(error) => self.client.report(&error),
             }
         }
     }
 
-    async fn refresh(&self, record: &impl Serialize) -> Result<(), Error> {
+    async fn refresh(&self, record: &impl Serialize, trust: &mut Option<Trust>) -> Result<(), Error> {
         self.renew().await?;
+        let put = self.put(record);
+        if trust.as_mut().is_some_and(|trust| trust.put == put && trust.renewals.next().is_some()) {
+            return Ok(());
+        }
+        *trust = None;
         let found = self.client.transact(Txn::of([Op::Get(self.key.clone())])).await?.reads.concat().pop();
         match &found {
             Some(found) if found.lease != Some(self.lease()) => {
                 tracing::warn!("another process has registered as {}; give each its own name", self.key);
                 return Ok(());
             }
-            Some(found) if found.value == crate::encoding::encode(record) => return Ok(()),
+            Some(found) if found.value == crate::encoding::encode(record) => {
+                *trust = Some(Trust { put, renewals: 1..READ_BACK_EVERY });
+                return Ok(());
+            }
             Some(_) => {}
             None => tracing::warn!("the lease of {} had expired; registering again", self.key),
         }
         let revision = found.map(|found| found.revision).unwrap_or_default();
-        self.client.transact(Txn::of([self.put(record)]).guarded(self.key.clone(), revision)).await.map(drop)
+        self.client.transact(Txn::of([put]).guarded(self.key.clone(), revision)).await.map(drop)
     }
 
     /// Extends the lease, or takes a new one if it is gone.

@@ -19,7 +19,9 @@ use crate::kv::{Item, Op, Store, Txn};
 use crate::{Embedded, Error, Fatal, key};
 
 /// A silent watch looks the same as a frozen member, so a read checks on the member this often.
-const PROBE_EVERY: Duration = Duration::from_millis(500);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// Storage nodes are many, and nothing urgent waits on their watches. Their leases' renewals check on it too.
+const STORAGE_PROBE_EVERY: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
 
 enum Update {
@@ -32,7 +34,7 @@ enum Update {
 impl Client {
     /// Starts a broker's feed. The first call brings a snapshot that ends in `Following(true)`.
     pub fn watch(&self, mut deliver: impl FnMut(Vec<Change>) + Send + 'static) {
-        self.follow(key::LIVE.into(), move |update| {
+        self.follow(key::LIVE.into(), PROBE_EVERY, move |update| {
             deliver(match update {
                 Update::Snapshot(events) => [feed::changes(&events)?, vec![Change::Following(true)]].concat(),
                 Update::Events(events) => feed::changes(&events)?,
@@ -46,7 +48,7 @@ impl Client {
     pub fn watch_seats(&self, node: NodeName, deliver: impl Fn(Vec<News>) + Clone + Send + 'static) {
         for prefix in [key::NODES.into(), key::seats_of(&node)] {
             let (node, deliver, of_nodes) = (node.clone(), deliver.clone(), prefix == key::NODES);
-            self.follow(prefix, move |update| {
+            self.follow(prefix, STORAGE_PROBE_EVERY, move |update| {
                 let (mut news, following) = match update {
                     Update::Snapshot(events) => (feed::news(&node, &events)?, Some(true)),
                     Update::Events(events) => (feed::news(&node, &events)?, None),
@@ -59,15 +61,26 @@ impl Client {
         }
     }
 
-    fn follow(&self, prefix: String, deliver: impl FnMut(Update) -> Result<(), Fatal> + Send + 'static) {
-        let follower =
-            Follower { client: self.clone(), prefix, deliver, keys: BTreeSet::new(), following: false };
+    fn follow(
+        &self,
+        prefix: String,
+        probe_every: Duration,
+        deliver: impl FnMut(Update) -> Result<(), Fatal> + Send + 'static,
+    ) {
+        let follower = Follower {
+            client: self.clone(),
+            prefix,
+            probe_every,
+            deliver,
+            keys: BTreeSet::new(),
+            following: false,
+        };
         tokio::spawn(follower.run());
     }
 
-    async fn probe(&self) -> Error {
+    async fn probe(&self, every: Duration) -> Error {
         loop {
-            tokio::time::sleep(PROBE_EVERY).await;
+            tokio::time::sleep(every).await;
             if let Err(error) = self.transact(Txn::default()).await {
                 return error;
             }
@@ -78,6 +91,7 @@ impl Client {
 struct Follower<F> {
     client: Client,
     prefix: String,
+    probe_every: Duration,
     deliver: F,
     keys: BTreeSet<String>,
     following: bool,
@@ -123,9 +137,10 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
         let stream = endpoints.watch(self.prefix.clone(), snapshot.revision).await?;
         self.start_from(snapshot.reads.swap_remove(0))?;
 
+        let probe = client.probe(self.probe_every);
         let error = tokio::select! {
             Err(error) = self.relay(stream) => error,
-            error = client.probe() => error,
+            error = probe => error,
             () = endpoints.given_up(turn) => Error::Unknown("its member has stopped answering".into()),
         };
         endpoints.give_up(turn);

@@ -142,6 +142,40 @@ async fn a_lease_outlasts_a_loss_of_quorum_that_is_longer_than_itself() {
     assert_eq!(crate::cluster::eventually_some("a read", async || listing().await.ok()).await, before);
 }
 
+/// The watcher's only member is down while the others write, delete, and compact all of that away by themselves.
+#[tokio::test]
+async fn history_is_compacted_and_a_watch_that_missed_it_catches_up() {
+    let mut members = Members::start(3).await;
+    let mut feed = Feed::of(&Client::connect(&[members.url(0)], None).await.unwrap());
+    let client = members.client().await;
+    let member = client.join("broker".into(), broker_record(), || true).await.unwrap();
+    feed.until(|change| matches!(change, Change::Broker(_, Some(_)))).await;
+    members.kill([0]).await;
+    feed.until(|change| *change == Change::Following(false)).await;
+
+    claim(&client, 1).await;
+    member.exit().await;
+    let mut etcd = etcd_client::Client::connect([members.url(1)], None).await.unwrap();
+    let put =
+        async || etcd.clone().put("other", "", None).await.ok()?.header().map(|header| header.revision());
+    let missed = crate::cluster::eventually_some("a write", put).await;
+    claim(&client, 2).await;
+    // The leader notes a revision once a minute, and compacts up to it a minute later.
+    let deadline = Instant::now() + Duration::from_secs(240);
+    let at_missed = || Some(etcd_client::GetOptions::new().with_revision(missed));
+    while !etcd.get("other", at_missed()).await.is_err_and(|error| error.to_string().contains("compacted")) {
+        assert!(Instant::now() < deadline, "the history was not compacted");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+
+    members.restart([0]).await;
+    feed.until(|change| *change == Change::Broker("broker".into(), None)).await;
+    feed.until(|change| matches!(change, Change::Shard(ShardId(1), _))).await;
+    feed.until(|change| *change == Change::Following(true)).await;
+    claim(&client, 3).await;
+    feed.until(|change| matches!(change, Change::Shard(ShardId(3), _))).await;
+}
+
 /// Tries a swap until the client gives up for good, and shows that it wrote nothing.
 async fn refusal(members: &Members, client: &Client) -> Fatal {
     let request = || broker::answer(client, "broker", None, swap(99, Revision::ABSENT, 1, None));

@@ -244,8 +244,7 @@ impl Lane {
         frame: Frame,
         clients: &mut impl Clients,
     ) {
-        let (now, is_short) =
-            (self.env.now.time, self.unconfirmed_bytes > self.config.tuning.unconfirmed_bytes / 2);
+        let (now, is_short) = (self.env.now.time, self.unconfirmed_bytes > self.unconfirmed_bytes_max / 2);
         let is_out_of_room = self.is_out_of_room;
         let Some(holding) = self.sessions.route(client, attachment).and_then(|shard| self.touch(shard))
         else {

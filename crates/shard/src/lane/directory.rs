@@ -3,7 +3,7 @@
 //! Any of it may be stale. It steers clients and prompts claims, but every claim is a compare-and-swap,
 //! so a stale view costs time and nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use rustc_hash::FxBuildHasher;
 
 /// An accused broker is left out of the order of succession until its lease would have run out.
 const SHUN_FOR: Duration = Duration::from_secs(12);
+/// How many successors listen to the witnesses. Later ones act when the owner's lease runs out.
+const WATCHERS: usize = 3;
 
 #[derive(Debug)]
 pub struct Member {
@@ -42,6 +44,12 @@ pub struct Directory {
     departed: BTreeMap<NodeName, Time>,
     following_since: Option<Time>,
     pub moves: Vec<Move>,
+    /// The shards of which this broker is one of the first successors...
+    watched: BTreeSet<ShardId>,
+    /// ...and those that no other broker has for good. Ticks look at these few, and not at every shard.
+    unsettled: BTreeSet<ShardId>,
+    /// Both sets must be made afresh.
+    members_changed: bool,
 }
 
 impl Directory {
@@ -53,6 +61,9 @@ impl Directory {
             departed: BTreeMap::new(),
             following_since: None,
             moves: Vec::new(),
+            watched: BTreeSet::new(),
+            unsettled: BTreeSet::new(),
+            members_changed: false,
         }
     }
 
@@ -83,19 +94,44 @@ impl Directory {
             && known.as_ref().is_none_or(|known| known.record.revision < record.revision)
         {
             *known = Some(Known { record, since: now });
+            self.review(shard);
         }
+    }
+
+    fn review(&mut self, shard: ShardId) {
+        let Some(Known { record: Versioned { value: record, .. }, .. }) = self.shard(shard) else { return };
+        let is_mine = record.owner == self.me;
+        let owner_stays = self.member(&record.owner).is_some_and(|owner| !owner.record.leaving);
+        let is_unsettled = is_mine || !owner_stays || record.open.is_none();
+        let is_watched = !is_mine && self.rank(shard, WATCHERS) < WATCHERS;
+        for (set, belongs) in [(&mut self.watched, is_watched), (&mut self.unsettled, is_unsettled)] {
+            _ = if belongs { set.insert(shard) } else { set.remove(&shard) };
+        }
+    }
+
+    /// The shards whose witnesses this broker should listen to.
+    pub fn watched(&self) -> impl Iterator<Item = (ShardId, &Known)> {
+        self.watched.iter().filter_map(|&shard| Some((shard, self.shard(shard)?)))
+    }
+
+    /// Every shard that the records could give this broker a reason to claim.
+    pub fn claimable(&self) -> BTreeSet<ShardId> {
+        let wished = self.moves.iter().filter(|step| step.to == self.me.name).map(|step| step.shard);
+        self.unsettled.iter().copied().chain(wished).collect()
     }
 
     pub fn set_broker(&mut self, name: NodeName, record: Option<BrokerRecord>, now: Time) {
         match record {
             Some(record) if self.members.get(&name).is_some_and(|member| member.record == record) => {}
             Some(record) => {
+                self.members_changed = true;
                 self.departed.remove(&name);
                 let name_hash = FxBuildHasher.hash_one(name.as_bytes());
                 self.members.insert(name, Member { record, since: now, accused_at: None, name_hash });
             }
             None => {
                 if self.members.remove(&name).is_some() {
+                    self.members_changed = true;
                     self.departed.insert(name, now);
                 }
             }
@@ -104,7 +140,10 @@ impl Directory {
 
     pub fn tick(&mut self, now: Time) {
         for member in self.members.values_mut() {
-            member.accused_at.take_if(|at| now - *at >= SHUN_FOR);
+            self.members_changed |= member.accused_at.take_if(|at| now - *at >= SHUN_FOR).is_some();
+        }
+        if std::mem::take(&mut self.members_changed) {
+            (0..self.shards.len() as u32).for_each(|shard| self.review(ShardId(shard)));
         }
         self.departed.retain(|_, since| now - *since < SHUN_FOR);
     }
@@ -129,7 +168,7 @@ impl Directory {
             && member.record.incarnation == owner.incarnation
             && *owner != self.me
         {
-            member.accused_at = Some(now);
+            self.members_changed |= member.accused_at.replace(now).is_none();
         }
     }
 

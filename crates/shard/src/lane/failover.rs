@@ -16,8 +16,6 @@ use super::directory::{Directory, Known};
 use super::links::Links;
 use crate::port::Peers;
 
-/// How many successors listen to the witnesses. Later ones act when the owner's lease runs out.
-const WATCHERS: usize = 3;
 /// Each successor waits this much longer than the one before it.
 const TURN: Duration = Duration::from_secs(1);
 /// Silence proves less than a closed connection, so it must last eight heartbeats.
@@ -52,12 +50,9 @@ impl Failover {
     pub fn update_watches(&self, directory: &Directory, lane: u16, links: &mut Links, out: &mut impl Peers) {
         let Some(me) = directory.member(directory.me()) else { return };
         let mut wanted: BTreeMap<&NodeName, Vec<ShardId>> = BTreeMap::new();
-        for (shard, known) in directory.shards().filter(|(shard, _)| shard.lane(me.record.lanes) == lane) {
-            let record = &known.record.value;
-            if record.owner != *directory.me() && directory.rank(shard, WATCHERS) < WATCHERS {
-                for seat in record.open.iter().flat_map(|open| open.seats.iter().flatten()) {
-                    wanted.entry(&seat.node).or_default().push(shard);
-                }
+        for (shard, known) in directory.watched().filter(|(shard, _)| shard.lane(me.record.lanes) == lane) {
+            for seat in known.record.value.open.iter().flat_map(|open| open.seats.iter().flatten()) {
+                wanted.entry(&seat.node).or_default().push(shard);
             }
         }
         links.watch(wanted, out);
@@ -130,10 +125,9 @@ impl Lane {
 
     /// Makes the claims that follow from the records alone.
     pub(super) fn claim_what_is_due(&mut self) {
-        let unheld: Vec<_> = self.directory.shards().map(|(shard, _)| shard).collect();
-        let share = unheld.len() / self.directory.available().count().max(1);
+        let share = self.directory.shards().count() / self.directory.available().count().max(1);
         let mut planned_left = share.div_ceil(PLANNED_TICKS).max(1);
-        for shard in unheld {
+        for shard in self.directory.claimable() {
             if !self.can_claim(shard) {
                 continue;
             }

@@ -16,6 +16,11 @@ use crate::port::{LinkId, Peers};
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
 /// Keeps the node's free space current, and shows a dead node that has none of this lane's seats.
 const PING_EVERY: Duration = Duration::from_secs(2);
+/// Every lane has a link to every node. So the links that it does not use are pinged one at a time, this far
+/// apart, or pings would grow with the square of the cluster.
+const IDLE_PING_SPACING: Duration = Duration::from_millis(100);
+/// Links that were opened together fall due together.
+const IDLE_PINGS_PER_TICK: usize = 4;
 /// A node that leaves a request unanswered for this long is slow...
 const SLOW_AFTER: Duration = Duration::from_secs(1);
 /// ...and after this long its link is dropped: it may have lost power without closing it.
@@ -38,12 +43,20 @@ struct Link {
     watched: Vec<ShardId>,
 }
 
+impl Link {
+    fn is_in_use(&self, env: &Env) -> bool {
+        env.nodes.get(&self.node).is_some_and(|node| node.seats > 0 || node.has_reads_out())
+    }
+}
+
 #[derive(Debug)]
 pub struct Links {
     cluster: ClusterId,
     by_id: FxHashMap<LinkId, Link>,
     by_node: BTreeMap<NodeName, [Option<LinkId>; CLASSES.len()]>,
     reconnect_at: Time,
+    /// When a node in use last fell silent. Power and switches fail many at once, so all are pinged then.
+    alarmed_at: Time,
     opened: u64,
 }
 
@@ -54,6 +67,7 @@ impl Links {
             by_id: FxHashMap::default(),
             by_node: BTreeMap::new(),
             reconnect_at: Time::NEVER,
+            alarmed_at: Time::default(),
             opened: 0,
         }
     }
@@ -137,6 +151,8 @@ impl Links {
 
     pub fn tick(&mut self, env: &mut Env, out: &mut impl Peers) {
         let now = env.now.time;
+        let idle_ping_every = IDLE_PING_SPACING * env.nodes.iter().len() as u32;
+        let mut idle_pings = 0..IDLE_PINGS_PER_TICK;
         for id in self.by_node.values().flatten().flatten().copied().collect::<Vec<_>>() {
             let Some(link) = self.by_id.get_mut(&id) else { continue };
             let waited = link.waiting_since.map_or(Duration::ZERO, |since| now - since);
@@ -150,8 +166,15 @@ impl Links {
             } else if waited >= SLOW_AFTER {
                 if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
                     env.nodes.mark_slow(&link.node, now);
+                    if link.is_in_use(env) && now - self.alarmed_at >= DEAD_AFTER {
+                        self.alarmed_at = now;
+                    }
                 }
-            } else if now - link.pinged_at >= PING_EVERY {
+            } else if now - link.pinged_at >= PING_EVERY
+                && (link.is_in_use(env)
+                    || link.pinged_at < self.alarmed_at
+                    || (now - link.pinged_at >= idle_ping_every && idle_pings.next().is_some()))
+            {
                 link.pinged_at = now;
                 self.send(id, Request::Ping, now, out);
             }
@@ -180,9 +203,8 @@ impl Links {
                 self.open(name, node, Class::Write, now, out);
             }
         }
-        for (name, node) in env.nodes.iter_mut().filter(|(_, node)| !node.outgoing.is_empty()) {
-            let outgoing = std::mem::take(&mut node.outgoing);
-            let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { continue };
+        env.nodes.send_outgoing(|name, node, outgoing| {
+            let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { return };
             let write = self.open(name, node, Class::Write, now, out);
             if !outgoing.fences.is_empty() {
                 self.send(write, Request::Fence(outgoing.fences), now, out);
@@ -199,7 +221,7 @@ impl Links {
                     self.send(id, Request::Read(reads), now, out);
                 }
             }
-        }
+        });
     }
 
     fn send_appends(

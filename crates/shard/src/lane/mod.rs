@@ -84,6 +84,8 @@ pub struct Lane {
     /// Who waits for each metadata reply: a shard, or else the catalogue or the balancer.
     meta_waiters: FxHashMap<MetaId, Option<ShardId>>,
     unconfirmed_bytes: usize,
+    /// The configured bound, or less when the disks are nearly full.
+    unconfirmed_bytes_max: usize,
     /// Producers are turned away, so that consumers can still be served.
     is_out_of_room: bool,
     alerts: BTreeMap<ShardId, String>,
@@ -115,6 +117,7 @@ impl Lane {
             events: Vec::new(),
             meta_waiters: FxHashMap::default(),
             unconfirmed_bytes: 0,
+            unconfirmed_bytes_max: config.tuning.unconfirmed_bytes,
             is_out_of_room: false,
             alerts: BTreeMap::new(),
             counters: Counters::default(),
@@ -186,7 +189,7 @@ impl Lane {
 
     /// While this is false, the driver should read no more publishes.
     pub fn accepts_publishes(&self) -> bool {
-        self.unconfirmed_bytes < self.config.tuning.unconfirmed_bytes
+        self.unconfirmed_bytes < self.unconfirmed_bytes_max
     }
 
     /// A reason to stop the broker.
@@ -201,6 +204,7 @@ impl Lane {
         self.unticked = self.holdings().map(|holding| holding.shard).collect();
         self.review_marooned_shards(out);
         self.spread_seats();
+        self.check_room();
         self.raise_alerts();
         self.review_held_attaches(out);
         self.directory.tick(self.env.now.time);

@@ -11,6 +11,10 @@ use super::{Fatal, Lane};
 use crate::port::Clients;
 use crate::topics::{Context, Topics};
 
+/// Every broker hears of every roll, and all copysets change at once. So at each tick only about this many of
+/// the cluster's lanes may roll a shard merely to spread its seats.
+const SPREADING_LANES: f64 = 25.0;
+
 impl Lane {
     pub(super) fn holding(&self, shard: ShardId) -> Option<&Holding> {
         self.holdings.get(shard.0 as usize)?.as_deref()
@@ -275,6 +279,10 @@ impl Lane {
             if let Some(node) = self.env.nodes.get_mut(&seat.node) {
                 node.seats += 1;
             }
+        }
+        if !rand::Rng::random_bool(&mut self.env.rng, (SPREADING_LANES / self.env.rank.lanes as f64).min(1.0))
+        {
+            return;
         }
         let Some(underused) = self.env.underused_node() else { return };
         logs.retain(|log| log.open().seats.iter().flatten().all(|seat| seat.node != underused));

@@ -79,6 +79,8 @@ impl Lane {
     }
 
     pub(super) fn check_room(&mut self) {
+        self.unconfirmed_bytes_max =
+            self.config.tuning.unconfirmed_bytes.min(self.env.room_for_unconfirmed());
         let was_out_of_room = std::mem::replace(&mut self.is_out_of_room, self.env.is_out_of_room());
         if self.is_out_of_room && !was_out_of_room {
             tracing::error!("{OUT_OF_ROOM}");

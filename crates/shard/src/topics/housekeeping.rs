@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::meta::Retention;
-use ledger::{GenerationId, LedgerId, WallTime};
+use ledger::{GenerationId, LedgerId, Time, WallTime};
 
 use super::chain::{Link, Offset, Start};
 use super::producers::GENERATED;
@@ -20,12 +20,25 @@ use crate::port::Clients;
 /// A topic with more producer names than this forgets generated ones sooner.
 const CROWDED_NAMES: usize = 10_000;
 const CROWDED_MEMORY: Duration = Duration::from_secs(300);
+/// A limit is worth a roll only for this much: a tiny one must not buy a metadata write every few seconds.
+const ROLL_BYTES_MIN: u64 = 1 << 20;
+/// A ledger goes only once its newest message has expired, and a busy topic's open one never has. So under an
+/// age limit a generation stays open for a quarter of that age, or for this long if that is more.
+const OPEN_FOR_MIN: Duration = Duration::from_secs(30);
+
+/// When housekeeping first saw the open generation.
+#[derive(Debug, Default)]
+pub(super) struct Opened {
+    generation: GenerationId,
+    at: Time,
+}
 
 impl Topics {
     pub(super) fn keep_house(&mut self, elapsed: Duration, cx: &mut Context<impl Log, impl Clients>) {
         self.turns.shrink();
         cx.shared.leaders.withdraw(self.shard);
-        let mut wants_roll = false;
+        let (mut wants_roll, mut overdue_bytes) = (false, 0);
+        let open_for = self.open_for(cx);
         for ledger in self.table.ledgers() {
             self.table[ledger].shrink();
             if self.table[ledger].life != Life::Live {
@@ -41,12 +54,21 @@ impl Topics {
             if let Some(retention) = retention {
                 self.apply_ttl(ledger, cx);
                 wants_roll |= self.apply_retention(ledger, retention, cx);
+                overdue_bytes += overdue(&self.table[ledger], retention, self.opened.generation, open_for);
             }
         }
-        if wants_roll {
+        if wants_roll || overdue_bytes >= ROLL_BYTES_MIN {
             probe::reached("retention: asks for a roll");
             cx.log.request_roll();
         }
+    }
+
+    /// Overstated by up to a half, differently for each shard, so that shards do not roll in step.
+    fn open_for(&mut self, cx: &Context<impl Log, impl Clients>) -> Duration {
+        if self.opened.generation != cx.log.open_generation() {
+            self.opened = Opened { generation: cx.log.open_generation(), at: cx.now.time };
+        }
+        (cx.now.time - self.opened.at) * (64 + self.shard.0 % 32) / 64
     }
 
     /// Trims a deleted topic's chain until nothing is left. Returns whether that takes a roll.
@@ -142,14 +164,29 @@ impl Topics {
     }
 }
 
+/// Every subscription has acked all before this.
+fn acked(topic: &Topic) -> Offset {
+    topic.subscriptions.iter().map(|subscription| subscription.cursor.floor()).min().unwrap_or(Offset::MAX)
+}
+
+/// The size of a topic's open ledger, if it has been open too long for the age limit. One that a
+/// subscription has not even reached would stay anyway.
+fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Duration) -> u64 {
+    let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
+    let is_reached = || acked(topic) > topic.chain.offset_from(open.0 as i64, 0);
+    match topic.chain.links().last() {
+        Some(link)
+            if link.generation == open && retention.age_seconds.is_some_and(is_late) && is_reached() =>
+        {
+            link.bytes
+        }
+        _ => 0,
+    }
+}
+
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
-    let acked = topic
-        .subscriptions
-        .iter()
-        .map(|subscription| subscription.cursor.floor())
-        .min()
-        .unwrap_or(Offset::MAX);
+    let acked = acked(topic);
     let mut left: u64 = topic.chain.links().iter().map(|link| link.bytes).sum();
     let may_go = |link: &&Link| {
         left -= link.bytes;
@@ -162,12 +199,10 @@ fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
     topic.chain.links().iter().take_while(may_go).count()
 }
 
-/// Whether one ledger alone is over a size limit, so that only a roll lets any of it go. Small
-/// ledgers wait for the usual roll: a tiny limit must not buy a metadata write every few seconds.
+/// Whether one ledger alone is over a size limit, so that only a roll lets any of it go.
 fn is_outgrown(open: &Link, retention: Retention) -> bool {
-    const BYTES_MIN: u64 = 1 << 20;
     [retention.bytes, retention.backlog_bytes]
         .into_iter()
         .flatten()
-        .any(|limit| open.bytes > limit.max(BYTES_MIN))
+        .any(|limit| open.bytes > limit.max(ROLL_BYTES_MIN))
 }

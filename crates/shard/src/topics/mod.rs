@@ -42,6 +42,7 @@ use ledger::{Epoch, LedgerId, Payload, Position, ShardId, Time};
 use pulsar_wire::{Command, Frame, Success, TopicName};
 
 use self::agenda::Agenda;
+use self::housekeeping::Opened;
 pub use self::latencies::Latencies;
 pub use self::leaders::Leaders;
 use self::producers::Producer;
@@ -89,6 +90,7 @@ pub struct Topics {
     turns: Turns,
     reads: Reads,
     agenda: Agenda,
+    opened: Opened,
     serial: Serial,
     load: u64,
 }

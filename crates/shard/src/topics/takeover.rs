@@ -48,6 +48,7 @@ impl Topics {
             turns: Turns::default(),
             reads,
             agenda: Agenda::new(cx.now.time),
+            opened: Default::default(),
             serial: Serial::default(),
             load: 0,
         };

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use ledger::protocol::Read;
+use ledger::reconcile::Question;
 use ledger::{Incarnation, NodeName, Presence};
 use net::Clock;
 use net::status::Metrics;
@@ -20,9 +21,11 @@ use self::link::Link;
 use crate::hub::Hub;
 use crate::{Chores, Config, Error, Server};
 
-const REPORT_EVERY: Duration = Duration::from_millis(100);
+const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// A takeover brings news of many generations, and none of it is urgent. Asked together, they share transactions.
 const GATHER_QUESTIONS: Duration = Duration::from_millis(50);
+/// The first census reads every shard's record, and after a power cut every node starts at once.
+const CENSUS_SPREAD_PER_SHARD: Duration = Duration::from_millis(1);
 /// A disk that finishes no chore for so long, beyond the time between two sweeps, has hung.
 const HUNG_AFTER: Duration = Duration::from_secs(120);
 
@@ -43,7 +46,6 @@ struct Report {
 struct Driver {
     reconciler: Reconciler,
     shared: Arc<Reconciling>,
-    name: NodeName,
     etcd: metadata::Client,
     /// When the questions that are gathering will leave.
     next_questions: Instant,
@@ -66,7 +68,6 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         news.into_iter().for_each(|news| drop(watcher.send(Input::News(news))));
     });
     let driver = Driver {
-        name: seat.node.clone(),
         reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconcile),
         shared: shared.clone(),
         etcd: etcd.clone(),
@@ -108,15 +109,18 @@ impl Driver {
     fn carry_out(&mut self, output: Output) -> Result<(), Backwards> {
         match output {
             Output::Ask(question) => {
-                let (etcd, name) = (self.etcd.clone(), self.name.clone());
+                let etcd = self.etcd.clone();
                 let now = Instant::now();
                 if self.next_questions < now {
                     self.next_questions = now + GATHER_QUESTIONS;
                 }
-                let due = self.next_questions;
+                let mut due = self.next_questions;
+                if matches!(question, Question::Census { among: None, .. }) {
+                    due += (CENSUS_SPREAD_PER_SHARD * etcd.settings().shards).mul_f64(rand::random());
+                }
                 self.feed_back(async move {
                     tokio::time::sleep_until(due.into()).await;
-                    Input::Answer(etcd.answer(&name, question).await)
+                    Input::Answer(etcd.answer(question).await)
                 });
             }
             Output::Chore(chore) => {

@@ -83,8 +83,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Rewrites the file with only the ledgers in `keep`, if that frees at least half of it. So all the
-    /// rewrites of a file together cost no more than writing it did.
+    /// Rewrites the file with only the ledgers in `keep`, if that frees at least a third of it. So all
+    /// the rewrites of a file together cost no more than writing it twice.
     pub fn reclaim(&self, disk: &dyn Disk, key: Key, keep: &BTreeSet<LedgerId>) -> Result<(), WriteError> {
         let Some(file) = self.file(key) else { return Ok(()) };
         let length = lock(&file.state).length;
@@ -92,7 +92,7 @@ impl Archive {
         let live_bytes: u64 =
             keep.iter().filter_map(|ledger| index.ledgers.get(ledger)).map(|runs| distinct_bytes(runs)).sum();
         let run_bytes: u64 = index.runs().map(|(_, run)| u64::from(run.bytes)).sum();
-        if index.is_incomplete || run_bytes == 0 || live_bytes > run_bytes / 2 {
+        if index.is_incomplete || run_bytes == 0 || 3 * live_bytes > 2 * run_bytes {
             return Ok(());
         }
         let mut draft = Draft { name: format!("{key}.new"), length: 0, headers: Vec::new() };

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::duty::Duty;
 use self::pull::Pull;
 use self::rounds::{CatchUp, Scrubber, Sweeper};
+use self::work::Queues;
 use crate::{Chore, ChoreResult};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,12 +94,14 @@ pub struct Reconciler {
     tuning: Tuning,
     rng: SmallRng,
     roster: Roster,
+    roster_changed: bool,
     following: bool,
 
     duties: BTreeMap<Key, Duty>,
     /// Those that may have a question to ask, and those that may have disk work to do.
     to_ask: BTreeSet<Key>,
     to_work: BTreeSet<Key>,
+    queues: Queues,
     questions: usize,
     /// Questions pause after one has gone unanswered.
     ask_at: Time,
@@ -138,10 +141,12 @@ impl Reconciler {
             replication,
             tuning,
             roster: Roster::new(Duration::from_secs(tuning.repair_after_seconds)),
+            roster_changed: false,
             following: false,
             duties: BTreeMap::new(),
             to_ask: BTreeSet::new(),
             to_work: BTreeSet::new(),
+            queues: Queues::default(),
             questions: 0,
             ask_at: Time::default(),
             chores: 0,
@@ -179,8 +184,8 @@ impl Reconciler {
 
     /// Starts whatever can start. Call it again by [`Self::deadline`].
     pub fn flush(&mut self, now: Time) -> impl Iterator<Item = Output> + use<> {
-        if self.roster.tick(now) {
-            self.to_ask.extend(self.duties.keys());
+        if self.roster.tick(now) | std::mem::take(&mut self.roster_changed) {
+            self.reconsider();
         }
         let wakes = [
             self.roster.deadline(),
@@ -229,10 +234,16 @@ impl Reconciler {
                 self.duties.values_mut().for_each(|duty| duty.is_stale |= following && !duty.is_watched);
             }
         }
-        // Any plan may be out of date now, and a source that was missed may be back.
+        self.roster_changed = true;
+    }
+
+    /// Any plan or priority may be out of date, and a source that was missed may be back.
+    fn reconsider(&mut self) {
+        self.queues = Queues::default();
         for (&key, duty) in &mut self.duties {
             duty.retry_at = Time::default();
             self.to_ask.insert(key);
+            self.to_work.insert(key);
         }
     }
 

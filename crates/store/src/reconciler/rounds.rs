@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::reconcile::{Census, Question, Roster};
-use ledger::{ClosedGeneration, Holder, Key, Replication, SeatSet, Time};
+use ledger::{ClosedGeneration, Holder, Key, Replication, SeatSet, ShardId, Time};
 use rand::seq::SliceRandom;
 
 use super::{Output, Reconciler};
@@ -35,6 +35,8 @@ pub(super) struct Scrubber {
 pub(super) struct CatchUp {
     due: Time,
     pause: Duration,
+    /// The shards whose open generations named an earlier incarnation at the last census.
+    open: Option<Vec<ShardId>>,
     /// The closed generations still to reconcile, once no open one names an earlier incarnation.
     backlog: Option<Vec<Key>>,
     is_reconciled: bool,
@@ -148,7 +150,10 @@ impl Reconciler {
             }
         } else if self.catch_up.due <= now {
             self.catch_up.due = Time::NEVER;
-            self.outputs.push_back(Output::Ask(Question::Census));
+            self.outputs.push_back(Output::Ask(Question::Census {
+                me: self.me.clone(),
+                among: self.catch_up.open.clone(),
+            }));
         }
         self.catch_up.due
     }
@@ -160,12 +165,15 @@ impl Reconciler {
     }
 
     pub(super) fn on_census(&mut self, now: Time, census: Option<Census>) {
-        match census.filter(|census| census.open.iter().all(|seat| *seat == self.me)) {
-            Some(Census { closed, .. }) => {
+        match census {
+            Some(Census::Closed(closed)) => {
                 closed.iter().for_each(|&(key, revision)| self.on_written(key, Some(revision)));
                 self.catch_up.backlog = Some(closed.into_iter().map(|(key, _)| key).collect());
             }
-            None => {
+            unfinished => {
+                if let Some(Census::Open(open)) = unfinished {
+                    self.catch_up.open = Some(open);
+                }
                 self.catch_up.pause = (self.catch_up.pause * 2).clamp(CENSUS_FIRST, CENSUS_MAX);
                 self.catch_up.due = now + self.catch_up.pause;
             }

@@ -2,6 +2,7 @@
 //! repair never holds up the short chores.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::protocol::ReadId;
@@ -21,33 +22,54 @@ const RETRY_MAX: Duration = Duration::from_secs(30);
 /// A target that reaches no source in so many tries leaves the repair to another.
 const RESIGN_AFTER: u32 = 4;
 
+/// Generations that wait for their turn. What one needs is worked out again when its turn comes.
+#[derive(Debug, Default)]
+pub(super) struct Queues {
+    chores: BTreeSet<Key>,
+    /// Those with the most copies missing come first.
+    pulls: BTreeSet<(Reverse<usize>, Key)>,
+    resting: BTreeSet<(Time, Key)>,
+}
+
 impl Reconciler {
     pub(super) fn start_work(&mut self, now: Time) -> Time {
-        let (me, mut wake) = (self.me.holder(), Time::NEVER);
-        let (mut chores, mut pulls) = (Vec::new(), Vec::new());
-        self.to_work.retain(|&key| {
-            let Some(duty) = self.duties.get(&key).filter(|duty| duty.work.is_none()) else { return false };
-            match duty.next_work(&me) {
-                None => return false,
-                Some(Work::Pull) if now < duty.retry_at => wake = wake.min(duty.retry_at),
-                Some(Work::Pull) => pulls.push(key),
-                Some(work) => chores.push((key, work)),
+        while let Some(&(_, key)) = self.queues.resting.first().filter(|&&(until, _)| until <= now) {
+            self.queues.resting.pop_first();
+            self.to_work.insert(key);
+        }
+        while let Some(key) = self.to_work.pop_first() {
+            self.enqueue(now, key);
+        }
+        while self.chores < CHORES_MAX
+            && let Some(key) = self.queues.chores.pop_first()
+        {
+            if let Some(work) = self.next_work(key).filter(|&work| work != Work::Pull) {
+                self.chores += 1;
+                self.begin(key, work);
             }
-            true
-        });
-        chores.truncate(CHORES_MAX - self.chores);
-        self.chores += chores.len();
-        if self.pulls.len() < PULLS_MAX {
-            pulls.sort_by_cached_key(|key| Reverse(self.copies_missing(*key)));
-            for key in pulls.into_iter().take(PULLS_MAX - self.pulls.len()) {
+        }
+        while self.pulls.len() < PULLS_MAX
+            && let Some((_, key)) = self.queues.pulls.pop_first()
+        {
+            if self.next_work(key) == Some(Work::Pull) {
                 self.pulls.insert(key, Pull::new(key));
-                chores.push((key, Work::Pull));
+                self.begin(key, Work::Pull);
             }
         }
-        for (key, work) in chores {
-            self.begin(key, work);
-        }
-        wake
+        self.queues.resting.first().map_or(Time::NEVER, |&(until, _)| until)
+    }
+
+    fn next_work(&self, key: Key) -> Option<Work> {
+        self.duties.get(&key).filter(|duty| duty.work.is_none())?.next_work(&self.me.holder())
+    }
+
+    fn enqueue(&mut self, now: Time, key: Key) {
+        let Some(work) = self.next_work(key) else { return };
+        match (work, self.duties[&key].retry_at) {
+            (Work::Pull, retry_at) if now < retry_at => self.queues.resting.insert((retry_at, key)),
+            (Work::Pull, _) => self.queues.pulls.insert((Reverse(self.copies_missing(key)), key)),
+            _ => self.queues.chores.insert(key),
+        };
     }
 
     fn copies_missing(&self, key: Key) -> usize {

@@ -78,6 +78,22 @@ fn a_quiet_topic_gives_back_every_generation_and_keeps_its_marks() {
 }
 
 #[test]
+fn a_topic_that_is_never_quiet_asks_for_a_roll_unless_its_subscription_is_stuck() {
+    for is_acked in [true, false] {
+        let mut rig = retaining(Retention { age_seconds: Some(20), ..Retention::default() });
+        for second in 0..45 {
+            assert!(second > 20 || !rig.log.wants_roll);
+            let ids = rig.fill(1500);
+            if is_acked {
+                rig.ask(A, ack(&ids));
+            }
+            rig.wait(1_000);
+        }
+        assert_eq!(rig.log.wants_roll, is_acked);
+    }
+}
+
+#[test]
 fn a_new_owner_finishes_a_trim() {
     let mut rig = retaining(Retention { age_seconds: Some(0), ..Retention::default() });
     let ids = fill_three_generations(&mut rig);
