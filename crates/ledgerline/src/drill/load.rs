@@ -14,8 +14,7 @@ use bench::Report;
 use super::Stage;
 use super::cluster::Cluster;
 
-/// Long enough for the balancer to have settled.
-const WARMUP: u64 = 15;
+const WARMUP: u64 = 5;
 /// The timed seconds before the event, which show what quiet is.
 const QUIET: u64 = 10;
 pub const TOPICS: u64 = 3600;

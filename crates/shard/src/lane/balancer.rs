@@ -9,14 +9,20 @@ use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move, ShardLoad};
 use ledger::owner::Env;
-use ledger::{ShardId, Time};
+use ledger::{Now, ShardId, Time};
 
 use super::Lane;
 use super::directory::Directory;
 use super::plan::{Burdens, plan};
 
-const MEASURE_EVERY: Duration = Duration::from_secs(5);
+/// Every lane measures the same stretches of the wall clock. Otherwise a load that rises everywhere would
+/// look like an imbalance, between the lanes that have reported it and those that have not.
+const PERIOD_MILLIS: u64 = 5000;
+/// The loads are read this long after a period's end, when all of them have been published.
+const READ_AFTER_MILLIS: u64 = 1000;
 const PLAN_EVERY: Duration = Duration::from_secs(2);
+/// An imbalance must last through three measurements: a burst, or a queue that drains, is soon over.
+const PATIENCE: Duration = Duration::from_secs(12);
 /// A plan that has not been carried out in this time is replaced.
 const PLAN_LASTS: Duration = Duration::from_secs(15);
 /// How much of a shard's smoothed rate comes from its newest measurement.
@@ -25,33 +31,49 @@ const SMOOTHING: f64 = 0.4;
 #[derive(Debug)]
 pub struct Balancer {
     measured_at: Time,
+    measured_period: u64,
     published_any: bool,
-    /// Smoothed here rather than by the owner, so that a shard's history survives its move.
-    rates: BTreeMap<ShardId, f64>,
+    read_period: Option<u64>,
+    /// Smoothed here rather than by the owner, so that a shard's history survives its move. `None` until
+    /// the first answer: a balancer that is new to its office must not go by the number of shards.
+    rates: Option<BTreeMap<ShardId, f64>>,
     next_plan: Time,
     plan_expires: Time,
-    was_uneven: bool,
+    uneven_since: Option<Time>,
 }
 
 impl Balancer {
-    pub fn new(now: Time) -> Self {
-        let rates = BTreeMap::new();
+    pub fn new(now: Now) -> Self {
         Self {
-            measured_at: now,
+            measured_at: now.time,
+            measured_period: now.wall.0 / PERIOD_MILLIS,
             published_any: false,
-            rates,
-            next_plan: now,
-            plan_expires: now + PLAN_LASTS,
-            was_uneven: false,
+            read_period: None,
+            rates: None,
+            next_plan: now.time,
+            plan_expires: now.time + PLAN_LASTS,
+            uneven_since: None,
         }
     }
 
     pub fn on_reply(&mut self, reply: MetaReply) {
         let MetaReply::Loads(loads) = reply else { return };
+        let rates = self.rates.get_or_insert_default();
         for ShardLoad { shard, rate } in loads {
-            let smoothed = self.rates.entry(shard).or_insert(rate.into());
+            let smoothed = rates.entry(shard).or_insert(rate.into());
             *smoothed += SMOOTHING * (f64::from(rate) - *smoothed);
         }
+    }
+
+    fn read_loads(&mut self, env: &mut Env) {
+        let period = env.now.wall.0.saturating_sub(READ_AFTER_MILLIS) / PERIOD_MILLIS;
+        if self.read_period.replace(period) != Some(period) {
+            env.ask_meta(None, MetaRequest::ReadLoads);
+        }
+    }
+
+    fn step_down(&mut self) {
+        (self.read_period, self.rates, self.uneven_since) = (None, None, None);
     }
 
     fn plan(&mut self, directory: &Directory, env: &mut Env) {
@@ -60,41 +82,36 @@ impl Balancer {
             directory.shard(step.shard).is_some_and(|known| known.record.value.epoch == step.epoch)
         };
         let has_pending = directory.moves.iter().any(is_pending);
-        if now < self.next_plan || (has_pending && now < self.plan_expires) {
-            return;
-        }
+        let is_due = now >= self.next_plan && (!has_pending || now >= self.plan_expires);
+        let Some(rates) = self.rates.as_ref().filter(|_| is_due) else { return };
         self.next_plan = now + PLAN_EVERY;
+        let burdens = burdens(rates, directory);
+        // A broker without any shard has just joined or come back, and that is no passing burst.
+        let patience = if burdens.values().any(Vec::is_empty) { PLAN_EVERY } else { PATIENCE };
         let epoch_of =
             |shard| directory.shard(shard).expect("a planned shard has a record").record.value.epoch;
-        let moves = plan(self.burdens(directory));
         let moves: Vec<_> =
-            moves.into_iter().map(|(shard, to)| Move { shard, epoch: epoch_of(shard), to }).collect();
-        // An imbalance seen only once may be a failover or a start that is still under way.
-        let is_uneven = !moves.is_empty();
-        if (is_uneven && self.was_uneven) || has_pending {
+            plan(burdens).into_iter().map(|(shard, to)| Move { shard, epoch: epoch_of(shard), to }).collect();
+        self.uneven_since = (!moves.is_empty()).then(|| self.uneven_since.unwrap_or(now));
+        if has_pending || self.uneven_since.is_some_and(|since| now - since >= patience) {
             tracing::info!(shards = moves.len(), "moving shards to even out the load");
             env.ask_meta(None, MetaRequest::PublishMoves(moves));
-            self.plan_expires = now + PLAN_LASTS;
-            self.was_uneven = false;
-        } else {
-            self.was_uneven = is_uneven;
+            (self.plan_expires, self.uneven_since) = (now + PLAN_LASTS, None);
         }
     }
+}
 
-    fn burdens(&self, directory: &Directory) -> Burdens {
-        // Even an idle shard costs memory and heartbeats, and may wake up.
-        let base =
-            (self.rates.values().sum::<f64>() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
-        let mut burdens: Burdens =
-            directory.available().map(|(name, _)| (name.clone(), Vec::new())).collect();
-        for (shard, known) in directory.shards() {
-            let owner = &known.record.value.owner;
-            if let Some(shards) = burdens.get_mut(&owner.name).filter(|_| directory.member(owner).is_some()) {
-                shards.push((shard, base + self.rates.get(&shard).copied().unwrap_or(0.0)));
-            }
+fn burdens(rates: &BTreeMap<ShardId, f64>, directory: &Directory) -> Burdens {
+    // Even an idle shard costs memory and heartbeats, and may wake up.
+    let base = (rates.values().sum::<f64>() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
+    let mut burdens: Burdens = directory.available().map(|(name, _)| (name.clone(), Vec::new())).collect();
+    for (shard, known) in directory.shards() {
+        let owner = &known.record.value.owner;
+        if let Some(shards) = burdens.get_mut(&owner.name).filter(|_| directory.member(owner).is_some()) {
+            shards.push((shard, base + rates.get(&shard).copied().unwrap_or(0.0)));
         }
-        burdens
     }
+    burdens
 }
 
 impl Lane {
@@ -104,17 +121,15 @@ impl Lane {
         }
         let is_first =
             self.directory.available().next().is_some_and(|(name, _)| *name == self.config.me.name);
-        let is_balancer = is_first && self.config.lane == 0;
-        if self.env.now.time - self.balancer.measured_at >= MEASURE_EVERY {
+        let period = self.env.now.wall.0 / PERIOD_MILLIS;
+        if std::mem::replace(&mut self.balancer.measured_period, period) != period {
             self.publish_loads();
-            if is_balancer {
-                self.env.ask_meta(None, MetaRequest::ReadLoads);
-            }
         }
-        if is_balancer {
+        if is_first && self.config.lane == 0 {
+            self.balancer.read_loads(&mut self.env);
             self.balancer.plan(&self.directory, &mut self.env);
         } else {
-            self.balancer.rates.clear();
+            self.balancer.step_down();
         }
     }
 

@@ -105,7 +105,7 @@ impl Lane {
             links: Links::new(settings.id),
             directory: Directory::new(config.me.clone(), settings.shards),
             failover: Failover::default(),
-            balancer: Balancer::new(now.time),
+            balancer: Balancer::new(now),
             sessions: Sessions::default(),
             catalogue: Catalogue::default(),
             held_lookups: Vec::new(),

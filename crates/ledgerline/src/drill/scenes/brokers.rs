@@ -10,7 +10,6 @@ use crate::drill::load::{Load, Traffic};
 use crate::drill::metrics::{Metrics, unevenness};
 use crate::drill::score::Figure;
 
-const VICTIM: &str = "broker-1";
 const TOPICS: &str = "ledgerline_broker_topics ";
 /// Those that only read count too.
 const ETCD_TRANSACTIONS: &str = r#"grpc_server_started_total{grpc_method="Txn""#;
@@ -26,16 +25,17 @@ pub fn crash(stage: &Stage<'_>, topics_per_broker: u64, takeover_limit: f64) -> 
     // Over as long as the takeover is watched: leases, probes of watches and reports of load.
     let usual = etcd.growth(&earlier, ETCD_TRANSACTIONS).unwrap_or(0.0);
     load.await_event(0.0);
-    let killed = cluster.kill(VICTIM)?;
+    let victim = fullest(&brokers);
+    let killed = cluster.kill(victim)?;
     // Before the balancer can have added moves of its own.
     load.await_event(1.9);
     let (survivors, transactions) =
         (cluster.metrics(Role::Broker), cluster.metrics(Role::Meta).growth(&etcd, ETCD_TRANSACTIONS));
     load.await_event(10.0);
-    cluster.start(VICTIM)?;
+    cluster.start(victim)?;
     let report = load.finish()?;
 
-    let moved = brokers.of(VICTIM, TOPICS);
+    let moved = brokers.of(victim, TOPICS);
     let (others, quiet) =
         (report.undisturbed_p99_ms(traffic.after(0..2)), report.publish_p99_ms(traffic.quiet()));
     let spread = unevenness(&survivors.growth_by_node(&brokers, TOPICS));
@@ -64,11 +64,12 @@ pub fn freeze(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     load.await_event(-0.3);
     let brokers = cluster.metrics(Role::Broker);
     load.await_event(0.0);
-    let frozen = cluster.freeze(VICTIM)?;
+    let victim = fullest(&brokers);
+    let frozen = cluster.freeze(victim)?;
     load.await_event(4.0);
     let survivors = cluster.metrics(Role::Broker);
     load.await_event(20.0);
-    cluster.thaw(VICTIM)?;
+    cluster.thaw(victim)?;
     let report = load.finish()?;
 
     let figures = [
@@ -77,11 +78,20 @@ pub fn freeze(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         Figure::shown("publish p99 after it wakes, ms", report.publish_p99_ms(traffic.after(20..35))),
         Figure::at_least(
             "topics that it serves 15 s after waking",
-            cluster.metrics(Role::Broker).of(VICTIM, TOPICS),
+            cluster.metrics(Role::Broker).of(victim, TOPICS),
             1.0,
         ),
     ];
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
+/// The broker with the most topics, which is at least a third of them. Other systems do not say.
+fn fullest(brokers: &Metrics) -> &str {
+    brokers
+        .by_node(TOPICS)
+        .into_iter()
+        .max_by(|a, b| a.1.total_cmp(&b.1))
+        .map_or("broker-1", |(name, _)| name)
 }
 
 /// From the failure until the survivors had recovered and loaded their last shard. `None` unless they
@@ -90,5 +100,5 @@ fn takeover(before: &Metrics, survivors: &Metrics, failed_at: f64) -> Option<f64
     let taken = survivors.growth(before, "ledgerline_broker_takeovers_total")?;
     let last =
         survivors.by_node("ledgerline_broker_last_takeover_milliseconds").into_values().reduce(f64::max)?;
-    (taken >= before.of(VICTIM, "ledgerline_broker_shards ")?).then_some(last / 1000.0 - failed_at)
+    (taken >= before.of(fullest(before), "ledgerline_broker_shards ")?).then_some(last / 1000.0 - failed_at)
 }
