@@ -1,4 +1,4 @@
-// A live chart of two series, with a mark for each takeover.
+// A live chart of two series, with a mark wherever a broker went away.
 
 import { h, percentOf } from "./dom.js";
 
@@ -8,7 +8,7 @@ const SPAN_MIN = 30_000;
 export function chart({ history, handovers, at }, id, title, format, series) {
   const span = Math.max(SPAN_MIN, history.at(-1)?.at - history[0]?.at || 0);
   const start = (history.at(-1)?.at ?? at) - span;
-  const top = roundUp(Math.max(1, ...history.flatMap((moment) => series.map(([key]) => moment[key] ?? 0))));
+  const top = roundUp(Math.max(0, ...history.flatMap((moment) => series.map(([key]) => moment[key] ?? 0))) || 9);
   const place = (moment, key) => [(100 * (moment.at - start)) / span, 100 - (100 * moment[key]) / top];
   const lines = series.map(([key], index) =>
     stretches(history, key).map((stretch) => {
@@ -17,7 +17,7 @@ export function chart({ history, handovers, at }, id, title, format, series) {
       return [h(`path.area.series${index}`, { d: `${line}V100H${points[0][0]}Z` }), h(`path.line.series${index}`, { d: line })];
     }),
   );
-  const marks = handovers.filter(({ began }) => began >= start);
+  const marks = handovers.filter(({ began, reason }) => began >= start && reason !== "Balancing");
   return h(
     "section.panel.chart",
     { id },

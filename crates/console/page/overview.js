@@ -13,7 +13,7 @@ const CONCERNS = {
   waiting: ["bad", "Some topics are waiting"],
   endangered: ["bad", "Some data may be out of reach"],
 };
-const TONES = { up: "good", silent: "bad", stuck: "bad", full: "bad", lost: "plain", unknown: "plain" };
+const TONES = { up: "good", silent: "bad", gone: "bad", stuck: "bad", full: "bad", lost: "plain", unknown: "plain" };
 const URGENCY = ["bad", "warn", "good", "plain"];
 /** With more nodes than this, the table scrolls, and a strip above it shows them all. */
 const FEW_NODES = 8;
@@ -31,8 +31,9 @@ export function overview(survey) {
       chart(survey, "throughput", "Throughput", byteRate, [["bytesIn", "in"], ["bytesOut", "out"]]),
       chart(survey, "latency", "Publish latency in the broker", millis, [["p50", "median"], ["p99", "99th percentile"]]),
     ),
-    h(".two", brokers(survey), storage(survey), busiest(survey.leaders), behind(survey.leaders)),
+    h(".two", brokers(survey), storage(survey)),
     h(".two", panel("takeovers", "Takeovers", "that running brokers remember", handoverTable(survey.handovers)), repair(survey.repair)),
+    h(".two", busiest(survey.leaders), behind(survey.leaders)),
   ];
 }
 
@@ -55,7 +56,11 @@ function verdict(survey) {
   );
 }
 
-function brokers({ brokers }) {
+function brokers({ brokers: registered, handovers }) {
+  // A dead broker's record expires, and then only the takeovers tell of it.
+  const failed = handovers.filter(({ reason }) => ["OwnerFailed", "OwnerGone"].includes(reason)).flatMap(({ from }) => from);
+  const gone = [...new Set(failed)].filter((name) => registered.every((node) => node.name !== name));
+  const brokers = [...registered, ...gone.map((name) => ({ name, state: "gone" }))];
   const cells = (node) => [count(node.shards), rate(node.published), rate(node.delivered), millis(node.p99)];
   return nodes("brokers", "Brokers", brokers, [">Shards", ">In/s", ">Out/s", ">Publish p99", ">Busy"], cells);
 }
@@ -76,7 +81,7 @@ function nodes(id, title, all, headings, cells) {
     h("span.load", meter(node.load, node.load > 0.85 ? "warn" : "plain"), h("span", percent(node.load))),
   ];
   const rows = byName.toSorted((a, b) => URGENCY.indexOf(toneOf(a)) - URGENCY.indexOf(toneOf(b))).map(row);
-  const running = all.filter((node) => !["silent", "lost"].includes(node.state)).length;
+  const running = all.filter((node) => !["silent", "gone", "lost"].includes(node.state)).length;
   const strip = all.length > FEW_NODES && h(".strip", byName.map(tile));
   return panel(id, title, `${running} of ${all.length} running`, strip, table(["Name", ...headings], rows, "None has registered yet."));
 }

@@ -53,7 +53,11 @@ impl Survey {
             leaver.asked_at = Some(Instant::now());
             if let Ok(Ok(generations)) = timeout(ETCD_PATIENCE, seats::generations_of(store, name)).await {
                 leaver.peak = leaver.peak.max(generations.len());
-                leaver.generations = Some(generations);
+                // A seat in an open generation is about to be one in a closed generation.
+                let open = self.records.shards.values().filter_map(|shard| shard.open.as_ref());
+                let is_seated =
+                    open.flat_map(|open| open.seats.iter().flatten()).any(|seat| seat.node == *name);
+                leaver.generations = Some(generations).filter(|closed| !(closed.is_empty() && is_seated));
             }
         }
     }
