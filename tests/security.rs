@@ -10,7 +10,9 @@ use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use harness::{Cluster, Load, PATIENCE, RawClient, assert_mentions, eventually, ledgerline, succeed};
+use harness::{
+    Browser, Cluster, Load, PATIENCE, RawClient, assert_mentions, eventually, ledgerline, succeed,
+};
 use pulsar_wire::{Command, Connect, Lookup, PROTOCOL_VERSION, Producer, ServerError, Subscribe};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -165,6 +167,52 @@ fn no_port_serves_a_missing_expired_forged_or_misplaced_token() {
 
     let (mut short_lived, _) = connect(port, &token(&VAULT, &format!("{everything} --valid-for 3s")));
     while short_lived.next().is_some() {}
+}
+
+#[test]
+fn the_admin_api_and_the_console_serve_only_the_right_tokens() {
+    let cluster = secured("--meta 1 --storage 3 --brokers 2");
+    let port = *cluster.node("broker-0").ports.last().unwrap();
+    let expired = token(&VAULT, "--allow *=admin --valid-for 0s");
+    let forged = token(&new_vault("forger"), "--allow *=admin");
+    let [misplaced, user, observer, keeper] =
+        ["other/place=admin", "public/default=produce,consume", "*=observe", "public/default=admin"]
+            .map(|rights| token(&VAULT, &format!("--allow {rights}")));
+    let ask = |method: &str, path: &str, authorization: &str| {
+        let head = format!("{method} {path} HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 0");
+        exchange(outsider(port), format!("{head}\r\nAuthorization: {authorization}\r\n\r\n").as_bytes())
+    };
+    let expect = |method: &str, path: &str, expected: [&str; 3]| {
+        let statuses = ["", &expired, &forged, &misplaced, &user, &observer, &keeper]
+            .map(|token| ask(method, path, &format!("Bearer {token}"))[9..12].to_owned());
+        assert_eq!(statuses[..4], ["401", "401", "401", "403"], "{method} {path}");
+        assert_eq!(statuses[4..], expected, "{method} {path}");
+    };
+
+    // So many that the other broker owns some, and is asked over TLS.
+    let topic = |number| format!("/admin/v2/persistent/public/default/t{number}");
+    for number in 0..32 {
+        expect("PUT", &format!("{}/subscription/s", topic(number)), ["403", "403", "204"]);
+        expect("GET", &format!("{}/stats", topic(number)), ["403", "403", "200"]);
+    }
+    eventually("both brokers own some", || cluster.metric("broker-1", "ledgerline_broker_topics") > 0.0);
+    expect("POST", &format!("{}/owner", topic(0)), ["403", "403", "400"]);
+    expect("DELETE", &topic(0), ["403", "403", "204"]);
+    expect("PUT", "/admin/v2/tenants/mine", ["403"; 3]);
+    let lookup = "/lookup/v2/topic/persistent/public/default/t1";
+    expect("GET", lookup, ["200", "403", "200"]);
+    assert_mentions(&ask("GET", lookup, &format!("Bearer {user}")), &["pulsar+ssl://", "https://"]);
+    for path in ["/", "/console/main.js", "/console/overview", "/console/bulletin", "/console/topic?name=t1"]
+    {
+        expect("GET", path, ["403", "200", "403"]);
+    }
+
+    let mut page = Browser::new(&cluster);
+    page.open(&format!("https://anyone:{observer}@127.0.0.1:{port}/"));
+    page.sees("#verdict", &["All data is safe"]);
+    page.sees("#brokers", &["2 of 2 running"]);
+    page.enter("#search", "t1");
+    page.sees("#subscriptions td", &["s"]);
 }
 
 #[test]
