@@ -10,7 +10,7 @@ use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers, admin};
 
 use crate::agenda::Alarm;
 use crate::check::violated;
-use crate::clock::{Clock, START};
+use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
@@ -43,6 +43,7 @@ struct Wiring {
     address: Address,
     incarnation: Incarnation,
     unread_max: usize,
+    has_small_frames: bool,
     clients: BTreeSet<Socket>,
     congested: BTreeSet<Socket>,
     links: BTreeMap<LinkId, Socket>,
@@ -74,7 +75,7 @@ impl Broker {
             let address = Address { host: self.host, port };
             let mut thread = Thread {
                 lane: Lane::new(config, self.clock.read(env.now())),
-                wiring: Wiring::new(address, incarnation, scenario.unread_max),
+                wiring: Wiring::new(address, incarnation, scenario),
                 alarm: Alarm::default(),
                 throttled: Vec::new(),
                 watch: None,
@@ -191,6 +192,7 @@ impl Broker {
             thread.handle(env, now, Input::ClientDrained(ClientId(socket.0 as u64)));
         }
         thread.lane.flush(now, &mut Port { wiring: &mut thread.wiring, env });
+        env.checker.on_flushed();
         for (id, outcome) in thread.lane.admin_outcomes() {
             note!(env, "{} answers {id:?}: {outcome:?}", self.host);
             env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
@@ -250,6 +252,7 @@ impl Thread {
             }
             (Packet::Closed, None) => {
                 self.wiring.forget(socket);
+                env.checker.on_closed(socket);
                 Input::ClientClosed(client)
             }
             (packet, _) => unreachable!("nobody sends a broker {packet}"),
@@ -259,9 +262,10 @@ impl Thread {
 }
 
 impl Wiring {
-    fn new(address: Address, incarnation: Incarnation, unread_max: usize) -> Self {
+    fn new(address: Address, incarnation: Incarnation, scenario: &Scenario) -> Self {
+        let Scenario { unread_max, has_small_frames, .. } = *scenario;
         let (clients, congested, links) = Default::default();
-        Self { address, incarnation, unread_max, clients, congested, links }
+        Self { address, incarnation, unread_max, has_small_frames, clients, congested, links }
     }
 
     fn link_of(&self, socket: Socket) -> Option<LinkId> {
@@ -281,7 +285,7 @@ impl Clients for Port<'_> {
             return;
         }
         self.env.send(socket, Packet::Frame(Frame { command: command.clone(), body: body.cloned() }));
-        self.env.checker.wall_millis = (START.0 + self.env.now().0 / 1000) as i64;
+
         self.env.checker.on_answer(self.wiring.incarnation, socket, command, body);
         let moment = match command {
             Command::SendReceipt(_) => Moment::PublishAcknowledged,
@@ -306,6 +310,7 @@ impl Clients for Port<'_> {
     fn close(&mut self, client: ClientId) {
         let socket = Socket(client.0 as usize);
         if self.wiring.forget(socket) {
+            self.env.checker.on_closed(socket);
             self.env.close(socket);
         }
     }
@@ -326,12 +331,24 @@ impl Peers for Port<'_> {
                     self.env.pass(Moment::EntriesSent, host);
                 }
             }
-            Request::Fence(_) => self.env.pass(Moment::FenceSent, host),
+            Request::Fence(fences) => {
+                fences.iter().for_each(|fence| self.env.checker.on_fence(fence));
+                self.env.pass(Moment::FenceSent, host);
+            }
             Request::Copy(_) => self.env.pass(Moment::CopySent, host),
             _ => {}
         }
-        if let Some(&socket) = self.wiring.links.get(&link) {
-            self.env.send(socket, Packet::Request(request));
+        let Some(&socket) = self.wiring.links.get(&link) else { return };
+        match request {
+            Request::Append { incarnation, appends } if self.wiring.has_small_frames => {
+                for append in appends {
+                    self.env.send(
+                        socket,
+                        Packet::Request(Request::Append { incarnation, appends: vec![append] }),
+                    );
+                }
+            }
+            request => self.env.send(socket, Packet::Request(request)),
         }
     }
 

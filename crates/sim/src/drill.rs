@@ -1,5 +1,5 @@
-//! Failure detection. Under random faults any takeover is fair, however late or needless. So some
-//! seeds begin with a drill: one fault in a healthy cluster, with a deadline and no false alarms.
+//! Failure detection and balancing. Under random faults any takeover is fair, however late or needless.
+//! So some seeds begin with a drill: one event in a healthy cluster, with a deadline and no false alarms.
 
 use std::time::Duration;
 
@@ -12,25 +12,68 @@ use crate::network::Cut;
 use crate::trace::note;
 use crate::world::World;
 
-/// Each fault, with how soon every shard that it hits must be writing a new generation without the victim.
-pub const DRILLS: [(Fault, Duration); 9] = [
-    (Fault::KillBroker, Duration::from_millis(100)),
-    (Fault::RetireBroker, Duration::from_millis(1_500)),
-    (Fault::PauseBroker, Duration::from_millis(2_500)),
-    (Fault::PowerOffBroker, Duration::from_millis(2_500)),
-    (Fault::StrandOwner, Duration::from_millis(2_500)),
-    (Fault::KillStorage, Duration::from_millis(1_200)),
-    (Fault::PauseStorage, Duration::from_millis(2_000)),
-    (Fault::PowerOffStorage, Duration::from_millis(2_000)),
-    (Fault::CutMetadata, Duration::ZERO),
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drill {
+    /// With how soon every shard that it hits must be writing a new generation without the victim.
+    Failure(Fault, Duration),
+    /// A broker joins. It must be given shards, and then nothing may move.
+    Growth,
+}
+
+const fn within(millis: u64, fault: Fault) -> Drill {
+    Drill::Failure(fault, Duration::from_millis(millis))
+}
+
+pub const DRILLS: [Drill; 10] = [
+    within(100, Fault::KillBroker),
+    within(1_500, Fault::RetireBroker),
+    within(2_500, Fault::PauseBroker),
+    within(2_500, Fault::PowerOffBroker),
+    within(2_500, Fault::MaroonBroker),
+    within(1_200, Fault::KillStorage),
+    within(2_000, Fault::PauseStorage),
+    within(2_000, Fault::PowerOffStorage),
+    within(0, Fault::CutMetadata),
+    Drill::Growth,
 ];
 
 const WARM_UP: Duration = Duration::from_millis(1_200);
 /// Longer than any successor waits.
 const VIGIL: Duration = Duration::from_secs(6);
 
+/// The traffic ends within a few seconds, and by now the balancer has forgotten it.
+const SETTLED_AFTER: Duration = Duration::from_secs(45);
+
 impl World {
-    pub fn drill(&mut self, fault: Fault, deadline: Duration) {
+    pub fn drill(&mut self, drill: Drill) {
+        match drill {
+            Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
+            Drill::Growth => self.drill_growth(),
+        }
+    }
+
+    fn drill_growth(&mut self) {
+        probe::reached("fault: none, but a broker joins and must get its share");
+        let newcomer = Host::Broker(self.brokers.len() - 1);
+        self.stop(newcomer, false);
+        self.expire_lease(newcomer);
+        self.run_for(WARM_UP);
+        self.start(newcomer);
+        self.run_for(SETTLED_AFTER);
+        let settled = self.records();
+        let count = |broker| {
+            settled.iter().filter(|(_, record)| record.owner.name == Host::Broker(broker).name()).count()
+        };
+        let counts: Vec<_> = (0..self.brokers.len()).map(count).collect();
+        let is_idle_beside_busy = counts.contains(&0) && counts.iter().any(|&count| count > 2);
+        ensure!(!is_idle_beside_busy, Detection, "the balancer leaves the brokers with {counts:?} shards");
+        self.run_for(2 * VIGIL);
+        for ((shard, before), (_, after)) in settled.iter().zip(self.records()) {
+            ensure!(before.epoch == after.epoch, Detection, "shard {shard} moves although no load changes");
+        }
+    }
+
+    fn drill_failure(&mut self, fault: Fault, deadline: Duration) {
         self.run_for(WARM_UP);
         let before = self.records();
         let Some((_, record)) = before.first() else { return };
@@ -54,6 +97,11 @@ impl World {
                 self.env.network.cut(Cut { from: cluster, to: vec![victim] });
                 self.brokers[victim.number()].lose_watches(&mut self.env);
             }
+            Fault::MaroonBroker => {
+                self.env.network.cut(Cut { from: vec![victim], to: self.behind_brokers() });
+                self.env.network.cut(Cut { from: self.behind_brokers(), to: vec![victim] });
+                self.brokers[victim.number()].lose_watches(&mut self.env);
+            }
             // Nobody can reach it, so nobody's lease is better than another's.
             _ => self.env.network.cut(Cut { from: vec![Host::Metadata], to: self.nodes() }),
         }
@@ -72,6 +120,12 @@ impl World {
         }
 
         self.run_for(VIGIL);
+        let is_held = self.clients.iter().any(|client| client.is_attached_to(&self.env, victim));
+        ensure!(
+            !(is_held && fault == Fault::MaroonBroker),
+            Detection,
+            "{victim} keeps clients that it cannot serve"
+        );
         if fault == Fault::StrandOwner {
             let attached = self.brokers[victim.number()].attached();
             ensure!(

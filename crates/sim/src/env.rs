@@ -46,12 +46,19 @@ pub enum Moment {
     Started,
 }
 
+pub struct Ambush {
+    pub moment: Moment,
+    pub delay: Duration,
+    /// What befalls the node that has the moment.
+    pub act: fn(Host) -> Act,
+}
+
 pub struct Env {
     pub agenda: Agenda<Event>,
     pub network: Network,
     pub trace: Trace,
     pub checker: Checker,
-    pub ambush: Option<(Moment, Duration)>,
+    pub ambush: Option<Ambush>,
 }
 
 impl Env {
@@ -69,8 +76,8 @@ impl Env {
 
     /// Springs the ambush that waits for this moment, if one does.
     pub fn pass(&mut self, moment: Moment, host: Host) {
-        if let Some((_, delay)) = self.ambush.take_if(|(awaited, _)| *awaited == moment) {
-            self.agenda.after(delay, Event::Act(Act::Strike(Some(host))));
+        if let Some(Ambush { delay, act, .. }) = self.ambush.take_if(|ambush| ambush.moment == moment) {
+            self.agenda.after(delay, Event::Act(act(host)));
         }
     }
 

@@ -60,6 +60,7 @@ pub struct Rewritten {
 pub struct Metadata {
     pub store: MemoryStore,
     dice: Dice,
+    write_quorum: usize,
     /// The chance that a caller hears "unknown" from a store that is up.
     pub flakiness: f64,
     /// The generations that were opened with a seat on a disk that was already lost.
@@ -97,6 +98,7 @@ impl Metadata {
         Self {
             store: MemoryStore::new(settings),
             dice,
+            write_quorum: settings.replication.write_quorum(),
             flakiness,
             born_lame: Vec::new(),
             watches: BTreeMap::new(),
@@ -175,6 +177,14 @@ impl Metadata {
             && swap.record.open.iter().flat_map(|open| open.seats.iter().flatten()).any(is_lost)
         {
             self.born_lame.push(open);
+        }
+        if let Some(closed) = &swap.closed {
+            if closed.seats.contains(&None) {
+                probe::reached("generation: closed with an empty seat");
+            }
+            if closed.seats.len() > self.write_quorum {
+                probe::reached("generation: closed with more seats than a write set has");
+            }
         }
         env.pass(Moment::SwapApplied, author);
     }

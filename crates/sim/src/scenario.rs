@@ -12,7 +12,7 @@ use store::reconciler;
 use strum::IntoEnumIterator;
 
 use crate::dice::Dice;
-use crate::drill::DRILLS;
+use crate::drill::{DRILLS, Drill};
 use crate::fault::Fault;
 use crate::network::Weather;
 
@@ -35,14 +35,17 @@ pub struct Scenario {
     pub job_micros_max: u64,
     /// A client with this many frames unread is congested.
     pub unread_max: usize,
+    /// Each append travels in a frame of its own, as large ones do.
+    pub has_small_frames: bool,
+    /// The chance that a node joins while the faults go on, and not at the start.
+    pub lateness: f64,
     pub metadata_flakiness: f64,
     pub lease: Duration,
     /// How long the faults go on, and about how many strikes there are in that time.
     pub duration: Duration,
     pub strikes: u32,
     pub faults: Vec<Fault>,
-    /// One fault, and how soon the cluster must have got round it.
-    pub drill: Option<(Fault, Duration)>,
+    pub drill: Option<Drill>,
     /// The faults end with the loss of more disks than the promise allows for.
     pub is_doomed: bool,
     /// The first topic gets deleted, and the others begin one after another.
@@ -51,7 +54,12 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn draw(dice: &mut Dice) -> Self {
-        let usual = Self::draw_usual(dice);
+        let mut usual = Self::draw_usual(dice);
+        // Only then can the checker tell what has expired.
+        if usual.retention.is_some_and(|retention| retention.ttl_seconds.is_some()) {
+            usual.has_skew = false;
+            usual.faults.retain(|&fault| fault != Fault::JumpClock);
+        }
         match dice.index(100) {
             0..3 => usual.into_drill(dice),
             3..7 => usual.into_doomed(),
@@ -60,21 +68,30 @@ impl Scenario {
         }
     }
 
-    fn into_drill(self, dice: &mut Dice) -> Self {
+    pub fn has_true_clocks(&self) -> bool {
+        !self.has_skew && !self.faults.contains(&Fault::JumpClock)
+    }
+
+    fn into_drill(mut self, dice: &mut Dice) -> Self {
+        let drill = dice.pick(&DRILLS);
+        if drill == Drill::Growth {
+            (self.settings.shards, self.topics) = (16, topics(6));
+        }
         let replication = Replication::new(dice.within(3..=5), 3, 2).expect("these are in order");
         Self {
             settings: ClusterSettings { replication, ..self.settings },
             brokers: dice.within(2..=4),
             storage_nodes: replication.seats() + 1,
             retention: None,
-            tuning: Tuning { balance: false, ..Tuning::default() },
+            tuning: Tuning { balance: drill == Drill::Growth, ..Tuning::default() },
             weather: Weather::FAIR,
             has_skew: false,
             job_micros_max: 1_000,
             metadata_flakiness: 0.0,
             lease: Duration::from_secs(10),
             faults: Vec::new(),
-            drill: Some(dice.pick(&DRILLS)),
+            lateness: 0.0,
+            drill: Some(drill),
             ..self
         }
     }
@@ -131,6 +148,8 @@ impl Scenario {
             has_skew: dice.chance(0.5),
             job_micros_max: dice.scale(200..=30_000),
             unread_max: dice.pick(&[2, 10, usize::MAX, usize::MAX]),
+            has_small_frames: dice.chance(0.2),
+            lateness: dice.rate(0.3),
             metadata_flakiness: dice.rate(0.3),
             lease: dice.millis(500..=10_000),
             duration: if is_long { dice.millis(8_000..=40_000) } else { dice.millis(500..=6_000) },
@@ -163,11 +182,13 @@ pub fn draw_store_settings(dice: &mut Dice) -> store::Settings {
 }
 
 fn draw_retention(dice: &mut Dice) -> Retention {
-    let keep_all = Retention::default();
-    match dice.index(5) {
+    let keep_all =
+        Retention { ttl_seconds: dice.chance(0.2).then(|| dice.within(1..=3)), ..Retention::default() };
+    match dice.index(5 + usize::from(keep_all.ttl_seconds.is_some())) {
         0 | 1 => Retention { age_seconds: Some(dice.within(0..=3)), ..keep_all },
         2 | 3 => Retention { bytes: Some(dice.scale(1..=2_000)), ..keep_all },
-        _ => Retention { backlog_bytes: Some(dice.scale(100..=2_000)), ..keep_all },
+        4 => Retention { backlog_bytes: Some(dice.scale(100..=2_000)), ..keep_all },
+        _ => keep_all,
     }
 }
 

@@ -1,16 +1,22 @@
 //! Who publishes and who consumes in a seed's world.
 
 use ledger::Time;
-use pulsar_wire::{InitialPosition, SubType};
+use pulsar_wire::{AccessMode, HashRange, InitialPosition, KEY_SLOTS, SubType};
 
 use crate::client::{Client, Consumer, ConsumerPlan, Habits, Producer, ProducerPlan, Role, Temper};
 use crate::dice::Dice;
 use crate::env::Env;
-use crate::fault::Fault;
+
 use crate::host::{Address, Host};
 use crate::scenario::Scenario;
 
 const KINDS: [SubType; 4] = [SubType::Exclusive, SubType::Failover, SubType::Shared, SubType::KeyShared];
+const ACCESS_MODES: [AccessMode; 4] = [
+    AccessMode::Shared,
+    AccessMode::Exclusive,
+    AccessMode::WaitForExclusive,
+    AccessMode::ExclusiveWithFencing,
+];
 /// About how many times a client looks at its work while the faults last.
 const TICKS: u64 = 80;
 
@@ -33,16 +39,14 @@ impl Workload {
             } else {
                 0
             };
-            let producers = self.dice.pick(&[1, 1, 2, 3]);
+            let (producers, is_contested) = (self.dice.pick(&[1, 1, 2, 3]), self.dice.chance(0.1));
             let mut roles: Vec<_> =
-                (0..producers).map(|number| self.producer(topic, number, scenario)).collect();
+                (0..producers).map(|number| self.producer(topic, number, is_contested, scenario)).collect();
             for number in 0..self.dice.pick(&[0, 1, 1, 2, 3]) {
                 let mut plan = self.consumer_plan(topic, Some(format!("sub-{number}")), producers == 1);
                 plan.may_unsubscribe =
                     plan.starts_at == InitialPosition::Earliest && scenario.retention.is_none();
-                let consumers =
-                    self.dice.pick(if plan.kind == SubType::Exclusive { &[1, 1, 2] } else { &[1, 2, 3] });
-                roles.extend((0..consumers).map(|_| Role::Consumer(Consumer::new(plan.clone()))));
+                roles.extend(self.consumers(&plan));
             }
             if self.dice.chance(0.5) {
                 roles.push(Role::Consumer(Consumer::new(self.consumer_plan(topic, None, false))));
@@ -89,8 +93,20 @@ impl Workload {
         Client::new(number, self.dice.fork(), temper, brokers.collect(), env)
     }
 
-    fn producer(&mut self, topic: usize, number: usize, scenario: &Scenario) -> Role {
-        let has_true_clocks = !scenario.has_skew && !scenario.faults.contains(&Fault::JumpClock);
+    /// The consumers of one subscription.
+    fn consumers(&mut self, plan: &ConsumerPlan) -> Vec<Role> {
+        let count = self.dice.pick(if plan.kind == SubType::Exclusive { &[1, 1, 2] } else { &[1, 2, 3] });
+        let is_sticky = plan.kind == SubType::KeyShared && self.dice.chance(0.3);
+        let edge = |nth| KEY_SLOTS as i32 * nth / count;
+        let consumer = |nth| {
+            let slots = is_sticky.then(|| HashRange { start: edge(nth), end: edge(nth + 1) - 1 });
+            let priority = self.dice.pick(&[0, 0, 0, 1]);
+            Role::Consumer(Consumer::new(ConsumerPlan { slots, priority, ..plan.clone() }))
+        };
+        (0..count).map(consumer).collect()
+    }
+
+    fn producer(&mut self, topic: usize, number: usize, is_contested: bool, scenario: &Scenario) -> Role {
         let dice = &mut self.dice;
         // Only a long ledger moves on to another write set.
         let is_flood = dice.chance(0.05);
@@ -98,6 +114,7 @@ impl Workload {
             topic,
             name: dice.chance(0.6).then(|| format!("p{topic}-{number}")),
             is_soon_forgotten: scenario.tuning.topics.producer_memory_seconds < 3600,
+            access: if is_contested { dice.pick(&ACCESS_MODES) } else { AccessMode::Shared },
             entries: if is_flood { 250 } else { dice.within(10..=80) },
             eagerness: dice.pick(&[0.1, 0.3, 0.6]),
             burst_max: if is_flood { 80 } else { dice.pick(&[1, 2, 6]) },
@@ -106,7 +123,9 @@ impl Workload {
             pending_max: dice.pick(&[1, 8, 100, 100]),
             send_timeout: dice.chance(0.15).then(|| dice.millis(100..=3_000)),
             damage: dice.rate(0.05),
-            delay: if has_true_clocks { dice.rate(0.5) } else { 0.0 },
+            delay: if scenario.has_true_clocks() { dice.rate(0.5) } else { 0.0 },
+            chunking: dice.rate(0.5),
+            amnesia: dice.rate(0.1),
             restlessness: dice.rate(0.05),
         }))
     }
@@ -124,6 +143,8 @@ impl Workload {
             subscription,
             starts_at: if dice.chance(0.2) { InitialPosition::Latest } else { InitialPosition::Earliest },
             queue_size: dice.pick(&[1, 4, 20, 1_000]),
+            priority: 0,
+            slots: None,
             may_seek_by_time,
             may_unsubscribe: false,
             habits: Habits {
@@ -135,6 +156,7 @@ impl Workload {
                 redeliver: dice.rate(0.15),
                 last_message_id: dice.rate(0.3),
                 seek: dice.rate(0.04),
+                stale_ack: dice.rate(0.1),
                 restlessness: dice.rate(0.08),
             },
         }

@@ -9,6 +9,7 @@ use ledger::StorageState;
 use crate::broker::Broker;
 use crate::check::{Checker, ensure, violated};
 use crate::client::Client;
+use crate::clock::START;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::fault::{Act, Nemesis};
@@ -37,7 +38,7 @@ pub struct World {
     /// Each paused process, with the events that wait for it.
     pub paused: BTreeMap<Host, Vec<Event>>,
     pub events: u64,
-    clients: Vec<Client>,
+    pub clients: Vec<Client>,
     workload: Workload,
     pub leases: Leases,
     pub under_scrutiny: Vec<Scrutiny>,
@@ -45,7 +46,7 @@ pub struct World {
 
 impl World {
     pub fn new(scenario: Scenario, dice: &mut Dice, in_words: bool) -> Self {
-        let checker = Checker::new(scenario.settings, &scenario.topics, scenario.retention);
+        let checker = Checker::new(&scenario);
         let mut env = Env::new(Network::new(dice.fork(), scenario.weather), checker, in_words);
         note!(env, "{scenario:#?}");
         let metadata = Metadata::new(scenario.settings, dice.fork(), scenario.metadata_flakiness);
@@ -74,10 +75,18 @@ impl World {
     /// Faults; then healing, after which everyone must be served; then a power cut, after which
     /// everything must still be there.
     pub fn live(&mut self) {
-        self.nodes().into_iter().for_each(|host| self.start(host));
+        for host in self.nodes() {
+            if self.nemesis.dice.chance(self.scenario.lateness) {
+                probe::reached("fault: a node joins late");
+                let delay = self.scenario.duration.mul_f64(self.nemesis.dice.within(0.0..=1.0));
+                self.env.agenda.after(delay, Event::Start(host));
+            } else {
+                self.start(host);
+            }
+        }
         self.renew_leases();
-        if let Some((fault, deadline)) = self.scenario.drill {
-            self.drill(fault, deadline);
+        if let Some(drill) = self.scenario.drill {
+            self.drill(drill);
         }
         self.schedule_strike();
         self.nemesis.rage_until(self.env.now() + self.scenario.duration);
@@ -100,6 +109,8 @@ impl World {
         self.clients.push(self.workload.auditor(self.clients.len(), &mut self.env, &self.scenario));
         self.clients.iter_mut().for_each(Client::wind_down);
         self.demand("after the last power cut", Self::unserved);
+        self.demand("with all acked", |world| world.env.checker.first_untrimmed());
+        self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
     }
 
@@ -128,6 +139,7 @@ impl World {
         let limit = self.env.now() + duration;
         while let Some(event) = self.env.agenda.next_by(limit) {
             self.events += 1;
+            self.env.checker.on_time(START.0 + self.env.now().0 / 1000);
             ensure!(self.events < EVENTS_MAX, Progress, "{EVENTS_MAX} events have not been enough");
             let addressee = self.addressee(&event);
             match addressee.and_then(|host| self.paused.get_mut(&host)) {
@@ -219,7 +231,7 @@ impl World {
     }
 
     /// A node announces itself before it serves, so it waits for the metadata store.
-    fn start(&mut self, host: Host) {
+    pub fn start(&mut self, host: Host) {
         let is_dead = self.nemesis.lost_is_dead && self.nemesis.lost.map(Host::Storage) == Some(host);
         if is_dead || self.is_running(host) {
             return;

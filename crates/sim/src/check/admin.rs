@@ -1,12 +1,12 @@
 //! The checks on an operator's requests about topics.
 
 use ledger::Incarnation;
-use pulsar_wire::{Body, Message};
+use pulsar_wire::{Body, Message, MessageId};
 use shard::admin::{Outcome, Request, RequestId, Verb};
 
 use super::answers::Line;
 use super::topic::position_of;
-use super::{Asked, Checker, ensure, violated};
+use super::{Asked, Checker, Label, ensure, violated};
 use crate::network::Socket;
 
 /// Stands for all of an operator's connections.
@@ -24,6 +24,9 @@ impl Checker {
             Verb::Delete => {
                 self.forget_topic(topic);
                 self.await_answer(CONSOLE, id.0, Asked::Delete { topic });
+            }
+            Verb::Inspect { barrier: true } => {
+                self.await_answer(CONSOLE, id.0, Asked::LastMessageId { topic })
             }
             Verb::SeekId { name, id: to } => {
                 let log = &self.topics[topic].log;
@@ -44,7 +47,16 @@ impl Checker {
 
     pub fn on_admin_outcome(&mut self, broker: Incarnation, id: RequestId, outcome: &Outcome) {
         self.step();
-        self.on_outcome(Line { broker, socket: CONSOLE }, id.0, *outcome == Outcome::Done);
+        let line = Line { broker, socket: CONSOLE };
+        match (outcome, self.asked.get(&(CONSOLE, id.0))) {
+            (Outcome::Report(report), Some((_, Asked::LastMessageId { topic })))
+                if !self.topics[*topic].is_forgotten =>
+            {
+                let last = report.last.map_or(MessageId::NONE, |(id, _)| MessageId::new(id.ledger, id.entry));
+                self.on_last_message_id(line, id.0, last);
+            }
+            _ => self.on_outcome(line, id.0, *outcome == Outcome::Done),
+        }
     }
 
     /// A topic that has been deleted has no one true log. But nothing that it held before, and nothing of
@@ -60,7 +72,7 @@ impl Checker {
             violated!(Order, "{}: {id:?} is delivered with bytes that were not written there", topic.name)
         };
         ensure!(
-            super::topic_of(&body.bytes) == Some(attachment.topic),
+            Label::of(&body.bytes).is_some_and(|label| label.topic == attachment.topic),
             RightAnswer,
             "{} delivers another's message",
             topic.name

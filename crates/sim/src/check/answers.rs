@@ -1,9 +1,7 @@
 //! The checks on everything that a broker says to a client.
 
 use ledger::Incarnation;
-use pulsar_wire::{
-    Body, Command, GetLastMessageIdResponse, Message, MessageId, ProducerSuccess, SendReceipt,
-};
+use pulsar_wire::{Body, Command, Message, MessageId, ProducerSuccess, SendReceipt, SubType};
 
 use super::attachment::unacked_in;
 use super::{Asked, Checker, Step, ensure, violated};
@@ -27,12 +25,15 @@ impl Checker {
                 self.check_forgotten_delivery(line, message, body.expect("a delivery has a body"))
             }
             _ if is_forgotten => {}
-            Command::ProducerSuccess(success) => self.on_producer_success(line, success),
+            Command::ProducerSuccess(success) if success.ready => self.on_producer_success(line, success),
+            Command::CloseConsumer(close) => self.rivals.leave(socket, close.consumer_id),
             Command::SendReceipt(receipt) => self.on_send_receipt(line, receipt),
             Command::Message(message) => {
                 self.on_delivery(line, message, body.expect("a delivery has a body"))
             }
-            Command::GetLastMessageIdResponse(response) => self.on_last_message_id(line, response),
+            Command::GetLastMessageIdResponse(response) => {
+                self.on_last_message_id(line, response.request_id, response.last_message_id)
+            }
             Command::Success(success) => self.on_outcome(line, success.request_id, true),
             Command::Error(error) => self.on_outcome(line, error.request_id, false),
             Command::AckResponse(response) => {
@@ -65,6 +66,15 @@ impl Checker {
         let namesake = *self.names.entry(name.clone()).or_insert(producer_id);
         ensure!(namesake == producer_id, StoredOnce, "two producers are given the name {name}");
 
+        if let Some(epoch) = success.topic_epoch {
+            let holder = *topic.epochs.entry(epoch).or_insert(producer_id);
+            ensure!(
+                holder == producer_id,
+                RightAnswer,
+                "{}: two producers get exclusive epoch {epoch}",
+                topic.name
+            );
+        }
         let length = topic.length_at(asked_at);
         let sender = topic.senders.entry(name.clone()).or_default();
         let known = sender.stored.iter().rev().find(|&(_, &ordinal)| ordinal < length);
@@ -89,13 +99,22 @@ impl Checker {
         let Some(publisher) = self.publishers.get_mut(&(line.socket, receipt.producer_id)) else {
             violated!(RightAnswer, "{receipt:?} is for no producer")
         };
-        let Some(place) = publisher.unanswered.iter().position(|&(sent, _)| sent == sequence_id) else {
-            violated!(RightAnswer, "{receipt:?} answers no send")
-        };
-        let (_, sent_at) = publisher.unanswered.remove(place).expect("it was just found");
         let (index, name) = (publisher.topic, &publisher.name);
         let topic = &mut self.topics[index];
-        if receipt.message_id == MessageId::NONE {
+        let ordinal = (receipt.message_id != MessageId::NONE)
+            .then(|| topic.expose(self.now, &mut self.ledgers, receipt.message_id));
+        let is_there = |body| ordinal.is_none_or(|ordinal| topic.log[ordinal].payload.bytes == body);
+        let Some(place) =
+            publisher.unanswered.iter().position(|(sent, body, _)| *sent == sequence_id && is_there(body))
+        else {
+            violated!(
+                OneWriter,
+                "{}: {receipt:?} to {name} answers no send, or names another message's place",
+                topic.name
+            )
+        };
+        let (.., sent_at) = publisher.unanswered.remove(place).expect("it was just found");
+        if ordinal.is_none() {
             probe::reached("client: a resend is answered as a duplicate");
             topic.expose_sequence(self.now, &mut self.ledgers, name, sequence_id);
             let sender = &topic.senders[name];
@@ -107,13 +126,6 @@ impl Checker {
             );
             return;
         }
-        let ordinal = topic.expose(self.now, &mut self.ledgers, receipt.message_id);
-        ensure!(
-            topic.senders[name].stored.get(&sequence_id) == Some(&ordinal),
-            OneWriter,
-            "{}: {receipt:?} to {name} names another message's place",
-            topic.name
-        );
         self.check_fresh(line, index, sent_at, "a send");
     }
 
@@ -154,27 +166,36 @@ impl Checker {
             "{name}: a reader of the latest gets {position:?}"
         );
         ensure!(
-            attachment.is_ordered() || stored.deliver_at.is_none_or(|due| due <= self.wall_millis),
+            attachment.is_ordered() || stored.deliver_at.is_none_or(|due| due <= self.wall_millis as i64),
             RightAnswer,
             "{name}: {position:?} is delivered before its time"
         );
+        ensure!(
+            attachment.wants_key_of(stored),
+            RightAnswer,
+            "{name}: {position:?} goes to a consumer of other keys"
+        );
+        let is_by_key = attachment.kind == SubType::KeyShared;
         if let Some(overtaken) = attachment.overtaken(topic, subscription, message, ordinal) {
             let skipped = topic.log[overtaken].position;
             let gap = format!("{name}: {:?} gets {position:?} without {skipped:?}", attachment.subscription);
             ensure!(skipped.generation < position.generation, Order, "{gap}");
             self.expire(index, overtaken).unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
         }
+        if is_by_key {
+            self.check_key_is_free(line, message.consumer_id, ordinal);
+        }
         self.check_fresh(line, index, permitted_at, "a permit");
     }
 
-    fn on_last_message_id(&mut self, line: Line, response: &GetLastMessageIdResponse) {
+    pub(super) fn on_last_message_id(&mut self, line: Line, request_id: u64, id: MessageId) {
         let Some((asked_at, Asked::LastMessageId { topic: index })) =
-            self.asked.remove(&(line.socket, response.request_id))
+            self.asked.remove(&(line.socket, request_id))
         else {
-            violated!(RightAnswer, "{response:?} answers no request")
+            violated!(RightAnswer, "the last message id {id:?} answers no request")
         };
         self.check_fresh(line, index, asked_at, "the last message id");
-        let (topic, id) = (&mut self.topics[index], response.last_message_id);
+        let topic = &mut self.topics[index];
         let claimed = if id.entry < 0 { 0 } else { topic.expose(self.now, &mut self.ledgers, id) + 1 };
         if let Some(omitted) = (claimed..topic.length_at(asked_at)).last() {
             let lie = format!(
@@ -216,6 +237,7 @@ impl Checker {
                     subscription.created_at.get_or_insert(now);
                 }
                 self.check_fresh(line, topic, asked_at, "a subscribe");
+                self.check_exclusive(line, consumer_id);
             }
             Asked::Ack { consumer_id, covered } => {
                 let attachment = &self.attachments[&(line.socket, consumer_id)];

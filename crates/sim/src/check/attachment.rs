@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use ledger::Position;
-use pulsar_wire::{InitialPosition, Message, MessageId, SubType, Subscribe};
+use pulsar_wire::{HashRange, InitialPosition, Message, MessageId, SubType, Subscribe, key_slot};
 
 use super::subscription::{Messages, Subscription};
 use super::topic::{Ordinal, Stored, Topic, position_of};
@@ -32,6 +32,10 @@ pub struct Attachment {
     /// Everything before this was delivered here since the last rewind, or did not have to be.
     next: Ordinal,
     delivered: BTreeSet<Ordinal>,
+    /// What it has ever asked to have redelivered.
+    pub refused: BTreeSet<Ordinal>,
+    /// The key slots that it has asked for, if any.
+    slots: Vec<HashRange>,
 }
 
 /// The messages that an ack or a delivery leaves unacked, if it names some of a batch.
@@ -59,11 +63,24 @@ impl Attachment {
             epoch: None,
             next: 0,
             delivered: BTreeSet::new(),
+            refused: BTreeSet::new(),
+            slots: subscribe.key_shared.iter().flat_map(|keys| keys.hash_ranges.clone()).collect(),
         }
     }
 
     pub fn is_ordered(&self) -> bool {
         matches!(self.kind, SubType::Exclusive | SubType::Failover)
+    }
+
+    /// What a Key_Shared consumer has been given, and has never given back.
+    pub fn lent(&self) -> impl Iterator<Item = Ordinal> {
+        self.delivered.difference(&self.refused).copied()
+    }
+
+    pub fn wants_key_of(&self, stored: &Stored) -> bool {
+        let has_key =
+            |slots: &HashRange| (slots.start..=slots.end).contains(&key_slot(stored.key.as_slice()).into());
+        self.slots.is_empty() || self.slots.iter().any(has_key)
     }
 
     pub fn grant(&mut self, now: Step, permits: u32) {
@@ -128,8 +145,8 @@ impl Attachment {
             && stored.logged_at < self.requested_at
     }
 
-    fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
-        if stored.trimmed {
+    pub fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
+        if stored.trimmed || stored.expired {
             return false;
         }
         match (subscription, self.start) {

@@ -6,9 +6,11 @@
 mod admin;
 mod answers;
 mod attachment;
+mod label;
 mod ledgers;
 mod records;
 mod requests;
+mod rivals;
 mod seats;
 mod subscription;
 mod topic;
@@ -19,11 +21,13 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use ledger::meta::Retention;
 use ledger::protocol::Append;
-use ledger::{ClosedGeneration, ClusterSettings, Incarnation, Key, LedgerId, Payload, Position};
+use ledger::{ClosedGeneration, Epoch, GenerationId, Incarnation, Key, LedgerId, Payload, Position, ShardId};
 use pulsar_wire::{Body, MessageId};
 
 use self::attachment::Attachment;
+pub use self::label::Label;
 use self::ledgers::Ledgers;
+use self::rivals::Rivals;
 pub use self::seats::Word;
 use self::subscription::{Messages, Subscription};
 pub use self::topic::position_of;
@@ -31,6 +35,7 @@ use self::topic::{Ordinal, Topic};
 pub use self::violation::{Promise, Violation};
 pub(crate) use self::violation::{ensure, violated};
 use crate::network::Socket;
+use crate::scenario::Scenario;
 
 /// Counts what the checker has seen, so that no two things happen at once.
 type Step = u64;
@@ -49,14 +54,15 @@ enum Asked {
 struct Publisher {
     topic: usize,
     name: String,
-    /// The sequence ids that have arrived and have no receipt yet, and when they arrived.
-    unanswered: VecDeque<(u64, Step)>,
+    /// The sends that have arrived and have no receipt yet: their sequence ids and bodies, and when they came.
+    unanswered: VecDeque<(u64, Bytes, Step)>,
 }
 
 pub struct Checker {
     now: Step,
     /// What a true wall clock shows.
-    pub wall_millis: i64,
+    wall_millis: u64,
+    has_true_clocks: bool,
     ledgers: Ledgers,
     topics: Vec<Topic>,
     subscriptions: BTreeMap<(usize, String), Subscription>,
@@ -65,6 +71,9 @@ pub struct Checker {
     producers: BTreeMap<u64, usize>,
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
+    rivals: Rivals,
+    /// The latest epoch in which each generation was fenced.
+    fences: BTreeMap<(ShardId, GenerationId), Epoch>,
     /// Each producer name, with the id of the one producer that may have it.
     names: BTreeMap<String, u64>,
     retention: Option<Retention>,
@@ -74,16 +83,15 @@ pub struct Checker {
     has_forgiven: bool,
 }
 
-/// Every payload begins with its topic's number.
-fn topic_of(body: &Bytes) -> Option<usize> {
-    Some((*Body { crc: 0, bytes: body.clone() }.payload().ok()?.first()?).into())
-}
-
 impl Checker {
-    pub fn new(settings: ClusterSettings, topics: &[String], retention: Option<Retention>) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let Scenario { settings, topics, .. } = scenario;
         Self {
             now: 0,
             wall_millis: 0,
+            has_true_clocks: scenario.has_true_clocks(),
+            rivals: Rivals::default(),
+            fences: BTreeMap::new(),
             ledgers: Ledgers::new(settings.replication),
             topics: topics.iter().map(|name| Topic::new(name, settings.shards)).collect(),
             subscriptions: BTreeMap::new(),
@@ -94,13 +102,21 @@ impl Checker {
             names: BTreeMap::new(),
             closed: BTreeMap::new(),
             has_forgiven: false,
-            retention,
+            retention: scenario.retention,
         }
     }
 
     fn step(&mut self) -> Step {
         self.now += 1;
         self.now
+    }
+
+    pub fn on_time(&mut self, wall_millis: u64) {
+        if std::mem::replace(&mut self.wall_millis, wall_millis) < wall_millis
+            && let Some(ttl) = self.retention.and_then(|retention| retention.ttl_seconds)
+        {
+            self.topics.iter_mut().for_each(|topic| topic.expire_before(wall_millis - ttl * 1000));
+        }
     }
 
     pub fn on_synced(&mut self, node: usize, bytes: Bytes) {
@@ -113,7 +129,7 @@ impl Checker {
         self.ledgers.note_append(now, broker, append);
         for entry in append.entries.iter().filter(|entry| entry.ledger != LedgerId::STATE) {
             let chain = (append.shard, entry.ledger);
-            let Some(index) = topic_of(&entry.payload.bytes) else {
+            let Some(Label { topic: index, .. }) = Label::of(&entry.payload.bytes) else {
                 violated!(RightAnswer, "{:?} is written, but no producer sent it", entry.payload)
             };
             if !self.topics[index].is_forgotten && self.topics[index].chain() != Some(chain) {
@@ -133,7 +149,7 @@ impl Checker {
         }
     }
 
-    /// A producer's sends below `sequence_id` have timed out, and it will not repeat them.
+    /// A producer will not repeat its sends below `sequence_id`, and has given up on no others.
     pub fn on_abandon(&mut self, topic: usize, producer: &str, sequence_id: u64) {
         self.topics[topic].senders.entry(producer.to_owned()).or_default().abandoned_below = sequence_id;
     }
@@ -156,9 +172,23 @@ impl Checker {
         self.topics[topic].times_forgotten
     }
 
-    /// A client has got a receipt. After an accepted loss, that is all that there is to go by.
-    pub fn on_receipt_heard(&mut self, topic: usize, id: MessageId, times_forgotten_when_sent: u32) {
+    /// A client has got a receipt, and takes it to mean that `body` is stored. After an accepted loss, that
+    /// is all that there is to go by.
+    pub fn on_receipt_heard(
+        &mut self,
+        topic: usize,
+        id: MessageId,
+        body: &Body,
+        times_forgotten_when_sent: u32,
+    ) {
         let topic = &mut self.topics[topic];
+        ensure!(
+            topic.is_forgotten || topic.log.iter().rev().any(|stored| stored.payload.bytes == body.bytes),
+            NeverLost,
+            "{}: a producer hears {id:?} for {:?}, which is not stored",
+            topic.name,
+            body.metadata()
+        );
         if self.has_forgiven && topic.times_forgotten == times_forgotten_when_sent {
             topic.last_since_loss = topic.last_since_loss.max(position_of(id.ledger, id.entry));
         }
@@ -167,7 +197,12 @@ impl Checker {
     /// The topic's last entry, unless it has none left.
     pub fn end_of(&self, topic: usize) -> Option<Position> {
         let topic = &self.topics[topic];
-        topic.log.last().filter(|last| !last.trimmed).map(|last| last.position).or(topic.last_since_loss)
+        topic
+            .log
+            .last()
+            .filter(|last| !last.trimmed && !last.expired)
+            .map(|last| last.position)
+            .or(topic.last_since_loss)
     }
 
     /// A message that some subscription has still to deliver, or to have acked.

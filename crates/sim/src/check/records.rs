@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ledger::meta::{Swap, Trim};
-use ledger::{ClosedGeneration, Key, Position, ShardId};
+use ledger::meta::{Retention, Swap, Trim};
+use ledger::{ClosedGeneration, Key, LedgerId, Position, ShardId};
 use store::Chore;
 
-use super::topic::Ordinal;
+use super::topic::{Ordinal, Topic};
 use super::{Checker, ensure, violated};
 use crate::host::Host;
 
@@ -58,11 +58,17 @@ impl Checker {
     pub(super) fn expire(&mut self, index: usize, ordinal: Ordinal) -> Result<(), String> {
         let topic = &mut self.topics[index];
         let generation = topic.log[ordinal].position.generation;
-        let retention = self.retention.ok_or("no retention policy lets it go")?;
+        let has_limit =
+            |policy: &Retention| policy.age_seconds.or(policy.bytes).or(policy.backlog_bytes).is_some();
+        let retention = self.retention.filter(has_limit).ok_or("no retention policy lets it go")?;
         if generation == self.ledgers.open_generation(topic.shard) {
             return Err("its generation is still open".into());
         }
         let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
+        let age_millis = self.wall_millis.saturating_sub(topic.log[end - 1].publish_time);
+        if self.has_true_clocks && retention.age_seconds.is_some_and(|limit| age_millis < limit * 1000) {
+            return Err(format!("it is only {age_millis} ms old"));
+        }
         let open = self.ledgers.open_generation(topic.shard);
         // An entry of the open generation may be confirmed although no client has heard of it.
         let unclosed = (0..)
@@ -88,6 +94,23 @@ impl Checker {
             stored.trimmed = true;
         }
         Ok(())
+    }
+
+    /// Once all is acked, an age limit must leave no message in any record. A wrong clock could delay that.
+    pub fn first_untrimmed(&self) -> Option<String> {
+        self.retention?.age_seconds.filter(|_| self.has_true_clocks)?;
+        let is_open = |topic: &&Topic| {
+            topic
+                .log
+                .last()
+                .is_some_and(|last| last.position.generation == self.ledgers.open_generation(topic.shard))
+        };
+        let has_messages = |(_, closed): &(_, &ClosedGeneration)| {
+            closed.ledgers.keys().any(|&ledger| ledger != LedgerId::STATE)
+        };
+        let closed = self.closed.iter().find(has_messages).map(|(key, _)| key.to_string());
+        let keeper = closed.or_else(|| Some(self.topics.iter().find(is_open)?.name.clone()))?;
+        Some(format!("{keeper} keeps messages that retention should have deleted"))
     }
 
     /// Repair has changed a record. It may change who holds a generation, but not what is in it.

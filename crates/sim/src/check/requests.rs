@@ -32,9 +32,19 @@ impl Checker {
                 }
             }
             Command::Ack(ack) => self.on_ack(socket, ack),
+            Command::CloseConsumer(close) => self.rivals.leave(socket, close.consumer_id),
+            Command::Redeliver(request) => {
+                let attachment =
+                    self.attachments.get_mut(&(socket, request.consumer_id)).expect("it has attached");
+                let topic = &self.topics[attachment.topic];
+                attachment.refused.extend(
+                    request.ids.iter().filter_map(|id| topic.find(position_of(id.ledger, id.entry)?)),
+                );
+            }
             Command::Seek(seek) => self.on_seek(socket, seek),
             // Clients do this only where the subscription will be made again from the earliest message.
             &Command::Unsubscribe(Unsubscribe { consumer_id, request_id, .. }) => {
+                self.rivals.leave(socket, consumer_id);
                 self.on_seek(
                     socket,
                     &Seek { consumer_id, request_id, message_id: None, publish_time: Some(0) },
@@ -84,13 +94,14 @@ impl Checker {
 
     fn on_send(&mut self, socket: Socket, send: &SendMessage, body: &Body) {
         let publisher = self.publishers.get_mut(&(socket, send.producer_id)).expect("it has attached");
-        publisher.unanswered.push_back((send.sequence_id, self.now));
+        publisher.unanswered.push_back((send.sequence_id, body.bytes.clone(), self.now));
         let sender = self.topics[publisher.topic].senders.get_mut(&publisher.name).expect("it has attached");
-        sender.sent.insert(send.sequence_id, body.clone());
+        sender.sent.insert((body.crc, body.bytes.clone()));
     }
 
     fn on_subscribe(&mut self, socket: Socket, subscribe: &Subscribe) {
         let (topic, consumer_id) = (self.topic_named(&subscribe.topic), subscribe.consumer_id);
+        self.rivals.leave(socket, consumer_id);
         if subscribe.durable() && !self.topics[topic].is_forgotten {
             let at_latest = subscribe.initial_position() == InitialPosition::Latest;
             self.subscriptions

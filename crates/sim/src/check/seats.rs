@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::log::Ticket;
-use ledger::protocol::{Appended, Fenced, Read, ReadId, ReadResult, Reply, Request};
+use ledger::protocol::{Appended, Fence, Fenced, Read, ReadId, ReadResult, Reply, Request};
 use ledger::{EntryId, GenerationId, LedgerId, Position, ShardId};
 
 use super::{Checker, ensure};
@@ -50,6 +50,16 @@ impl Word {
 }
 
 impl Checker {
+    pub fn on_fence(&mut self, fence: &Fence) {
+        let last = self.fences.entry((fence.shard, fence.generation)).or_insert(fence.epoch);
+        if fence.epoch > *last {
+            probe::reached("recovery: a second claimer recovers the same generation");
+        } else if fence.epoch < *last {
+            probe::reached("recovery: a superseded claimer goes on beside its rival");
+        }
+        *last = fence.epoch.max(*last);
+    }
+
     pub fn on_storage_reply(&mut self, word: &mut Word, socket: Socket, reply: &Reply) {
         match reply {
             Reply::Appended(replies) => replies.iter().for_each(|reply| word.on_appended(socket, reply)),

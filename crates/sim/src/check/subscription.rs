@@ -57,7 +57,9 @@ impl Subscription {
 
     /// The messages of an entry that the subscription still has to deliver.
     pub fn owed(&self, ordinal: Ordinal, stored: &Stored) -> Messages {
-        if self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created) {
+        let is_before_start =
+            self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created);
+        if is_before_start || stored.expired {
             return 0;
         }
         stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)

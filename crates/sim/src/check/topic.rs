@@ -3,13 +3,14 @@
 //! It only ever grows at its end, and every answer of every broker is compared with it. That one rule
 //! holds the promises of order, of real-time order, and of stable ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
-use pulsar_wire::{Body, MessageId, Metadata};
+use pulsar_wire::{MessageId, Metadata};
 
 use super::ledgers::{Chain, Ledgers};
-use super::{Step, ensure, violated};
+use super::{Label, Step, ensure, violated};
 
 /// An entry's index in the true log.
 pub type Ordinal = usize;
@@ -24,15 +25,21 @@ pub struct Stored {
     pub written_at: Step,
     pub logged_at: Step,
     pub trimmed: bool,
+    /// It has outlived the time to live, so it may count as acked.
+    pub expired: bool,
 }
 
-/// What one producer has sent, by the first sequence id of each entry, and how much of it is stored.
+/// What one producer has sent, and how much of it is stored.
 #[derive(Default)]
 pub struct Sender {
-    pub sent: BTreeMap<u64, Body>,
+    /// Each body, after its checksum.
+    pub sent: BTreeSet<(u32, Bytes)>,
     /// The sequence id after the last one stored.
     pub next: u64,
+    /// By the first sequence id of each entry that ends a message.
     pub stored: BTreeMap<u64, Ordinal>,
+    /// The sequence id of its latest entry, and the index of the chunk that would follow that.
+    next_chunk: Option<(u64, u32)>,
     /// The client has given up on the sends below this, so they may be missing.
     pub abandoned_below: u64,
 }
@@ -43,6 +50,10 @@ pub struct Topic {
     pub ledger: Option<LedgerId>,
     pub log: Vec<Stored>,
     pub senders: BTreeMap<String, Sender>,
+    /// Who was given each epoch of exclusive access, and the latest that a stored entry was labelled with.
+    pub epochs: BTreeMap<u64, u64>,
+    stored_epoch: u8,
+    expired_before: u64,
     /// It has been deleted, or an operator has accepted a loss.
     pub is_forgotten: bool,
     pub times_forgotten: u32,
@@ -72,6 +83,9 @@ impl Topic {
             ledger: None,
             log: Vec::new(),
             senders: BTreeMap::new(),
+            epochs: BTreeMap::new(),
+            stored_epoch: 0,
+            expired_before: 0,
             is_forgotten: false,
             times_forgotten: 0,
             former_ledgers: Vec::new(),
@@ -82,6 +96,11 @@ impl Topic {
 
     pub fn chain(&self) -> Option<Chain> {
         Some((self.shard, self.ledger?))
+    }
+
+    pub fn expire_before(&mut self, publish_time: u64) {
+        self.expired_before = publish_time;
+        self.log.iter_mut().for_each(|stored| stored.expired = stored.publish_time < publish_time);
     }
 
     pub fn find(&self, position: Position) -> Option<Ordinal> {
@@ -144,6 +163,7 @@ impl Topic {
             let written = ledgers.durable(chain, position);
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
             self.check_sequence(&metadata, &written.payload, position);
+            self.check_epoch(&written.payload, position);
             self.log.push(Stored {
                 position,
                 payload: written.payload.clone(),
@@ -154,6 +174,7 @@ impl Topic {
                 written_at: written.at,
                 logged_at: now,
                 trimmed: false,
+                expired: metadata.publish_time < self.expired_before,
             });
         }
     }
@@ -165,10 +186,7 @@ impl Topic {
             violated!(Order, "{topic}: {position:?} is from {producer}, who never attached to it")
         };
         ensure!(
-            sender
-                .sent
-                .get(&first)
-                .is_some_and(|body| body.bytes == payload.bytes && body.crc == payload.crc),
+            sender.sent.contains(&(payload.crc, payload.bytes.clone())),
             RightAnswer,
             "{topic}: {position:?} is not what {producer} sent as {first}"
         );
@@ -179,7 +197,35 @@ impl Topic {
             "{topic}: {position:?} stores {first} of {producer}, but {} is missing",
             sender.next
         );
-        sender.next = first + u64::from(metadata.message_count());
-        sender.stored.insert(first, self.log.len());
+        // A resend may store the chunks of an unfinished message again, but it may skip none.
+        let index = metadata.chunk.map_or(0, |chunk| chunk.index);
+        let before = sender.next_chunk.replace((first, index + 1));
+        let expected = before.filter(|&(sequence_id, _)| sequence_id == first).map_or(0, |(_, index)| index);
+        ensure!(
+            index <= expected,
+            Order,
+            "{topic}: {position:?} stores chunk {index} of {first} of {producer} before {expected}"
+        );
+        if index < expected {
+            probe::reached("client: a chunk of an unfinished message is stored again");
+        }
+        if metadata.chunk.is_none_or(|chunk| chunk.is_last()) {
+            sender.next = first + u64::from(metadata.message_count());
+            sender.stored.insert(first, self.log.len());
+        } else if before.is_none() {
+            sender.next = first;
+        }
+    }
+
+    /// Once an exclusive producer has written, none that had the topic before it ever does again.
+    fn check_epoch(&mut self, payload: &Payload, position: Position) {
+        let Label { epoch, .. } = Label::of(&payload.bytes).expect("the tap has read it before");
+        ensure!(
+            epoch == 0 || epoch >= self.stored_epoch,
+            RightAnswer,
+            "{}: {position:?} is from a fenced producer",
+            self.name
+        );
+        self.stored_epoch = self.stored_epoch.max(epoch);
     }
 }

@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 
 use ledger::Position;
 use pulsar_wire::{
-    Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, InitialPosition, Message, MessageId,
-    Redeliver, Seek, SubType, Subscribe, Unsubscribe,
+    Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, HashRange, InitialPosition, KeySharedMeta,
+    KeySharedMode, Message, MessageId, Redeliver, Seek, SubType, Subscribe, Unsubscribe,
 };
 
 use super::{Session, Wish};
@@ -22,6 +22,9 @@ pub struct ConsumerPlan {
     pub kind: SubType,
     pub starts_at: InitialPosition,
     pub queue_size: u32,
+    pub priority: i32,
+    /// The key slots that it asks for, if it does not leave them to the broker.
+    pub slots: Option<HashRange>,
     /// Seeking by time has one right answer only where publish times never fall.
     pub may_seek_by_time: bool,
     /// Where a subscription that is made again is just like one that has sought to the start.
@@ -40,6 +43,8 @@ pub struct Habits {
     pub redeliver: f64,
     pub last_message_id: f64,
     pub seek: f64,
+    /// It acks what it was given long ago, perhaps by another broker.
+    pub stale_ack: f64,
     pub restlessness: f64,
 }
 
@@ -78,6 +83,7 @@ impl Habits {
         redeliver: 0.0,
         last_message_id: 0.0,
         seek: 0.0,
+        stale_ack: 0.0,
         restlessness: 0.0,
     };
 }
@@ -133,6 +139,12 @@ impl Consumer {
             start_message_id: is_reader.then_some(self.start),
             initial_position: self.plan.starts_at.into(),
             consumer_epoch: Some(self.epoch),
+            priority_level: self.plan.priority,
+            key_shared: self.plan.slots.map(|slots| KeySharedMeta {
+                mode: KeySharedMode::Sticky.into(),
+                hash_ranges: vec![slots],
+                allow_out_of_order: false,
+            }),
             ..Default::default()
         };
         request.into()
@@ -196,6 +208,14 @@ impl Consumer {
         if session.dice.chance(habits.last_message_id) {
             let request_id = session.request_id();
             session.send(GetLastMessageId { consumer_id, request_id });
+        }
+        if let Some(old) = self
+            .bookmark
+            .filter(|_| self.plan.subscription.is_some() && session.dice.chance(habits.stale_ack))
+        {
+            probe::reached("client: acks an old delivery");
+            let (ids, request_id) = (vec![Held { unacked: 0, ..old }.ack_id()], Some(session.request_id()));
+            session.send(Ack { consumer_id, ids, request_id, ..Default::default() });
         }
         if let Some(bookmark) = self.bookmark.filter(|_| session.dice.chance(habits.seek)) {
             self.seek(session, bookmark);

@@ -10,7 +10,7 @@ use crate::host::{Address, Host};
 use crate::network::{Packet, Socket};
 
 /// A request id ends in the id of the handler that made it.
-const HANDLERS_MAX: u64 = 100;
+const HANDLERS_MAX: u64 = 1_000;
 
 struct Link {
     to: Address,

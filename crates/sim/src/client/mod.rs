@@ -144,6 +144,13 @@ impl Client {
         }
     }
 
+    pub fn is_attached_to(&self, env: &Env, broker: Host) -> bool {
+        let leads_there = |socket: Socket| env.network.address(socket.peer()).host == broker;
+        self.handlers
+            .iter()
+            .any(|handler| matches!(handler.phase, Phase::Attached { socket } if leads_there(socket)))
+    }
+
     /// What it is still waiting for.
     pub fn unfinished(&self, env: &Env) -> Option<String> {
         self.handlers.iter().find_map(|handler| {
@@ -210,6 +217,9 @@ impl Client {
             (Phase::Attaching { socket, request_id, .. }, command)
                 if links::request_of(&command) == Some(request_id) =>
             {
+                if matches!(&command, Command::ProducerSuccess(success) if !success.ready) {
+                    return probe::reached("client: a producer waits for exclusive access");
+                }
                 if let Command::Error(refusal) = &command {
                     if let Role::Producer(producer) = &mut self.handlers[index].role {
                         producer.on_refused(env, refusal);

@@ -1,14 +1,17 @@
 //! A producer. It keeps every send until its receipt, and repeats them all, with the same sequence
-//! ids, each time it attaches.
+//! ids, each time it attaches. Now and then its application starts again, and counts on from where the
+//! broker says that it stopped.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::Time;
-use pulsar_wire::{Body, Command, ErrorResponse, Frame, Metadata, SendMessage, ServerError};
+use pulsar_wire::{
+    AccessMode, Body, Chunk, Command, ErrorResponse, Frame, Metadata, SendMessage, ServerError,
+};
 
 use super::{Session, Wish};
-use crate::check::ensure;
+use crate::check::{Label, ensure, violated};
 use crate::clock::START;
 use crate::env::Env;
 
@@ -20,6 +23,7 @@ pub struct ProducerPlan {
     /// `None` leaves the choice to the broker.
     pub name: Option<String>,
     pub is_soon_forgotten: bool,
+    pub access: AccessMode,
     pub entries: u32,
     /// The chance of a burst at each tick, and its greatest size.
     pub eagerness: f64,
@@ -34,6 +38,10 @@ pub struct ProducerPlan {
     pub restlessness: f64,
     /// The chance that a message asks to be delivered later.
     pub delay: f64,
+    /// The chance that a message is sent in chunks.
+    pub chunking: f64,
+    /// The chance, at each tick, that its application starts again.
+    pub amnesia: f64,
 }
 
 struct Pending {
@@ -47,19 +55,41 @@ pub struct Producer {
     plan: ProducerPlan,
     name: Option<String>,
     attachments: u64,
+    /// It has not been told yet where to count from.
+    is_new: bool,
+    has_asked_for_exclusive: bool,
+    topic_epoch: Option<u64>,
     next_sequence_id: u64,
     pending: VecDeque<Pending>,
 }
 
 impl Producer {
     pub fn new(plan: ProducerPlan) -> Self {
-        Self { name: plan.name.clone(), plan, attachments: 0, next_sequence_id: 0, pending: VecDeque::new() }
+        Self {
+            name: plan.name.clone(),
+            plan,
+            attachments: 0,
+            is_new: true,
+            has_asked_for_exclusive: false,
+            topic_epoch: None,
+            next_sequence_id: 0,
+            pending: VecDeque::new(),
+        }
     }
 
+    /// It gives up exclusive access, so that the others can finish too.
     pub fn wind_down(&mut self) {
         let plan = &mut self.plan;
-        (plan.entries, plan.eagerness, plan.send_timeout, plan.damage, plan.restlessness) =
-            (1, 1.0, None, 0.0, 0.0);
+        (plan.entries, plan.eagerness, plan.send_timeout) = (1, 1.0, None);
+        (plan.damage, plan.restlessness, plan.amnesia) = (0.0, 0.0, 0.0);
+        if std::mem::replace(&mut plan.access, AccessMode::Shared) != AccessMode::Shared {
+            self.start_again();
+        }
+    }
+
+    fn start_again(&mut self) {
+        (self.name, self.is_new, self.topic_epoch) = (self.plan.name.clone(), true, None);
+        self.pending.clear();
     }
 
     pub fn unfinished(&self) -> Option<String> {
@@ -71,6 +101,7 @@ impl Producer {
 
     pub fn request(&mut self, producer_id: u64, request_id: u64, topic: String) -> Command {
         self.attachments += 1;
+        self.has_asked_for_exclusive = self.plan.access != AccessMode::Shared;
         let request = pulsar_wire::Producer {
             topic,
             producer_id,
@@ -78,33 +109,56 @@ impl Producer {
             producer_name: self.name.clone(),
             user_provided_name: Some(self.plan.name.is_some()),
             epoch: self.attachments - 1,
+            access_mode: self.plan.access.into(),
+            topic_epoch: self.topic_epoch,
             ..Default::default()
         };
         request.into()
     }
 
-    /// Once a generated name has been forgotten, the application makes a new producer.
+    /// Once a generated name has been forgotten, or exclusive access is lost, the application makes a new producer.
     pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
         if refusal.error() == ServerError::ProducerFenced {
             let may_be_forgotten = self.plan.name.is_none()
                 && (self.plan.is_soon_forgotten || env.checker.times_forgotten(self.plan.topic) > 0);
-            ensure!(may_be_forgotten, RightAnswer, "a producer is refused for good: {refusal:?}");
-            (self.name, self.next_sequence_id) = (None, 0);
-            self.pending.clear();
+            ensure!(
+                may_be_forgotten || self.has_asked_for_exclusive,
+                RightAnswer,
+                "a producer is refused for good: {refusal:?}"
+            );
+            if self.topic_epoch.is_some() {
+                probe::reached("client: an exclusive producer is fenced");
+            }
+            self.start_again();
         }
     }
 
     pub(super) fn on_attached(&mut self, session: &mut Session, answer: &Command) -> Wish {
-        if let Command::ProducerSuccess(success) = answer {
-            self.name.get_or_insert_with(|| success.producer_name.clone());
+        let Command::ProducerSuccess(success) = answer else {
+            violated!(RightAnswer, "a producer is let in with {answer:?}")
+        };
+        let name = self.name.get_or_insert_with(|| success.producer_name.clone());
+        self.topic_epoch = success.topic_epoch;
+        if std::mem::take(&mut self.is_new) {
+            self.next_sequence_id = (success.last_sequence_id + 1) as u64;
+            session.env.checker.on_abandon(self.plan.topic, name, self.next_sequence_id);
+            if self.next_sequence_id > 0 {
+                probe::reached("client: a new producer counts on from its namesake");
+            }
         }
         self.transmit(session, 0);
         Wish::Stay
     }
 
     pub(super) fn tick(&mut self, session: &mut Session) -> Wish {
+        let holds_too_much = self.topic_epoch.is_some() && self.plan.access == AccessMode::Shared;
+        if self.is_new || holds_too_much || session.dice.chance(self.plan.amnesia) {
+            self.start_again();
+            return Wish::Reattach;
+        }
         if session.dice.chance(self.plan.eagerness) {
-            let (first, room) = (self.pending.len(), self.plan.pending_max - self.pending.len());
+            let (first, room) =
+                (self.pending.len(), self.plan.pending_max.saturating_sub(self.pending.len()));
             let burst =
                 session.dice.scale(1..=self.plan.burst_max).min(room as u64).min(self.plan.entries.into());
             (0..burst).for_each(|_| self.compose(session));
@@ -124,7 +178,9 @@ impl Producer {
     }
 
     fn compose(&mut self, session: &mut Session) {
-        let batch_size = (self.plan.batch_max > 1).then(|| session.dice.within(1..=self.plan.batch_max));
+        let chunks = if session.dice.chance(self.plan.chunking) { session.dice.within(2..=4) } else { 1 };
+        let batch_size =
+            (self.plan.batch_max > 1 && chunks == 1).then(|| session.dice.within(1..=self.plan.batch_max));
         let sequence_id = self.next_sequence_id;
         self.next_sequence_id += u64::from(batch_size.unwrap_or(1));
         self.plan.entries -= 1;
@@ -144,22 +200,28 @@ impl Producer {
             partition_key: Some(&key),
             ..Default::default()
         };
-        let length = session.dice.scale(1..=self.plan.payload_bytes_max) as usize;
+
         let send = SendMessage {
             producer_id: session.id,
             sequence_id,
             highest_sequence_id,
             num_messages: batch_size.map(|size| size as i32),
+            is_chunk: chunks > 1,
             ..Default::default()
         };
-        let body =
-            Body::compose(&metadata, &[vec![self.plan.topic as u8], session.dice.bytes(length)].concat());
-        self.pending.push_back(Pending {
-            send,
-            body,
-            since: session.env.now(),
-            times_forgotten: session.env.checker.times_forgotten(self.plan.topic),
-        });
+        let uuid =
+            if chunks > 1 { format!("{}-{sequence_id}", metadata.producer_name) } else { String::new() };
+        for index in 0..chunks {
+            let chunk = (chunks > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count: chunks });
+            let length = session.dice.scale(1..=self.plan.payload_bytes_max) as usize;
+            let payload = Label::new(self.plan.topic, self.topic_epoch).before(&session.dice.bytes(length));
+            self.pending.push_back(Pending {
+                send,
+                body: Body::compose(&Metadata { chunk, ..metadata }, &payload),
+                since: session.env.now(),
+                times_forgotten: session.env.checker.times_forgotten(self.plan.topic),
+            });
+        }
     }
 
     fn transmit(&self, session: &mut Session, first: usize) {
@@ -188,6 +250,7 @@ impl Producer {
                 session.env.checker.on_receipt_heard(
                     self.plan.topic,
                     receipt.message_id,
+                    &sent.body,
                     sent.times_forgotten,
                 );
             }

@@ -6,6 +6,7 @@
 
 mod admin;
 mod bad_disk;
+mod drain;
 mod plot;
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
 
 use crate::dice::Dice;
 
-use crate::env::{Event, Moment};
+use crate::env::{Ambush, Event, Moment};
 use crate::host::Host;
 use crate::network::{Cut, Packet};
 use crate::trace::note;
@@ -55,6 +56,8 @@ pub enum Fault {
     CutLink,
     /// A broker keeps its clients, but hears nothing more of the metadata.
     CutMetadata,
+    /// A broker keeps its clients, and nothing else.
+    MaroonBroker,
     Split,
     ResetConnection,
     MetadataOutage,
@@ -66,6 +69,7 @@ pub enum Fault {
     SpoilDisksInTurn,
     StrandOwner,
     MisleadRecovery,
+    RivalRecoveries,
 }
 
 /// A fault hits the broker or the storage node, whichever suits it.
@@ -81,6 +85,8 @@ pub enum Act {
     /// The nemesis's regular turn or, with a victim, an ambush that has been sprung.
     Strike(Option<Host>),
     Inflict(Fault, Aim),
+    /// A broker in the middle of a takeover is held up, and another takes the shard.
+    Overtake(Host),
     Resume(Host),
     Mend(Cut),
     MetadataReturns,
@@ -98,6 +104,8 @@ pub struct Nemesis {
     pub lost: Option<usize>,
     /// It is also dead.
     pub lost_is_dead: bool,
+    /// The storage node that is to be drained to the end.
+    pub drained: Option<usize>,
     /// The bad disk has silent damage, done during this incarnation or after it.
     pub damaged: Option<Incarnation>,
     /// Each shard's open generation when the disk went bad.
@@ -132,6 +140,7 @@ impl Nemesis {
             bad_disk: None,
             lost: None,
             lost_is_dead: false,
+            drained: None,
             damaged: None,
             open_when_spoiled: Vec::new(),
             spoiled: Vec::new(),
@@ -156,7 +165,8 @@ impl World {
             let dice = &mut self.nemesis.dice;
             if dice.chance(0.5) {
                 let delay = if dice.chance(0.5) { Duration::ZERO } else { dice.micros(10..=30_000) };
-                self.env.ambush = dice.pick_from(Moment::iter()).map(|moment| (moment, delay));
+                let act = |victim| Act::Strike(Some(victim));
+                self.env.ambush = dice.pick_from(Moment::iter()).map(|moment| Ambush { moment, delay, act });
                 return;
             }
         }
@@ -206,10 +216,7 @@ impl World {
             Fault::KillStorage => self.crash(on_node, false),
             Fault::PowerOffStorage => self.crash(on_node, true),
             Fault::PauseStorage => self.pause(on_node),
-            Fault::DrainStorage => {
-                self.apply(Act::SetState(node, StorageState::Draining));
-                self.later(Act::SetState(node, StorageState::Active));
-            }
+            Fault::DrainStorage => self.drain(node),
             Fault::FailDisk => {
                 self.storage[node].disk.platter().set_fuse(Some(self.nemesis.dice.within(1..=12)))
             }
@@ -233,6 +240,7 @@ impl World {
                 self.cut(vec![on_broker], vec![on_node], both_ways);
             }
             Fault::CutMetadata => self.cut(vec![on_broker], vec![Host::Metadata], true),
+            Fault::MaroonBroker => self.cut(vec![on_broker], self.behind_brokers(), true),
             Fault::Split => {
                 let (left, right) = self.hosts().into_iter().partition(|_| self.nemesis.dice.chance(0.5));
                 self.cut(left, right, true);
@@ -254,6 +262,7 @@ impl World {
             Fault::Meddle => self.meddle(broker)?,
             Fault::DeleteTopic => self.delete_topic(broker)?,
             Fault::StrandOwner => self.strand_owner()?,
+            Fault::RivalRecoveries => self.stage_rivalry()?,
             Fault::MisleadRecovery => self.mislead_recovery()?,
             Fault::JumpClock => match on_either {
                 Host::Broker(_) => self.brokers[broker].clock.jump(&mut self.nemesis.dice),
@@ -264,7 +273,9 @@ impl World {
     }
 
     pub fn apply(&mut self, act: Act) {
-        if matches!(act, Act::Strike(_) | Act::Inflict(..)) && self.env.now() >= self.nemesis.calm_at {
+        if matches!(act, Act::Strike(_) | Act::Inflict(..) | Act::Overtake(_))
+            && self.env.now() >= self.nemesis.calm_at
+        {
             return;
         }
         note!(self.env, "ACT {act:?}");
@@ -275,6 +286,7 @@ impl World {
                     probe::reached(fault.into());
                 }
             }
+            Act::Overtake(claimer) => self.overtake(claimer),
             Act::Resume(host) => self.resume(host),
             Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),
@@ -282,6 +294,7 @@ impl World {
             Act::MakeRoom(node) => self.storage[node].disk.platter().make_room(),
             // Its disk has been replaced meanwhile.
             Act::SetState(node, StorageState::Lost) if self.nemesis.lost != Some(node) => {}
+            Act::SetState(node, StorageState::Active) if self.nemesis.drained == Some(node) => {}
             Act::SetState(node, state) => {
                 self.metadata.store.set_storage_state(&Host::Storage(node).name(), state);
                 self.metadata.notify(&mut self.env);
@@ -295,6 +308,7 @@ impl World {
         self.metadata.flakiness = 0.0;
         self.env.network.heal(&mut self.env.agenda);
         self.apply(Act::MetadataReturns);
+        self.cancel_hopeless_drain();
         for node in 0..self.storage.len() {
             let state =
                 if self.nemesis.lost == Some(node) { StorageState::Lost } else { StorageState::Active };
@@ -353,6 +367,10 @@ impl World {
             self.env.network.cut(cut.clone());
             self.env.agenda.after(duration, Event::Act(Act::Mend(cut)));
         }
+    }
+
+    pub fn behind_brokers(&self) -> Vec<Host> {
+        (0..self.storage.len()).map(Host::Storage).chain([Host::Metadata]).collect()
     }
 
     fn all_but(&self, host: Host) -> Vec<Host> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledger::ShardId;
 
 use super::{Act, Aim, Fault};
-use crate::env::Event;
+use crate::env::{Ambush, Event, Moment};
 use crate::host::Host;
 use crate::world::World;
 
@@ -68,6 +68,32 @@ impl World {
         }
         self.nemesis.rage_until(self.env.now() + delay + Duration::from_secs(1));
         Some(())
+    }
+
+    /// The owner's last entries reach one seat only. A successor begins to recover them, and is overtaken.
+    pub(super) fn stage_rivalry(&mut self) -> Option<()> {
+        let Cast { owner, seats } = self.cast().filter(|_| self.brokers.len() > 1)?;
+        let dice = &mut self.nemesis.dice;
+        let (apart, moment) = (dice.millis(300..=1_500), dice.pick(&[Moment::FenceSent, Moment::CopySent]));
+        self.env.ambush = Some(Ambush { moment, delay: dice.micros(1..=10_000), act: Act::Overtake });
+        self.cut_for(
+            apart,
+            vec![Host::Broker(owner)],
+            seats.into_iter().skip(1).map(Host::Storage).collect(),
+            true,
+        );
+        self.plan_moves(Some(owner));
+        self.nemesis.rage_until(self.env.now() + apart + Duration::from_secs(1));
+        Some(())
+    }
+
+    pub(super) fn overtake(&mut self, claimer: Host) {
+        if self.nemesis.dice.chance(0.5) {
+            self.pause(claimer);
+        } else {
+            self.cut(vec![claimer], vec![Host::Metadata], true);
+        }
+        self.plan_moves(Some(claimer.number()));
     }
 
     fn cast(&mut self) -> Option<Cast> {

@@ -1,0 +1,84 @@
+//! What two consumers must not have at once: an Exclusive subscription, or unacked messages of one key.
+//!
+//! It is judged within one broker, since a deposed one has not told its consumers yet.
+
+use std::collections::BTreeMap;
+
+use ledger::Incarnation;
+use pulsar_wire::SubType;
+
+use super::answers::Line;
+use super::attachment::Attachment;
+use super::topic::Ordinal;
+use super::{Checker, violated};
+use crate::network::Socket;
+
+#[derive(Default)]
+pub struct Rivals {
+    /// The consumers that have been let in, and have neither left nor been sent away.
+    attached: BTreeMap<(Socket, u64), Incarnation>,
+    /// A lane closes a connection a moment after it has dropped its consumers. So a clash is excused if the
+    /// rival's connection is closed by the end of the flush.
+    clashes: Vec<(Socket, String)>,
+}
+
+impl Rivals {
+    pub fn leave(&mut self, socket: Socket, consumer_id: u64) {
+        self.attached.remove(&(socket, consumer_id));
+    }
+}
+
+impl Checker {
+    pub fn on_closed(&mut self, socket: Socket) {
+        self.rivals.attached.retain(|(other, _), _| *other != socket);
+        self.rivals.clashes.retain(|(other, _)| *other != socket);
+    }
+
+    pub fn on_flushed(&self) {
+        if let Some((_, clash)) = self.rivals.clashes.first() {
+            violated!(RightAnswer, "{clash}");
+        }
+    }
+
+    pub(super) fn check_exclusive(&mut self, line: Line, consumer_id: u64) {
+        let kind = self.attachments[&(line.socket, consumer_id)].kind;
+        self.note_clash(line, consumer_id, "is let in beside", |_, rival| {
+            kind == SubType::Exclusive || kind != rival.kind
+        });
+        self.rivals.attached.insert((line.socket, consumer_id), line.broker);
+    }
+
+    pub(super) fn check_key_is_free(&mut self, line: Line, consumer_id: u64, ordinal: Ordinal) {
+        self.note_clash(line, consumer_id, "gets a key that is still held by", |checker, rival| {
+            let log = &checker.topics[rival.topic].log;
+            let subscription =
+                rival.subscription.clone().map(|name| &checker.subscriptions[&(rival.topic, name)]);
+            rival.lent().any(|held| {
+                log[held].key == log[ordinal].key && rival.is_owed(subscription, held, &log[held])
+            })
+        });
+    }
+
+    fn note_clash(
+        &mut self,
+        line: Line,
+        consumer_id: u64,
+        what: &str,
+        clashes: impl Fn(&Self, &Attachment) -> bool,
+    ) {
+        let me = (line.socket, consumer_id);
+        let Attachment { topic, subscription: name @ Some(_), .. } = &self.attachments[&me] else { return };
+        let mut neighbours =
+            self.rivals.attached.iter().filter(|&(other, broker)| *other != me && *broker == line.broker);
+        let is_rival =
+            |rival: &Attachment| (&rival.topic, &rival.subscription) == (topic, name) && clashes(self, rival);
+        if let Some((&(socket, rival), _)) = neighbours.find(|(other, _)| is_rival(&self.attachments[other]))
+        {
+            let clash = format!(
+                "{}: consumer {consumer_id} of {name:?} {what} consumer {rival}",
+                self.topics[*topic].name
+            );
+            self.rivals.clashes.push((socket, clash));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Draining a storage node while the faults go on. Half of the drains are cancelled; the others must end.
+
+use ledger::StorageState;
+use ledger::reconcile::{Answer, Census, Question};
+
+use super::Act;
+use crate::host::Host;
+use crate::world::World;
+
+impl World {
+    pub(super) fn drain(&mut self, node: usize) {
+        self.apply(Act::SetState(node, StorageState::Draining));
+        if self.nemesis.drained.is_none() && self.nemesis.dice.chance(0.5) {
+            self.nemesis.drained = Some(node);
+        } else {
+            self.later(Act::SetState(node, StorageState::Active));
+        }
+    }
+
+    /// The command refuses a drain that leaves fewer nodes than a generation has seats.
+    pub(super) fn cancel_hopeless_drain(&mut self) {
+        let (lost, seats) = (self.nemesis.lost, self.scenario.settings.replication.seats());
+        let others = self.storage.len() - 1 - usize::from(lost.is_some());
+        self.nemesis.drained.take_if(|node| others < seats || lost == Some(*node));
+    }
+
+    pub fn undrained(&mut self) -> Option<String> {
+        let node = self.nemesis.drained?;
+        let name = Host::Storage(node).name();
+        // A node that has come back on a new disk is in service again.
+        if self.metadata.storage(&name).is_none_or(|record| record.state != StorageState::Draining) {
+            self.apply(Act::SetState(node, StorageState::Draining));
+        }
+        let census = self.metadata.store.answer(&name, &Question::Census);
+        if census != Answer::Census(Census::default()) {
+            return Some(format!("{name} is still named: {census:?}"));
+        }
+        probe::reached("repair: a node is drained to the end");
+        None
+    }
+}
