@@ -85,6 +85,7 @@ impl Workload {
 
     fn client(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
         let temper = Temper {
+            is_java: self.dice.chance(0.5),
             tick_millis: (scenario.duration.as_millis() as u64 / TICKS).clamp(10, 100),
             keep_alive: self.dice.millis(500..=10_000),
             operation_timeout: self.dice.millis(1_000..=20_000),
@@ -124,6 +125,7 @@ impl Workload {
             send_timeout: dice.chance(0.15).then(|| dice.millis(100..=3_000)),
             damage: dice.rate(0.05),
             delay: if scenario.has_true_clocks() { dice.rate(0.5) } else { 0.0 },
+            disorder: dice.pick(&[0.0, 0.1, 0.4]),
             chunking: dice.rate(0.5),
             amnesia: dice.rate(0.1),
             restlessness: dice.rate(0.05),

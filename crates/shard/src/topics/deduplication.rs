@@ -1,9 +1,11 @@
 //! Which of a producer's messages a topic already holds.
 //!
-//! One number for each producer is enough only because what is stored is a gap-free prefix of what
+//! A few numbers for each producer are enough only because what is stored is a gap-free prefix of what
 //! it sent; `publish.rs` sees to that. Each producer has two marks. Sends are judged by the
 //! *accepted* one, which includes appends in flight. Only the *stored* one, of confirmed entries, is
 //! ever written down or reported, since a takeover may drop what was merely accepted.
+
+use std::ops::Range;
 
 use ledger::Time;
 use pulsar_wire::{Body, Metadata};
@@ -36,23 +38,46 @@ impl Stamp {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a mark can say of a send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    New,
+    Duplicate,
+    /// A higher number is stored. This one may be stored too, or may have been overtaken.
+    Doubtful,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// The lowest sequence number that is new.
+    /// The lowest sequence number that is new, if the producer's numbers rise.
     next: u64,
     /// The sequence number that the producer began with, and the checksum of that payload.
     origin: Option<(u64, u32)>,
+    /// No number from here on has ever been stored.
+    top: u64,
+    /// The numbers of the last entries, as far back as they were consecutive.
+    run: Range<u64>,
 }
 
 impl Mark {
     /// As clients count: -1 for none.
-    pub fn last_sequence(&self) -> i64 {
-        self.next.cast_signed().wrapping_sub(1)
+    pub fn last_sequence(&self, counts_in_order: bool) -> i64 {
+        (if counts_in_order { self.next } else { self.top }).cast_signed().wrapping_sub(1)
     }
 
-    /// Whether all of the entry is old. A batch with anything new in it is stored whole.
-    pub fn covers(&self, stamp: Stamp) -> bool {
-        stamp.highest < self.next
+    /// A batch is judged by its highest number, so one with anything new in it is stored whole.
+    pub fn judge(&self, Stamp { highest, .. }: Stamp, counts_in_order: bool) -> Verdict {
+        match counts_in_order {
+            true if highest < self.next => Verdict::Duplicate,
+            false if self.run.contains(&highest) => Verdict::Duplicate,
+            false if highest < self.top => Verdict::Doubtful,
+            _ => Verdict::New,
+        }
+    }
+
+    /// Whether nothing was stored after this.
+    pub fn ends_with(&self, stamp: Stamp) -> bool {
+        stamp.highest.saturating_add(1) == self.run.end
     }
 
     /// Whether the producer has begun counting again with new messages. A resend of its first
@@ -67,10 +92,15 @@ impl Mark {
     /// Moves the mark over an entry that is stored.
     pub fn advance(&mut self, stamp: Stamp, body: &Body) {
         if stamp.opens && self.origin.is_none_or(|(sequence, _)| stamp.sequence <= sequence) {
-            *self = Self { next: stamp.sequence, origin: Some((stamp.sequence, payload_checksum(body))) };
+            (self.next, self.origin) = (stamp.sequence, Some((stamp.sequence, payload_checksum(body))));
+            if self.run.contains(&stamp.sequence) {
+                self.run = Range::default();
+            }
         }
         if stamp.closes {
             self.next = stamp.highest.saturating_add(1);
+            self.top = self.top.max(self.next);
+            self.run = if stamp.highest == self.run.end { self.run.start } else { stamp.highest }..self.next;
         }
     }
 }
@@ -164,7 +194,7 @@ impl Names {
             if probe::planted(probe::Bug::ForgetDeduplication) {
                 name.stored = Mark::default();
             }
-            name.accepted = name.stored;
+            name.accepted = name.stored.clone();
         }
     }
 
@@ -174,7 +204,7 @@ impl Names {
         while let Some(id) = self.changed.pop() {
             marks.extend(self.get_mut(id).map(|name| {
                 name.changed = false;
-                (id, name.stored)
+                (id, name.stored.clone())
             }));
         }
         marks

@@ -11,6 +11,9 @@ const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dialect {
+    /// Its sequence numbers rise on the wire.
+    Java,
+    /// Go, C++ and the clients built on that. A send may overtake one with a lower number.
     Official,
     /// A recent pulsar-rs. It obeys `CloseProducer` and then resends, but counts from zero at every start.
     Resending,
@@ -23,7 +26,7 @@ impl Dialect {
         let pulsar_rs = connect.client_version.strip_prefix("pulsar-rs-v").unwrap_or_default();
         let release = pulsar_rs.split('.').map_while(|number| number.parse::<u32>().ok());
         if connect.protocol_version > PLAIN_PROTOCOL && pulsar_rs.is_empty() {
-            Self::Official
+            if connect.client_version.starts_with("Pulsar-Java-") { Self::Java } else { Self::Official }
         } else if release.ge(FIRST_RESENDING_PULSAR_RS) {
             Self::Resending
         } else {
@@ -33,7 +36,7 @@ impl Dialect {
 
     /// A name that the broker made up ends with its producer, so under it no count ever starts again.
     pub fn can_be_deduplicated(self, name_is_generated: bool) -> bool {
-        self == Self::Official || (self == Self::Resending && name_is_generated)
+        matches!(self, Self::Java | Self::Official) || (self == Self::Resending && name_is_generated)
     }
 }
 
@@ -44,7 +47,8 @@ mod tests {
     #[test]
     fn pulsar_rs_is_known_by_its_release() {
         for (version, protocol_version, dialect) in [
-            ("Pulsar-Java-v4.2.4", 21, Dialect::Official),
+            ("Pulsar-Java-v4.2.4", 21, Dialect::Java),
+            ("Pulsar-CPP-v3.7.2", 20, Dialect::Official),
             ("2.0.1-incubating", 12, Dialect::Plain),
             ("pulsar-rs-v6.9.0", 12, Dialect::Plain),
             ("pulsar-rs-v6.9.1", 12, Dialect::Resending),

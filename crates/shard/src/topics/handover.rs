@@ -23,6 +23,7 @@ impl Topics {
             give_up(step, next_url, clients, shared);
         }
         for (route, producer) in &self.producers {
+            self.doubts.take(*route, shared);
             let attachment = Attachment::Producer(route.id);
             if producer.welcomed {
                 dismiss(route.client, attachment, next_url, clients, shared);

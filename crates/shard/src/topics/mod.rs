@@ -13,6 +13,7 @@ mod chain;
 mod consumers;
 mod deduplication;
 mod dialect;
+mod doubts;
 mod handover;
 mod housekeeping;
 mod latencies;
@@ -86,6 +87,7 @@ pub struct Topics {
     consumers: BTreeMap<Route, SubscriptionKey>,
     /// Attaches that wait for a rival to answer or to leave.
     held: Vec<Held>,
+    doubts: doubts::Doubts,
     writer: Writer,
     turns: Turns,
     reads: Reads,

@@ -7,6 +7,7 @@ use pulsar_wire::{AccessMode, Command, ProducerSuccess, ServerError};
 use smol_str::{SmolStr, format_smolstr};
 
 use super::deduplication::NameId;
+use super::dialect::Dialect;
 use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::state::Record;
 use super::turns::Step;
@@ -27,6 +28,9 @@ pub struct Producer {
     pub has_sent: bool,
     /// False if its namespace says so, or if its client may start counting again under this name.
     pub deduplicated: bool,
+    pub counts_in_order: bool,
+    /// Whether its sends may still be repeats of stored ones.
+    pub is_resending: bool,
     serial: Serial,
     reconnections: u64,
 }
@@ -75,8 +79,17 @@ impl Topics {
         });
         names.get_mut(name).expect("just found or added").holder = Some(route);
         let reconnections = request.epoch;
-        let producer =
-            Producer { ledger, name, welcomed: false, has_sent: false, deduplicated, serial, reconnections };
+        let producer = Producer {
+            ledger,
+            name,
+            welcomed: false,
+            has_sent: false,
+            deduplicated,
+            counts_in_order: cx.shared.dialect(client) == Dialect::Java,
+            is_resending: true,
+            serial,
+            reconnections,
+        };
         self.producers.insert(route, producer);
         cx.shared.stats.producers += 1;
 
@@ -197,7 +210,7 @@ impl Topics {
         let success = ProducerSuccess {
             request_id,
             producer_name: name.text.to_string(),
-            last_sequence_id: name.stored.last_sequence(),
+            last_sequence_id: name.stored.last_sequence(producer.counts_in_order),
             schema_version,
             topic_epoch: topic.exclusive_epoch.filter(|_| topic.exclusive_holder == Some(route)),
             ready: true,
@@ -208,6 +221,7 @@ impl Topics {
     /// Returns whether it had been welcomed.
     pub(super) fn remove_producer(&mut self, route: Route, cx: &mut Context<impl Log, impl Clients>) -> bool {
         let Some(producer) = self.producers.remove(&route) else { return false };
+        self.doubts.take(route, cx.shared);
         let topic = &mut self.table[producer.ledger];
         let name = topic.names.get_mut(producer.name).expect("a held name is not forgotten");
         (name.holder, name.seen) = (None, cx.now.time);

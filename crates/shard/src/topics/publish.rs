@@ -10,7 +10,7 @@ use probe::Bug;
 use pulsar_wire::{Body, Message, MessageId, SendError, SendMessage, SendReceipt, ServerError};
 
 use super::chain::message_id;
-use super::deduplication::{NameId, Stamp};
+use super::deduplication::{NameId, Stamp, Verdict};
 use super::turns::Step;
 use super::window::{Stored, Summary, body_of};
 use super::{Attachment, Context, Route, Topics};
@@ -42,7 +42,10 @@ impl Topics {
         }
         let (stamp, summary) = match inspect(&send, &body) {
             Ok(inspected) => inspected,
-            Err(message) => return self.fail_send(route, send, ServerError::NotAllowed, message, cx),
+            Err(message) => {
+                self.end_resends(route, cx);
+                return self.fail_send(route, send, ServerError::NotAllowed, message, cx);
+            }
         };
         let (client, ledger, name) = (route.client, producer.ledger, producer.name);
         let receipt = SendReceipt {
@@ -51,21 +54,46 @@ impl Topics {
             message_id: MessageId::NONE,
             highest_sequence_id: send.highest_sequence_id,
         };
-        let mark =
-            &mut self.table[ledger].names.get_mut(name).expect("a held name is not forgotten").accepted;
+        let mark = &self.table[ledger].names.get(name).expect("a held name is not forgotten").accepted;
         let is_first = !std::mem::replace(&mut producer.has_sent, true);
-        if producer.deduplicated && mark.covers(stamp) && !(is_first && mark.is_restart(stamp, &body)) {
-            probe::reached("publish: a duplicate");
-            cx.shared.stats.duplicates += 1;
-            // The original may not be confirmed yet, but it is ahead of this barrier.
-            return self.turns.after_barrier(cx.log, Step::Reply(client, receipt.into()));
+        let verdict = match mark.judge(stamp, producer.counts_in_order) {
+            Verdict::New => Verdict::New,
+            _ if !producer.deduplicated || (is_first && mark.is_restart(stamp, &body)) => Verdict::New,
+            Verdict::Doubtful if !producer.is_resending => Verdict::New,
+            verdict => verdict,
+        };
+        let publish = Publish { client, receipt, ledger, name, stamp, summary, arrived: cx.now.time };
+        match verdict {
+            Verdict::Doubtful => self.hold_doubtful(route, publish, body, cx),
+            Verdict::Duplicate => {
+                producer.is_resending &= !mark.ends_with(stamp);
+                let earlier = self.doubts.take(route, cx.shared).into_iter().map(|(earlier, _)| earlier);
+                earlier.chain([publish]).for_each(|publish| self.answer_duplicate(&publish, cx));
+            }
+            Verdict::New => {
+                if producer.is_resending {
+                    self.end_resends(route, cx);
+                }
+                self.append(publish, body, cx);
+            }
         }
-        mark.advance(stamp, &body);
+    }
+
+    fn answer_duplicate(&mut self, publish: &Publish, cx: &mut Context<impl Log, impl Clients>) {
+        probe::reached("publish: a duplicate");
+        cx.shared.stats.duplicates += 1;
+        // The original may not be confirmed yet, but it is ahead of this barrier.
+        self.turns.after_barrier(cx.log, Step::Reply(publish.client, publish.receipt.into()));
+    }
+
+    pub(super) fn append(&mut self, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Clients>) {
+        let Publish { ledger, name, stamp, .. } = publish;
+        let name = self.table[ledger].names.get_mut(name).expect("a held name is not forgotten");
+        name.accepted.advance(stamp, &body);
         if probe::planted(Bug::DeliverBeforeConfirmed) {
             self.deliver_early(ledger, &body, cx);
         }
         let ticket = cx.log.append(ledger, Payload { crc: body.crc, bytes: body.bytes });
-        let publish = Publish { client, receipt, ledger, name, stamp, summary, arrived: cx.now.time };
         self.turns.take(ticket, Step::Publish(publish));
     }
 
@@ -116,6 +144,10 @@ impl Topics {
         cx: &mut Context<impl Log, impl Clients>,
     ) {
         probe::reached("publish: a damaged send");
+        if self.doubts.has(route) {
+            // The client would blame its oldest send, which has no answer yet.
+            return self.evict(route.client, Attachment::Producer(route.id), cx);
+        }
         self.fail_send(
             route,
             send,

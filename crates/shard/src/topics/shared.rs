@@ -124,10 +124,12 @@ pub struct Shared {
     pub(super) shards: u32,
     pub(super) stats: TopicStats,
     pub(super) backlog_pace: BacklogPace,
+    /// What the doubtful sends of all shards hold.
+    pub(super) doubtful_bytes: usize,
     pub(super) retention: BTreeMap<SmolStr, Retention>,
     /// When each connection was sent a ping that it has not answered yet.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
-    /// Of the clients that are not official.
+    /// Of the clients other than Java's.
     dialects: BTreeMap<ClientId, Dialect>,
     /// The namespaces that have turned deduplication off.
     undeduplicated: BTreeSet<SmolStr>,
@@ -145,6 +147,7 @@ impl Shared {
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),
+            doubtful_bytes: 0,
             retention: BTreeMap::new(),
             unanswered_pings: BTreeMap::new(),
             dialects: BTreeMap::new(),
@@ -179,7 +182,7 @@ impl Shared {
 
     pub fn client_connected(&mut self, client: ClientId, connect: &Connect) {
         let dialect = Dialect::of(connect);
-        if dialect != Dialect::Official {
+        if dialect != Dialect::Java {
             self.dialects.insert(client, dialect);
         }
     }
@@ -195,6 +198,6 @@ impl Shared {
     }
 
     pub(super) fn dialect(&self, client: ClientId) -> Dialect {
-        self.dialects.get(&client).copied().unwrap_or(Dialect::Official)
+        self.dialects.get(&client).copied().unwrap_or(Dialect::Java)
     }
 }

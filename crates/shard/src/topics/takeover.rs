@@ -44,6 +44,7 @@ impl Topics {
             producers: BTreeMap::new(),
             consumers: BTreeMap::new(),
             held: Vec::new(),
+            doubts: Default::default(),
             writer: Writer::default(),
             turns: Turns::default(),
             reads,

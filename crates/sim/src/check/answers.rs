@@ -4,7 +4,7 @@ use ledger::Incarnation;
 use pulsar_wire::{Body, Command, Message, MessageId, ProducerSuccess, SendReceipt, SubType};
 
 use super::attachment::unacked_in;
-use super::{Asked, Checker, Step, ensure, violated};
+use super::{Asked, Checker, Label, Publisher, Step, ensure, violated};
 use crate::network::Socket;
 
 /// Who speaks, and to whom.
@@ -77,9 +77,7 @@ impl Checker {
         }
         let length = topic.length_at(asked_at);
         let sender = topic.senders.entry(name.clone()).or_default();
-        let known = sender.stored.iter().rev().find(|&(_, &ordinal)| ordinal < length);
-        let last_known =
-            known.map_or(-1, |(first, &ordinal)| (first + u64::from(topic.log[ordinal].messages)) as i64 - 1);
+        let last_known = sender.highest_before(length).map_or(-1, u64::cast_signed);
         ensure!(
             success.last_sequence_id >= last_known,
             StoredOnce,
@@ -88,10 +86,10 @@ impl Checker {
             success.last_sequence_id
         );
         if let Ok(last) = u64::try_from(success.last_sequence_id) {
-            topic.expose_sequence(self.now, &mut self.ledgers, name, last);
+            topic.expose_until(self.now, &mut self.ledgers, name, |sender| last < sender.used_below);
         }
         let publisher = self.publishers.entry((line.socket, producer_id)).or_default();
-        (publisher.topic, publisher.name) = (index, name.clone());
+        *publisher = Publisher { topic: index, name: name.clone(), ..Publisher::default() };
     }
 
     fn on_send_receipt(&mut self, line: Line, receipt: &SendReceipt) {
@@ -113,13 +111,14 @@ impl Checker {
                 topic.name
             )
         };
-        let (.., sent_at) = publisher.unanswered.remove(place).expect("it was just found");
+        let (_, body, sent_at) = publisher.unanswered.remove(place).expect("it was just found");
         if ordinal.is_none() {
             probe::reached("client: a resend is answered as a duplicate");
-            topic.expose_sequence(self.now, &mut self.ledgers, name, sequence_id);
+            let Label { serial, .. } = Label::of(&body).expect("every send has a label");
+            topic.expose_until(self.now, &mut self.ledgers, name, |sender| serial < sender.next());
             let sender = &topic.senders[name];
             ensure!(
-                sender.stored.contains_key(&sequence_id) || sequence_id < sender.abandoned_below,
+                sender.has_stored(serial) || serial < sender.abandoned_below,
                 NeverLost,
                 "{}: {sequence_id} of {name} is called a duplicate, but was never stored",
                 topic.name

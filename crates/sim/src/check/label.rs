@@ -3,23 +3,29 @@
 use bytes::Bytes;
 use pulsar_wire::Body;
 
+/// A message's place in the order in which its producer sends. Sequence ids need not follow that order.
+pub type Serial = u16;
+
 pub struct Label {
     pub topic: usize,
+    pub serial: Serial,
     /// The epoch of its producer's exclusive access, from 1. Zero if it had none.
     pub epoch: u8,
 }
 
 impl Label {
-    pub fn new(topic: usize, epoch: Option<u64>) -> Self {
-        Self { topic, epoch: epoch.map_or(0, |epoch| u8::try_from(epoch + 1).unwrap_or(u8::MAX)) }
+    pub fn new(topic: usize, serial: Serial, epoch: Option<u64>) -> Self {
+        Self { topic, serial, epoch: epoch.map_or(0, |epoch| u8::try_from(epoch + 1).unwrap_or(u8::MAX)) }
     }
 
     pub fn before(&self, rest: &[u8]) -> Vec<u8> {
-        [&[self.topic as u8, self.epoch], rest].concat()
+        let [low, high] = self.serial.to_le_bytes();
+        [&[self.topic as u8, low, high, self.epoch], rest].concat()
     }
 
     pub fn of(body: &Bytes) -> Option<Self> {
-        let &[topic, epoch] = Body { crc: 0, bytes: body.clone() }.payload().ok()?.first_chunk()?;
-        Some(Self { topic: topic.into(), epoch })
+        let &[topic, low, high, epoch] =
+            Body { crc: 0, bytes: body.clone() }.payload().ok()?.first_chunk()?;
+        Some(Self { topic: topic.into(), serial: Serial::from_le_bytes([low, high]), epoch })
     }
 }

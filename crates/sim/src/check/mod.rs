@@ -12,6 +12,7 @@ mod records;
 mod requests;
 mod rivals;
 mod seats;
+mod sender;
 mod subscription;
 mod topic;
 mod violation;
@@ -25,7 +26,7 @@ use ledger::{ClosedGeneration, Epoch, GenerationId, Incarnation, Key, LedgerId, 
 use pulsar_wire::{Body, MessageId};
 
 use self::attachment::Attachment;
-pub use self::label::Label;
+pub use self::label::{Label, Serial};
 use self::ledgers::Ledgers;
 use self::rivals::Rivals;
 pub use self::seats::Word;
@@ -149,9 +150,9 @@ impl Checker {
         }
     }
 
-    /// A producer will not repeat its sends below `sequence_id`, and has given up on no others.
-    pub fn on_abandon(&mut self, topic: usize, producer: &str, sequence_id: u64) {
-        self.topics[topic].senders.entry(producer.to_owned()).or_default().abandoned_below = sequence_id;
+    /// A producer will not repeat its messages below `serial`.
+    pub fn on_abandon(&mut self, topic: usize, producer: &str, serial: Serial) {
+        self.topics[topic].senders.entry(producer.to_owned()).or_default().abandoned_below = serial;
     }
 
     pub fn forgive(&mut self) {

@@ -3,13 +3,13 @@
 //! It only ever grows at its end, and every answer of every broker is compared with it. That one rule
 //! holds the promises of order, of real-time order, and of stable ids.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
 use pulsar_wire::{MessageId, Metadata};
 
 use super::ledgers::{Chain, Ledgers};
+use super::sender::Sender;
 use super::{Label, Step, ensure, violated};
 
 /// An entry's index in the true log.
@@ -27,21 +27,6 @@ pub struct Stored {
     pub trimmed: bool,
     /// It has outlived the time to live, so it may count as acked.
     pub expired: bool,
-}
-
-/// What one producer has sent, and how much of it is stored.
-#[derive(Default)]
-pub struct Sender {
-    /// Each body, after its checksum.
-    pub sent: BTreeSet<(u32, Bytes)>,
-    /// The sequence id after the last one stored.
-    pub next: u64,
-    /// By the first sequence id of each entry that ends a message.
-    pub stored: BTreeMap<u64, Ordinal>,
-    /// The sequence id of its latest entry, and the index of the chunk that would follow that.
-    next_chunk: Option<(u64, u32)>,
-    /// The client has given up on the sends below this, so they may be missing.
-    pub abandoned_below: u64,
 }
 
 pub struct Topic {
@@ -125,15 +110,21 @@ impl Topic {
         })
     }
 
-    /// A broker says, without an id, that a producer's sequence id is stored.
-    pub fn expose_sequence(&mut self, now: Step, ledgers: &mut Ledgers, producer: &str, sequence_id: u64) {
+    /// A broker says, without an id, that something of a producer's is stored.
+    pub fn expose_until(
+        &mut self,
+        now: Step,
+        ledgers: &mut Ledgers,
+        producer: &str,
+        is_there: impl Fn(&Sender) -> bool,
+    ) {
         let generation = ledgers.open_generation(self.shard);
-        while self.senders[producer].next <= sequence_id {
+        while !is_there(&self.senders[producer]) {
             let next = Position { generation, entry: self.entries_in(generation) };
             ensure!(
                 self.chain().is_some_and(|chain| ledgers.written(chain, next).is_some()),
                 NeverLost,
-                "{}: sequence id {sequence_id} of {producer} is called stored, but is not",
+                "{}: {producer} is told that a message is stored, which is not",
                 self.name
             );
             self.extend(now, ledgers, generation, next.entry + 1);
@@ -162,8 +153,7 @@ impl Topic {
             let position = Position { generation, entry };
             let written = ledgers.durable(chain, position);
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
-            self.check_sequence(&metadata, &written.payload, position);
-            self.check_epoch(&written.payload, position);
+            self.check_sender(&metadata, &written.payload, position);
             self.log.push(Stored {
                 position,
                 payload: written.payload.clone(),
@@ -179,52 +169,22 @@ impl Topic {
         }
     }
 
-    /// A producer's stored messages must be a gap-free prefix of what it sent.
-    fn check_sequence(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position) {
-        let (topic, producer, first) = (&self.name, metadata.producer_name, metadata.sequence_id);
-        let Some(sender) = self.senders.get_mut(producer) else {
-            violated!(Order, "{topic}: {position:?} is from {producer}, who never attached to it")
+    fn check_sender(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position) {
+        let Label { serial, epoch, .. } = Label::of(&payload.bytes).expect("the tap has read it before");
+        let (topic, producer, sequence_id) = (&self.name, metadata.producer_name, metadata.sequence_id);
+        let entry = || {
+            format!("{topic}: {position:?}, message {serial} of {producer} with sequence id {sequence_id},")
         };
-        ensure!(
-            sender.sent.contains(&(payload.crc, payload.bytes.clone())),
-            RightAnswer,
-            "{topic}: {position:?} is not what {producer} sent as {first}"
-        );
-        ensure!(first >= sender.next, StoredOnce, "{topic}: {position:?} stores {first} of {producer} again");
-        ensure!(
-            first <= sender.next.max(sender.abandoned_below),
-            Order,
-            "{topic}: {position:?} stores {first} of {producer}, but {} is missing",
-            sender.next
-        );
-        // A resend may store the chunks of an unfinished message again, but it may skip none.
-        let index = metadata.chunk.map_or(0, |chunk| chunk.index);
-        let before = sender.next_chunk.replace((first, index + 1));
-        let expected = before.filter(|&(sequence_id, _)| sequence_id == first).map_or(0, |(_, index)| index);
-        ensure!(
-            index <= expected,
-            Order,
-            "{topic}: {position:?} stores chunk {index} of {first} of {producer} before {expected}"
-        );
-        if index < expected {
-            probe::reached("client: a chunk of an unfinished message is stored again");
-        }
-        if metadata.chunk.is_none_or(|chunk| chunk.is_last()) {
-            sender.next = first + u64::from(metadata.message_count());
-            sender.stored.insert(first, self.log.len());
-        } else if before.is_none() {
-            sender.next = first;
-        }
-    }
-
-    /// Once an exclusive producer has written, none that had the topic before it ever does again.
-    fn check_epoch(&mut self, payload: &Payload, position: Position) {
-        let Label { epoch, .. } = Label::of(&payload.bytes).expect("the tap has read it before");
+        let Some(sender) = self.senders.get_mut(producer) else {
+            violated!(Order, "{} is from a stranger", entry())
+        };
+        sender.store(self.log.len(), serial, metadata, payload, entry);
+        // Once an exclusive producer has written, none that had the topic before it ever does again.
         ensure!(
             epoch == 0 || epoch >= self.stored_epoch,
             RightAnswer,
-            "{}: {position:?} is from a fenced producer",
-            self.name
+            "{} is from a fenced producer",
+            entry()
         );
         self.stored_epoch = self.stored_epoch.max(epoch);
     }

@@ -1,4 +1,4 @@
-//! A client that behaves like the stock Java one: it looks topics up, shares one connection to each
+//! A client that behaves like the stock ones: it looks topics up, shares one connection to each
 //! lane, keeps it alive, backs off, and attaches its producers and consumers again whenever it must.
 
 mod consumer;
@@ -23,6 +23,8 @@ const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Temper {
+    /// Otherwise it is like the Go and C++ clients.
+    pub is_java: bool,
     pub tick_millis: u64,
     pub keep_alive: Duration,
     pub operation_timeout: Duration,
@@ -107,14 +109,7 @@ impl Client {
     ) -> Self {
         let host = Host::Client(number);
         env.soon(&mut dice, 100_000, Event::Wake(Address { host, port: 0 }));
-        Self {
-            host,
-            dice,
-            temper,
-            service_url,
-            links: Links::new(host, temper.keep_alive),
-            handlers: Vec::new(),
-        }
+        Self { host, dice, temper, service_url, links: Links::new(host, temper), handlers: Vec::new() }
     }
 
     pub fn add(&mut self, id: u64, topic: String, role: Role, from: Time) {

@@ -11,7 +11,7 @@ use pulsar_wire::{
 };
 
 use super::{Session, Wish};
-use crate::check::{Label, ensure, violated};
+use crate::check::{Label, Serial, ensure, violated};
 use crate::clock::START;
 use crate::env::Env;
 
@@ -38,6 +38,8 @@ pub struct ProducerPlan {
     pub restlessness: f64,
     /// The chance that a message asks to be delivered later.
     pub delay: f64,
+    /// The chance that a sequence id is taken now and sent later, unless the client is like Java's.
+    pub disorder: f64,
     /// The chance that a message is sent in chunks.
     pub chunking: f64,
     /// The chance, at each tick, that its application starts again.
@@ -60,6 +62,10 @@ pub struct Producer {
     has_asked_for_exclusive: bool,
     topic_epoch: Option<u64>,
     next_sequence_id: u64,
+    overtaken_ids: Vec<u64>,
+    /// Sends that have timed out on this attachment, and whose receipts may still come.
+    expired_ids: Vec<u64>,
+    next_serial: Serial,
     pending: VecDeque<Pending>,
 }
 
@@ -73,6 +79,9 @@ impl Producer {
             has_asked_for_exclusive: false,
             topic_epoch: None,
             next_sequence_id: 0,
+            overtaken_ids: Vec::new(),
+            expired_ids: Vec::new(),
+            next_serial: 0,
             pending: VecDeque::new(),
         }
     }
@@ -90,6 +99,7 @@ impl Producer {
     fn start_again(&mut self) {
         (self.name, self.is_new, self.topic_epoch) = (self.plan.name.clone(), true, None);
         self.pending.clear();
+        self.overtaken_ids.clear();
     }
 
     pub fn unfinished(&self) -> Option<String> {
@@ -139,9 +149,10 @@ impl Producer {
         };
         let name = self.name.get_or_insert_with(|| success.producer_name.clone());
         self.topic_epoch = success.topic_epoch;
+        self.expired_ids.clear();
         if std::mem::take(&mut self.is_new) {
             self.next_sequence_id = (success.last_sequence_id + 1) as u64;
-            session.env.checker.on_abandon(self.plan.topic, name, self.next_sequence_id);
+            session.env.checker.on_abandon(self.plan.topic, name, self.next_serial);
             if self.next_sequence_id > 0 {
                 probe::reached("client: a new producer counts on from its namesake");
             }
@@ -171,9 +182,9 @@ impl Producer {
         let (Some(oldest), Some(timeout)) = (self.pending.front(), self.plan.send_timeout) else { return };
         if oldest.since + timeout <= env.now() {
             probe::reached("client: sends time out");
-            self.pending.clear();
+            self.expired_ids.extend(self.pending.drain(..).map(|expired| expired.send.sequence_id));
             let name = self.name.as_ref().expect("it sends only once it has a name");
-            env.checker.on_abandon(self.plan.topic, name, self.next_sequence_id);
+            env.checker.on_abandon(self.plan.topic, name, self.next_serial);
         }
     }
 
@@ -181,10 +192,8 @@ impl Producer {
         let chunks = if session.dice.chance(self.plan.chunking) { session.dice.within(2..=4) } else { 1 };
         let batch_size =
             (self.plan.batch_max > 1 && chunks == 1).then(|| session.dice.within(1..=self.plan.batch_max));
-        let sequence_id = self.next_sequence_id;
-        self.next_sequence_id += u64::from(batch_size.unwrap_or(1));
+        let (sequence_id, highest_sequence_id) = self.number(session, batch_size);
         self.plan.entries -= 1;
-        let highest_sequence_id = batch_size.map_or(0, |_| self.next_sequence_id - 1);
         let key = [session.dice.within(0..=KEYS - 1)];
         let now = START.0 + session.env.now().0 / 1000;
         let metadata = Metadata {
@@ -214,7 +223,8 @@ impl Producer {
         for index in 0..chunks {
             let chunk = (chunks > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count: chunks });
             let length = session.dice.scale(1..=self.plan.payload_bytes_max) as usize;
-            let payload = Label::new(self.plan.topic, self.topic_epoch).before(&session.dice.bytes(length));
+            let payload = Label::new(self.plan.topic, self.next_serial, self.topic_epoch)
+                .before(&session.dice.bytes(length));
             self.pending.push_back(Pending {
                 send,
                 body: Body::compose(&Metadata { chunk, ..metadata }, &payload),
@@ -222,6 +232,22 @@ impl Producer {
                 times_forgotten: session.env.checker.times_forgotten(self.plan.topic),
             });
         }
+        self.next_serial += 1;
+    }
+
+    /// The sequence id of an entry, and its highest. Go and C++ do not tell the highest, and take ids on
+    /// other threads than the one that sends.
+    fn number(&mut self, session: &mut Session, batch_size: Option<u32>) -> (u64, u64) {
+        while !session.links.is_java && session.dice.chance(self.plan.disorder) {
+            self.overtaken_ids.push(self.next_sequence_id);
+            self.next_sequence_id += 1;
+        }
+        if !self.overtaken_ids.is_empty() && session.dice.chance(0.4) {
+            return (self.overtaken_ids.swap_remove(session.dice.index(self.overtaken_ids.len())), 0);
+        }
+        let first = self.next_sequence_id;
+        self.next_sequence_id += u64::from(batch_size.unwrap_or(1));
+        (first, batch_size.filter(|_| session.links.is_java).map_or(0, |_| self.next_sequence_id - 1))
     }
 
     fn transmit(&self, session: &mut Session, first: usize) {
@@ -238,7 +264,7 @@ impl Producer {
     pub(super) fn on_command(&mut self, session: &mut Session, command: &Command) -> Wish {
         let Some(oldest) = self.pending.front().map(|oldest| oldest.send) else { return Wish::Stay };
         match command {
-            Command::SendReceipt(receipt) if receipt.sequence_id >= oldest.sequence_id => {
+            Command::SendReceipt(receipt) if !self.expired_ids.contains(&receipt.sequence_id) => {
                 ensure!(
                     (receipt.sequence_id, receipt.highest_sequence_id)
                         == (oldest.sequence_id, oldest.highest_sequence_id),

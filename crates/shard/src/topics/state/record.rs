@@ -68,7 +68,7 @@ impl Record {
         for name in topic.names.all() {
             write(Self::Named(name.id, name.text.clone()));
         }
-        let marks = topic.names.all().iter().map(|name| (name.id, name.stored)).collect();
+        let marks = topic.names.all().iter().map(|name| (name.id, name.stored.clone())).collect();
         write(Self::Checkpoint { end: topic.chain.end(), last_batch_size: topic.last_batch_size, marks });
         for subscription in topic.subscriptions.iter().filter(|subscription| subscription.durable) {
             write(Self::Subscribed(subscription.id, subscription.name.clone()));

@@ -136,3 +136,56 @@ fn a_chunked_message_is_a_duplicate_only_once_its_last_chunk_is_stored() {
     assert_eq!(rig.receipts(A), [MessageId::NONE; 3]);
     assert_eq!(rig.stored(), [0, 1, 2]);
 }
+
+fn go_client() -> Rig {
+    let mut rig = Rig::new();
+    let connect = pulsar_wire::Connect {
+        client_version: "Pulsar Go v0.21.0".into(),
+        protocol_version: 20,
+        ..Default::default()
+    };
+    rig.shared.client_connected(A, &connect);
+    rig.produce(A, producer("p"));
+    rig
+}
+
+#[test]
+fn a_send_that_was_overtaken_by_a_higher_number_is_stored_once_wherever_the_broker_fails() {
+    const ORDER: [u64; 7] = [10, 1, 12, 13, 11, 0, 20];
+    for stored in 0..=ORDER.len() {
+        for acknowledged in 0..=stored {
+            let mut rig = go_client();
+            ORDER[..stored].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
+            rig.take_over(|_| true);
+            let highest = ORDER[..stored].iter().max().map_or(-1, |&highest| highest as i64);
+            assert_eq!(rig.produce(A, producer("p")).last_sequence_id, highest);
+            ORDER[acknowledged..].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
+            rig.settle();
+            assert_eq!(rig.receipts(A).len(), ORDER.len() - acknowledged);
+            assert_eq!(rig.stored(), ORDER, "{stored} were stored and {acknowledged} acknowledged");
+        }
+    }
+}
+
+#[test]
+fn a_doubtful_send_with_nothing_after_it_is_stored_once_its_client_has_answered_a_ping() {
+    let mut rig = go_client();
+    rig.ask(A, send("p", 0));
+    rig.ask(A, send("p", 10));
+    rig.crash();
+    rig.produce(A, producer("p"));
+    rig.tell(A, send("p", 1));
+    rig.wait(10_000);
+    assert_eq!((rig.heard(A), rig.stored()), (vec![Command::Ping], vec![0, 10]));
+    rig.shared.client_ponged(A);
+    rig.wait(20);
+    assert_eq!((rig.receipts(A).len(), rig.stored()), (1, vec![0, 10, 1]));
+}
+
+#[test]
+fn consecutive_numbers_are_known_for_duplicates_at_once_in_any_client() {
+    let mut rig = go_client();
+    [0, 1, 2, 1, 2].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));
+    rig.settle();
+    assert_eq!((rig.receipts(A).len(), rig.stored()), (5, vec![0, 1, 2]));
+}
