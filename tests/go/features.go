@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/apache/pulsar-client-go/pulsar"
@@ -63,6 +64,28 @@ func (f Features) ARestartedProducerIsNotTakenForADuplicate() {
 		producer.Close()
 	}
 	expect(f.exclusive(topic).Receive, span(0, 30)...)
+}
+
+// A delayed message overtakes the open batch, and goroutines overtake each other.
+func (f Features) AnOvertakenSendIsNotTakenForADuplicate() {
+	for _, unbatched := range []bool{false, true} {
+		topic := freshTopic()
+		producer := f.producer(pulsar.ProducerOptions{Topic: topic, DisableBatching: unbatched})
+		var sent sync.WaitGroup
+		for number := range 2000 {
+			sent.Add(1)
+			next := message(number)
+			if number%10 == 0 {
+				next.DeliverAfter = time.Millisecond
+			}
+			go producer.SendAsync(background, next, func(id pulsar.MessageID, _ *pulsar.ProducerMessage, err error) {
+				succeed(err)
+				check(id.EntryID() >= 0, "message %d was called a duplicate", number)
+				sent.Done()
+			})
+		}
+		sent.Wait()
+	}
 }
 
 func (f Features) NegativeAcksEndInTheDeadLetterTopic() {

@@ -80,6 +80,8 @@ impl Witness {
     pub fn watch(&mut self, connection: ConnectionId, mut shards: Vec<ShardId>) {
         shards.sort_unstable();
         shards.dedup();
+        let watched = self.watchers.get(&connection).map_or(&[][..], |watcher| &watcher.shards);
+        let is_new = |shard: &ShardId| watched.binary_search(shard).is_err();
         for &shard in &shards {
             let testimony = self.shards.entry(shard).or_default();
             // Nobody watched because the shard had no seat here, so its owner had no reason to speak.
@@ -88,6 +90,9 @@ impl Witness {
                 testimony.since = self.listened;
             }
             testimony.watchers += 1;
+            if testimony.speaker == Speaker::Closed && is_new(&shard) {
+                self.next_report = self.last_look;
+            }
         }
         let watcher = self.watchers.entry(connection).or_default();
         let earlier = std::mem::replace(&mut watcher.shards, shards);
@@ -198,6 +203,15 @@ mod tests {
         witness.closed(OWNER);
         let suspicion = Suspicion { shard: SHARD, epoch: Epoch(3), closed: true, millis: 0 };
         assert_eq!(pass(&mut witness, 1, 0, true), Some(vec![suspicion]));
+    }
+
+    #[test]
+    fn a_close_is_reported_at_once_to_a_watcher_that_comes_after_it() {
+        let mut witness = watching();
+        witness.closed(OWNER);
+        pass(&mut witness, 1, 0, true);
+        witness.watch(ConnectionId(3), vec![SHARD]);
+        assert!(pass(&mut witness, 1, 0, true).is_some());
     }
 
     #[test]

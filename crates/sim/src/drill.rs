@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledger::{ShardId, ShardRecord};
 
 use crate::check::ensure;
+use crate::client::Client;
 use crate::fault::Fault;
 use crate::host::Host;
 use crate::network::Cut;
@@ -41,8 +42,8 @@ const WARM_UP: Duration = Duration::from_millis(1_200);
 /// Longer than any successor waits.
 const VIGIL: Duration = Duration::from_secs(6);
 
-/// The traffic ends within a few seconds, and by now the balancer has forgotten it.
-const SETTLED_AFTER: Duration = Duration::from_secs(45);
+/// So long after the traffic has ended, the balancer has forgotten it.
+const SETTLED_AFTER: Duration = Duration::from_secs(60);
 
 impl World {
     pub fn drill(&mut self, drill: Drill) {
@@ -59,6 +60,8 @@ impl World {
         self.expire_lease(newcomer);
         self.run_for(WARM_UP);
         self.start(newcomer);
+        self.run_for(VIGIL);
+        self.clients.iter_mut().for_each(Client::wind_down);
         self.run_for(SETTLED_AFTER);
         let settled = self.records();
         let count = |broker| {

@@ -52,6 +52,8 @@ use crate::topics::Shared;
 const TICK: Duration = Duration::from_millis(250);
 /// Hundreds of heartbeats at once would hold publishes up for milliseconds, here and on the storage nodes.
 const TICKS_PER_FLUSH: usize = 24;
+/// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
+const WATCH_DELAY: Duration = Duration::from_millis(40);
 /// How long a lookup or an attach waits for a takeover: within the clients' default operation timeout.
 const HOLD_FOR: Duration = Duration::from_secs(20);
 /// Beyond this many waiting lookups, or attaches to one shard, more are refused.
@@ -61,6 +63,8 @@ pub struct Lane {
     config: LaneConfig,
     clock: AwakeClock,
     next_tick: Time,
+    /// When to tell the witnesses which shards this lane succeeds to.
+    next_watch: Time,
     /// The shards that have yet to hear of the last tick.
     unticked: Vec<ShardId>,
     env: Env,
@@ -100,6 +104,7 @@ impl Lane {
         Self {
             clock: AwakeClock::new(now.time),
             next_tick: now.time + TICK,
+            next_watch: Time::NEVER,
             unticked: Vec::new(),
             env: Env::new(now, settings.replication, config.tuning.log, config.seed),
             links: Links::new(settings.id),
@@ -152,6 +157,10 @@ impl Lane {
             self.tick(out);
         }
         self.tick_shards(TICKS_PER_FLUSH);
+        if self.next_watch <= now {
+            self.next_watch = Time::NEVER;
+            self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
+        }
         if self.env.nodes.take_changed() {
             self.check_room();
             self.for_each_holding(|holding, env| holding.on_health_changed(env));
@@ -184,7 +193,7 @@ impl Lane {
             return self.clock.to_driver(self.env.now.time);
         }
         let timer = self.timers.first().map_or(Time::NEVER, |&(due, _)| due);
-        self.clock.to_driver(timer.min(self.next_tick).min(self.links.deadline()))
+        self.clock.to_driver(timer.min(self.next_tick).min(self.next_watch).min(self.links.deadline()))
     }
 
     /// While this is false, the driver should read no more publishes.
@@ -209,7 +218,7 @@ impl Lane {
         self.review_held_attaches(out);
         self.directory.tick(self.env.now.time);
         self.claim_what_is_due();
-        self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
+        self.next_watch = self.env.now.time;
         self.balance();
         self.lookups_may_resolve = true;
     }
@@ -267,7 +276,10 @@ impl Lane {
         let now = self.env.now.time;
         self.lookups_may_resolve = true;
         match change {
-            Change::Shard(shard, record) => self.on_shard_record(shard, record, out),
+            Change::Shard(shard, record) => {
+                self.next_watch = self.next_watch.min(now + WATCH_DELAY);
+                self.on_shard_record(shard, record, out);
+            }
             Change::Broker(name, record) => {
                 self.directory.set_broker(name, record, now);
                 self.env.rank = self.directory.rank_of_lane(self.config.lane);

@@ -53,31 +53,33 @@ pub struct Mark {
     next: u64,
     /// The sequence number that the producer began with, and the checksum of that payload.
     origin: Option<(u64, u32)>,
-    /// No number from here on has ever been stored.
+    /// No entry has ever been stored with this number or a higher one.
     top: u64,
-    /// The numbers of the last entries, as far back as they were consecutive.
+    /// The numbers of the last whole messages, as far back as they were consecutive.
     run: Range<u64>,
+    /// The checksum of the last entry, if that is a chunk with more to come.
+    open_chunk: Option<u32>,
 }
 
 impl Mark {
-    /// As clients count: -1 for none.
+    /// As clients count: -1 for none. The C++ consumer drops a message that has the number of an unfinished
+    /// one, so its producers are told to count on from beyond that.
     pub fn last_sequence(&self, counts_in_order: bool) -> i64 {
         (if counts_in_order { self.next } else { self.top }).cast_signed().wrapping_sub(1)
     }
 
-    /// A batch is judged by its highest number, so one with anything new in it is stored whole.
-    pub fn judge(&self, Stamp { highest, .. }: Stamp, counts_in_order: bool) -> Verdict {
-        match counts_in_order {
-            true if highest < self.next => Verdict::Duplicate,
-            false if self.run.contains(&highest) => Verdict::Duplicate,
-            false if highest < self.top => Verdict::Doubtful,
-            _ => Verdict::New,
+    /// A batch is judged by its highest number, so one with anything new in it is stored whole. Even a
+    /// client that counts in order lets other messages pass between the chunks of one.
+    pub fn judge(&self, stamp: Stamp, body: &Body, counts_in_order: bool) -> Verdict {
+        if counts_in_order && stamp.opens && stamp.closes {
+            if stamp.highest < self.next { Verdict::Duplicate } else { Verdict::New }
+        } else if stamp.highest >= self.top {
+            Verdict::New
+        } else if self.run.contains(&stamp.highest) || self.open_chunk == Some(body.crc) {
+            Verdict::Duplicate
+        } else {
+            Verdict::Doubtful
         }
-    }
-
-    /// Whether nothing was stored after this.
-    pub fn ends_with(&self, stamp: Stamp) -> bool {
-        stamp.highest.saturating_add(1) == self.run.end
     }
 
     /// Whether the producer has begun counting again with new messages. A resend of its first
@@ -97,10 +99,11 @@ impl Mark {
                 self.run = Range::default();
             }
         }
+        let end = stamp.highest.saturating_add(1);
+        (self.top, self.open_chunk) = (self.top.max(end), (!stamp.closes).then_some(body.crc));
         if stamp.closes {
-            self.next = stamp.highest.saturating_add(1);
-            self.top = self.top.max(self.next);
-            self.run = if stamp.highest == self.run.end { self.run.start } else { stamp.highest }..self.next;
+            self.next = self.next.max(end);
+            self.run = if stamp.highest == self.run.end { self.run.start } else { stamp.highest }..end;
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Resends that their numbers cannot tell from new sends.
 //!
-//! In the Go and C++ clients a send can overtake one with a lower number, so a low number may be a message
-//! that was never stored. But they resend in the order in which they first sent, and what is stored is a
-//! prefix of that. So doubtful sends wait. If the last stored entry comes after them, they are duplicates.
-//! If something new comes first, or the client has no more to resend, they are new.
+//! In the Go and C++ clients a send can overtake one with a lower number, and all clients give the chunks
+//! of a message one number. So a low number may be something that was never stored. But clients resend in
+//! the order in which they first sent, and what is stored is a prefix of that. So doubtful sends wait. If a
+//! known duplicate comes after them, as the last stored entry would, they are duplicates too. If something
+//! new comes first, or the client has no more to resend, they are new.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

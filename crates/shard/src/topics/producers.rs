@@ -29,7 +29,7 @@ pub struct Producer {
     /// False if its namespace says so, or if its client may start counting again under this name.
     pub deduplicated: bool,
     pub counts_in_order: bool,
-    /// Whether its sends may still be repeats of stored ones.
+    /// Until it sends something new, a doubtful send may be a repeat of a stored one.
     pub is_resending: bool,
     serial: Serial,
     reconnections: u64,

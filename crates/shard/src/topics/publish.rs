@@ -56,7 +56,7 @@ impl Topics {
         };
         let mark = &self.table[ledger].names.get(name).expect("a held name is not forgotten").accepted;
         let is_first = !std::mem::replace(&mut producer.has_sent, true);
-        let verdict = match mark.judge(stamp, producer.counts_in_order) {
+        let verdict = match mark.judge(stamp, &body, producer.counts_in_order) {
             Verdict::New => Verdict::New,
             _ if !producer.deduplicated || (is_first && mark.is_restart(stamp, &body)) => Verdict::New,
             Verdict::Doubtful if !producer.is_resending => Verdict::New,
@@ -66,7 +66,6 @@ impl Topics {
         match verdict {
             Verdict::Doubtful => self.hold_doubtful(route, publish, body, cx),
             Verdict::Duplicate => {
-                producer.is_resending &= !mark.ends_with(stamp);
                 let earlier = self.doubts.take(route, cx.shared).into_iter().map(|(earlier, _)| earlier);
                 earlier.chain([publish]).for_each(|publish| self.answer_duplicate(&publish, cx));
             }

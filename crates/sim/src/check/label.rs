@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pulsar_wire::Body;
 
-/// A message's place in the order in which its producer sends. Sequence ids need not follow that order.
+/// An entry's place in the order in which its producer sends. Sequence ids need not follow that order.
 pub type Serial = u16;
 
 pub struct Label {

@@ -150,7 +150,7 @@ impl Checker {
         }
     }
 
-    /// A producer will not repeat its messages below `serial`.
+    /// A producer will not repeat its sends below `serial`.
     pub fn on_abandon(&mut self, topic: usize, producer: &str, serial: Serial) {
         self.topics[topic].senders.entry(producer.to_owned()).or_default().abandoned_below = serial;
     }

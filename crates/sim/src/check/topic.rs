@@ -172,9 +172,8 @@ impl Topic {
     fn check_sender(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position) {
         let Label { serial, epoch, .. } = Label::of(&payload.bytes).expect("the tap has read it before");
         let (topic, producer, sequence_id) = (&self.name, metadata.producer_name, metadata.sequence_id);
-        let entry = || {
-            format!("{topic}: {position:?}, message {serial} of {producer} with sequence id {sequence_id},")
-        };
+        let entry =
+            || format!("{topic}: {position:?}, send {serial} of {producer} with sequence id {sequence_id},");
         let Some(sender) = self.senders.get_mut(producer) else {
             violated!(Order, "{} is from a stranger", entry())
         };

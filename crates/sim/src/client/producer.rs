@@ -66,6 +66,8 @@ pub struct Producer {
     /// Sends that have timed out on this attachment, and whose receipts may still come.
     expired_ids: Vec<u64>,
     next_serial: Serial,
+    /// Chunks that other messages may pass, as when several threads send: each with its index and count.
+    unsent_chunks: VecDeque<(SendMessage, u32, u32)>,
     pending: VecDeque<Pending>,
 }
 
@@ -82,6 +84,7 @@ impl Producer {
             overtaken_ids: Vec::new(),
             expired_ids: Vec::new(),
             next_serial: 0,
+            unsent_chunks: VecDeque::new(),
             pending: VecDeque::new(),
         }
     }
@@ -100,6 +103,7 @@ impl Producer {
         (self.name, self.is_new, self.topic_epoch) = (self.plan.name.clone(), true, None);
         self.pending.clear();
         self.overtaken_ids.clear();
+        self.unsent_chunks.clear();
     }
 
     pub fn unfinished(&self) -> Option<String> {
@@ -182,6 +186,7 @@ impl Producer {
         let (Some(oldest), Some(timeout)) = (self.pending.front(), self.plan.send_timeout) else { return };
         if oldest.since + timeout <= env.now() {
             probe::reached("client: sends time out");
+            self.unsent_chunks.clear();
             self.expired_ids.extend(self.pending.drain(..).map(|expired| expired.send.sequence_id));
             let name = self.name.as_ref().expect("it sends only once it has a name");
             env.checker.on_abandon(self.plan.topic, name, self.next_serial);
@@ -194,45 +199,46 @@ impl Producer {
             (self.plan.batch_max > 1 && chunks == 1).then(|| session.dice.within(1..=self.plan.batch_max));
         let (sequence_id, highest_sequence_id) = self.number(session, batch_size);
         self.plan.entries -= 1;
-        let key = [session.dice.within(0..=KEYS - 1)];
-        let now = START.0 + session.env.now().0 / 1000;
-        let metadata = Metadata {
-            producer_name: self.name.as_ref().expect("it has attached"),
-            sequence_id,
-            highest_sequence_id,
-            publish_time: now,
-            deliver_at: session
-                .dice
-                .chance(self.plan.delay)
-                .then(|| (now + session.dice.scale(1..=2_000)) as i64),
-            batch_size,
-            partition_key: Some(&key),
-            ..Default::default()
-        };
-
+        let (producer_id, num_messages) = (session.id, batch_size.map(|size| size as i32));
         let send = SendMessage {
-            producer_id: session.id,
+            producer_id,
             sequence_id,
             highest_sequence_id,
-            num_messages: batch_size.map(|size| size as i32),
+            num_messages,
             is_chunk: chunks > 1,
             ..Default::default()
         };
-        let uuid =
-            if chunks > 1 { format!("{}-{sequence_id}", metadata.producer_name) } else { String::new() };
-        for index in 0..chunks {
-            let chunk = (chunks > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count: chunks });
-            let length = session.dice.scale(1..=self.plan.payload_bytes_max) as usize;
-            let payload = Label::new(self.plan.topic, self.next_serial, self.topic_epoch)
-                .before(&session.dice.bytes(length));
-            self.pending.push_back(Pending {
-                send,
-                body: Body::compose(&Metadata { chunk, ..metadata }, &payload),
-                since: session.env.now(),
-                times_forgotten: session.env.checker.times_forgotten(self.plan.topic),
-            });
+        self.enqueue(session, (send, 0, chunks));
+        self.unsent_chunks.extend((1..chunks).map(|index| (send, index, chunks)));
+        while session.dice.chance(0.8)
+            && let Some(chunk) = self.unsent_chunks.pop_front()
+        {
+            self.enqueue(session, chunk);
         }
+    }
+
+    fn enqueue(&mut self, session: &mut Session, (send, index, count): (SendMessage, u32, u32)) {
+        let Session { dice, env, .. } = session;
+        let (key, uuid) = ([dice.within(0..=KEYS - 1)], send.sequence_id.to_le_bytes());
+        let now = START.0 + env.now().0 / 1000;
+        let metadata = Metadata {
+            producer_name: self.name.as_ref().expect("it has attached"),
+            sequence_id: send.sequence_id,
+            highest_sequence_id: send.highest_sequence_id,
+            publish_time: now,
+            deliver_at: dice.chance(self.plan.delay).then(|| (now + dice.scale(1..=2_000)) as i64),
+            batch_size: send.num_messages.map(|size| size as u32),
+            partition_key: Some(&key),
+            chunk: (count > 1).then_some(Chunk { uuid: &uuid, index, count }),
+            ..Default::default()
+        };
+        let length = dice.scale(1..=self.plan.payload_bytes_max) as usize;
+        let payload =
+            Label::new(self.plan.topic, self.next_serial, self.topic_epoch).before(&dice.bytes(length));
         self.next_serial += 1;
+        let (body, times_forgotten) =
+            (Body::compose(&metadata, &payload), env.checker.times_forgotten(self.plan.topic));
+        self.pending.push_back(Pending { send, body, since: env.now(), times_forgotten });
     }
 
     /// The sequence id of an entry, and its highest. Go and C++ do not tell the highest, and take ids on

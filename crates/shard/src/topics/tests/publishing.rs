@@ -117,24 +117,48 @@ fn a_client_that_counts_from_zero_is_deduplicated_only_under_a_generated_name() 
 }
 
 #[test]
-fn a_chunked_message_is_a_duplicate_only_once_its_last_chunk_is_stored() {
-    let chunk = |index: u32| {
-        let chunk = Some(Chunk { uuid: b"p-0", index, count: 3 });
-        send_with(&Metadata { chunk, ..metadata("p", 0) }, index.into())
+fn each_chunk_is_stored_once_even_with_other_messages_between_them() {
+    const ORDER: [(u64, u32, u32); 7] =
+        [(0, 0, 3), (0, 1, 3), (1, 0, 1), (2, 0, 2), (0, 2, 3), (2, 1, 2), (3, 0, 1)];
+    let piece = |nth: usize| {
+        let (sequence, index, count) = ORDER[nth];
+        let chunk = (count > 1).then_some(Chunk { uuid: b"p", index, count });
+        send_with(&Metadata { chunk, ..metadata("p", sequence) }, nth as u64)
+    };
+    for (stored, acknowledged) in cuts(ORDER.len()) {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        (0..stored).for_each(|nth| rig.tell(A, piece(nth)));
+        rig.take_over(|_| true);
+        rig.produce(A, producer("p"));
+        (acknowledged..ORDER.len()).for_each(|nth| rig.tell(A, piece(nth)));
+        rig.settle();
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4, 5, 6], "{stored} stored, {acknowledged} acknowledged");
+    }
+}
+
+#[test]
+fn a_new_message_with_the_number_of_an_unfinished_one_is_stored_whole() {
+    let chunk = |index, number| {
+        send_with(
+            &Metadata { chunk: Some(Chunk { uuid: b"p-1", index, count: 2 }), ..metadata("p", 1) },
+            number,
+        )
     };
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
-    rig.ask(A, chunk(0));
+    rig.ask(A, send("p", 0));
+    rig.ask(A, chunk(0, 10));
     rig.crash();
-    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, -1);
-    rig.tell(A, chunk(1));
-    rig.tell(A, chunk(2));
-    rig.take_over(|_| true);
-    rig.produce(A, producer("p"));
-    (0..3).for_each(|index| rig.tell(A, chunk(index)));
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 0);
+    [chunk(0, 20), chunk(1, 21), send("p", 2)].into_iter().for_each(|frame| rig.tell(A, frame));
     rig.settle();
-    assert_eq!(rig.receipts(A), [MessageId::NONE; 3]);
-    assert_eq!(rig.stored(), [0, 1, 2]);
+    assert_eq!(rig.stored(), [0, 10, 20, 21, 2]);
+}
+
+/// Every way in which a failure can cut a stream: how many sends were stored, and how many acknowledged.
+fn cuts(sends: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..=sends).flat_map(|stored| (0..=stored).map(move |acknowledged| (stored, acknowledged)))
 }
 
 fn go_client() -> Rig {
@@ -152,18 +176,16 @@ fn go_client() -> Rig {
 #[test]
 fn a_send_that_was_overtaken_by_a_higher_number_is_stored_once_wherever_the_broker_fails() {
     const ORDER: [u64; 7] = [10, 1, 12, 13, 11, 0, 20];
-    for stored in 0..=ORDER.len() {
-        for acknowledged in 0..=stored {
-            let mut rig = go_client();
-            ORDER[..stored].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
-            rig.take_over(|_| true);
-            let highest = ORDER[..stored].iter().max().map_or(-1, |&highest| highest as i64);
-            assert_eq!(rig.produce(A, producer("p")).last_sequence_id, highest);
-            ORDER[acknowledged..].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
-            rig.settle();
-            assert_eq!(rig.receipts(A).len(), ORDER.len() - acknowledged);
-            assert_eq!(rig.stored(), ORDER, "{stored} were stored and {acknowledged} acknowledged");
-        }
+    for (stored, acknowledged) in cuts(ORDER.len()) {
+        let mut rig = go_client();
+        ORDER[..stored].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
+        rig.take_over(|_| true);
+        let highest = ORDER[..stored].iter().max().map_or(-1, |&highest| highest as i64);
+        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, highest);
+        ORDER[acknowledged..].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
+        rig.settle();
+        assert_eq!(rig.receipts(A).len(), ORDER.len() - acknowledged);
+        assert_eq!(rig.stored(), ORDER, "{stored} stored, {acknowledged} acknowledged");
     }
 }
 
