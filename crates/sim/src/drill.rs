@@ -93,13 +93,6 @@ impl World {
             Fault::PowerOffBroker | Fault::PowerOffStorage => self.stop(victim, true),
             Fault::PauseBroker | Fault::PauseStorage => drop(self.paused.insert(victim, Vec::new())),
             Fault::RetireBroker => _ = self.retire(victim.number()),
-            Fault::StrandOwner => {
-                let cluster: Vec<_> =
-                    (0..self.storage.len()).map(Host::Storage).chain([Host::Metadata]).collect();
-                self.env.network.cut(Cut { from: vec![victim], to: cluster.clone() });
-                self.env.network.cut(Cut { from: cluster, to: vec![victim] });
-                self.brokers[victim.number()].lose_watches(&mut self.env);
-            }
             Fault::MaroonBroker => {
                 self.env.network.cut(Cut { from: vec![victim], to: self.behind_brokers() });
                 self.env.network.cut(Cut { from: self.behind_brokers(), to: vec![victim] });
@@ -123,19 +116,10 @@ impl World {
         }
 
         self.run_for(VIGIL);
-        let is_held = self.clients.iter().any(|client| client.is_attached_to(&self.env, victim));
-        ensure!(
-            !(is_held && fault == Fault::MaroonBroker),
-            Detection,
-            "{victim} keeps clients that it cannot serve"
-        );
-        if fault == Fault::StrandOwner {
-            let attached = self.brokers[victim.number()].attached();
-            ensure!(
-                attached == 0,
-                Detection,
-                "{victim} is cut off, but keeps {attached} producers and consumers"
-            );
+        if fault == Fault::MaroonBroker {
+            let is_awaited = self.clients.iter().any(|client| client.is_attached_to(&self.env, victim));
+            let keeps_any = is_awaited || self.brokers[victim.number()].attached() > 0;
+            ensure!(!keeps_any, Detection, "{victim} is cut off, but keeps producers or consumers");
         }
         for (shard, old) in before {
             let claims = self.metadata.shard(shard).map_or(0, |record| record.epoch.0) - old.epoch.0;

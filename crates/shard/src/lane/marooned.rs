@@ -38,7 +38,9 @@ impl Lane {
                 shards = newly_marooned.len(),
                 "cut off from storage and from etcd; sending clients on"
             );
-            for client in self.sessions.clients_of(&newly_marooned) {
+            let open = newly_marooned.iter().filter_map(|&shard| self.holding(shard)?.open());
+            let waiting: Vec<_> = open.flat_map(|open| open.topics.waiting_clients()).collect();
+            for client in self.sessions.clients_of(&newly_marooned).into_iter().chain(waiting) {
                 self.close_client(client, clients);
             }
         }

@@ -11,6 +11,17 @@ use crate::port::{ClientId, Clients};
 const MOVED: &str = "the topic has moved to another broker; try again";
 
 impl Topics {
+    /// The clients that wait for the log, although they may have nothing attached any more.
+    pub fn waiting_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.turns.steps().chain(self.writer.steps()).filter_map(|step| match *step {
+            Step::Reply(client, _)
+            | Step::Dismiss(client, _)
+            | Step::Refuse { client, .. }
+            | Step::Closed { client, .. } => Some(client),
+            _ => None,
+        })
+    }
+
     /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get
     /// an error that clients retry, and sends get no answer: their producers resend them.
     pub fn abandon(mut self, next_url: Option<&str>, clients: &mut impl Clients, shared: &mut Shared) {

@@ -133,6 +133,10 @@ impl Turns {
         self.queue.shrink_to(self.queue.len() * 2);
     }
 
+    pub fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.queue.iter().map(|(_, _, step)| step)
+    }
+
     pub fn into_steps(self) -> impl Iterator<Item = Step> {
         self.queue.into_iter().map(|(_, _, step)| step)
     }

@@ -1,7 +1,7 @@
 //! Draining a storage node while the faults go on. Half of the drains are cancelled; the others must end.
 
 use ledger::StorageState;
-use ledger::reconcile::{Answer, Census, Question};
+use metadata::{at_once, seats};
 
 use super::Act;
 use crate::host::Host;
@@ -31,9 +31,9 @@ impl World {
         if self.metadata.storage(&name).is_none_or(|record| record.state != StorageState::Draining) {
             self.apply(Act::SetState(node, StorageState::Draining));
         }
-        let census = self.metadata.store.answer(&name, &Question::Census);
-        if census != Answer::Census(Census::default()) {
-            return Some(format!("{name} is still named: {census:?}"));
+        let (open, closed) = at_once(seats::count(&self.metadata.store, &name));
+        if open + closed > 0 {
+            return Some(format!("{name} still has {open} open and {closed} closed seats"));
         }
         probe::reached("repair: a node is drained to the end");
         None

@@ -175,6 +175,10 @@ impl Writer {
         }
     }
 
+    pub fn steps(&self) -> &[Step] {
+        &self.waiting
+    }
+
     pub fn into_steps(self) -> Vec<Step> {
         self.waiting
     }
