@@ -22,8 +22,12 @@ waits. A known duplicate after it makes it a duplicate. A new number after it ma
 The end cannot be seen, so it is inferred: 100 ms without a send, and then an answered ping. A timeout alone would double
 messages whenever the network stalled in mid-resend. Every doubt ends in storing, never in dropping.
 
-A mark gained the highest number ever stored, the last run of consecutive numbers, and an open chunk's checksum: about
-9 bytes. The run lets a plain resend, and an application that repeats consecutive IDs, be answered at once.
+A mark gained the highest number ever stored, the last entry's checksum, and the last run of consecutive numbers: about
+13 bytes. The run lets a new producer that repeats consecutive IDs on purpose be answered as Pulsar would.
+
+**A wrong guess.** We first trusted that run after a reconnection too. But until its first receipt, the C++ client takes up the
+broker's count at each reconnection, and so gives new messages the numbers of those that it is resending. The reviewer read that
+in its source, and the simulator then lost messages within 100 seeds. After a reconnection only the checksum counts now.
 
 Java's whole messages keep the old rule. Its numbers do rise, and connectors that use offsets as IDs count on it.
 

@@ -126,6 +126,7 @@ impl Workload {
             damage: dice.rate(0.05),
             delay: if scenario.has_true_clocks() { dice.rate(0.5) } else { 0.0 },
             disorder: dice.pick(&[0.0, 0.1, 0.4]),
+            recounts: dice.chance(0.2),
             chunking: dice.rate(0.5),
             amnesia: dice.rate(0.1),
             restlessness: dice.rate(0.05),

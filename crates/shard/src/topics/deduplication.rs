@@ -38,6 +38,17 @@ impl Stamp {
     }
 }
 
+/// What a producer's sequence numbers can be trusted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Numbering {
+    /// They rise from message to message.
+    Rising,
+    /// They come in any order, but only a repeat of a message has its number.
+    Unique,
+    /// Nothing: on reconnecting, the C++ client may give new messages numbers that it has just used.
+    Reused,
+}
+
 /// What a mark can say of a send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -57,29 +68,35 @@ pub struct Mark {
     top: u64,
     /// The numbers of the last whole messages, as far back as they were consecutive.
     run: Range<u64>,
-    /// The checksum of the last entry, if that is a chunk with more to come.
-    open_chunk: Option<u32>,
+    /// The checksum of the last entry.
+    last: u32,
 }
 
 impl Mark {
     /// As clients count: -1 for none. The C++ consumer drops a message that has the number of an unfinished
     /// one, so its producers are told to count on from beyond that.
-    pub fn last_sequence(&self, counts_in_order: bool) -> i64 {
-        (if counts_in_order { self.next } else { self.top }).cast_signed().wrapping_sub(1)
+    pub fn last_sequence(&self, numbering: Numbering) -> i64 {
+        (if numbering == Numbering::Rising { self.next } else { self.top }).cast_signed().wrapping_sub(1)
     }
 
     /// A batch is judged by its highest number, so one with anything new in it is stored whole. Even a
     /// client that counts in order lets other messages pass between the chunks of one.
-    pub fn judge(&self, stamp: Stamp, body: &Body, counts_in_order: bool) -> Verdict {
-        if counts_in_order && stamp.opens && stamp.closes {
+    pub fn judge(&self, stamp: Stamp, body: &Body, numbering: Numbering) -> Verdict {
+        if numbering == Numbering::Rising && stamp.opens && stamp.closes {
             if stamp.highest < self.next { Verdict::Duplicate } else { Verdict::New }
         } else if stamp.highest >= self.top {
             Verdict::New
-        } else if self.run.contains(&stamp.highest) || self.open_chunk == Some(body.crc) {
+        } else if self.ends_with(body)
+            || (numbering != Numbering::Reused && self.run.contains(&stamp.highest))
+        {
             Verdict::Duplicate
         } else {
             Verdict::Doubtful
         }
+    }
+
+    pub fn ends_with(&self, body: &Body) -> bool {
+        self.last == body.crc
     }
 
     /// Whether the producer has begun counting again with new messages. A resend of its first
@@ -100,7 +117,7 @@ impl Mark {
             }
         }
         let end = stamp.highest.saturating_add(1);
-        (self.top, self.open_chunk) = (self.top.max(end), (!stamp.closes).then_some(body.crc));
+        (self.top, self.last) = (self.top.max(end), body.crc);
         if stamp.closes {
             self.next = self.next.max(end);
             self.run = if stamp.highest == self.run.end { self.run.start } else { stamp.highest }..end;

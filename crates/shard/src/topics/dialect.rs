@@ -5,6 +5,8 @@
 
 use pulsar_wire::Connect;
 
+use super::deduplication::Numbering;
+
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
@@ -31,6 +33,14 @@ impl Dialect {
             Self::Resending
         } else {
             Self::Plain
+        }
+    }
+
+    pub fn numbering(self, reconnections: u64) -> Numbering {
+        match self {
+            Self::Java => Numbering::Rising,
+            Self::Official if reconnections > 0 => Numbering::Reused,
+            _ => Numbering::Unique,
         }
     }
 

@@ -6,8 +6,8 @@ use ledger::log::Log;
 use pulsar_wire::{AccessMode, Command, ProducerSuccess, ServerError};
 use smol_str::{SmolStr, format_smolstr};
 
-use super::deduplication::NameId;
-use super::dialect::Dialect;
+use super::deduplication::{NameId, Numbering};
+
 use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::state::Record;
 use super::turns::Step;
@@ -28,8 +28,8 @@ pub struct Producer {
     pub has_sent: bool,
     /// False if its namespace says so, or if its client may start counting again under this name.
     pub deduplicated: bool,
-    pub counts_in_order: bool,
-    /// Until it sends something new, a doubtful send may be a repeat of a stored one.
+    pub numbering: Numbering,
+    /// Until it gets past the last stored entry, a doubtful send may be a repeat of a stored one.
     pub is_resending: bool,
     serial: Serial,
     reconnections: u64,
@@ -85,7 +85,7 @@ impl Topics {
             welcomed: false,
             has_sent: false,
             deduplicated,
-            counts_in_order: cx.shared.dialect(client) == Dialect::Java,
+            numbering: cx.shared.dialect(client).numbering(reconnections),
             is_resending: true,
             serial,
             reconnections,
@@ -210,7 +210,7 @@ impl Topics {
         let success = ProducerSuccess {
             request_id,
             producer_name: name.text.to_string(),
-            last_sequence_id: name.stored.last_sequence(producer.counts_in_order),
+            last_sequence_id: name.stored.last_sequence(producer.numbering),
             schema_version,
             topic_epoch: topic.exclusive_epoch.filter(|_| topic.exclusive_holder == Some(route)),
             ready: true,

@@ -10,7 +10,7 @@ use probe::Bug;
 use pulsar_wire::{Body, Message, MessageId, SendError, SendMessage, SendReceipt, ServerError};
 
 use super::chain::message_id;
-use super::deduplication::{NameId, Stamp, Verdict};
+use super::deduplication::{NameId, Numbering, Stamp, Verdict};
 use super::turns::Step;
 use super::window::{Stored, Summary, body_of};
 use super::{Attachment, Context, Route, Topics};
@@ -55,10 +55,11 @@ impl Topics {
             highest_sequence_id: send.highest_sequence_id,
         };
         let mark = &self.table[ledger].names.get(name).expect("a held name is not forgotten").accepted;
-        let is_first = !std::mem::replace(&mut producer.has_sent, true);
-        let verdict = match mark.judge(stamp, &body, producer.counts_in_order) {
+        let may_restart =
+            !std::mem::replace(&mut producer.has_sent, true) && producer.numbering != Numbering::Reused;
+        let verdict = match mark.judge(stamp, &body, producer.numbering) {
             Verdict::New => Verdict::New,
-            _ if !producer.deduplicated || (is_first && mark.is_restart(stamp, &body)) => Verdict::New,
+            _ if !producer.deduplicated || (may_restart && mark.is_restart(stamp, &body)) => Verdict::New,
             Verdict::Doubtful if !producer.is_resending => Verdict::New,
             verdict => verdict,
         };
@@ -66,6 +67,7 @@ impl Topics {
         match verdict {
             Verdict::Doubtful => self.hold_doubtful(route, publish, body, cx),
             Verdict::Duplicate => {
+                producer.is_resending &= !mark.ends_with(&body);
                 let earlier = self.doubts.take(route, cx.shared).into_iter().map(|(earlier, _)| earlier);
                 earlier.chain([publish]).for_each(|publish| self.answer_duplicate(&publish, cx));
             }

@@ -40,6 +40,8 @@ pub struct ProducerPlan {
     pub delay: f64,
     /// The chance that a sequence id is taken now and sent later, unless the client is like Java's.
     pub disorder: f64,
+    /// The C++ client does this until its first receipt: at each reconnection it takes up the broker's count.
+    pub recounts: bool,
     /// The chance that a message is sent in chunks.
     pub chunking: f64,
     /// The chance, at each tick, that its application starts again.
@@ -160,6 +162,9 @@ impl Producer {
             if self.next_sequence_id > 0 {
                 probe::reached("client: a new producer counts on from its namesake");
             }
+        } else if self.plan.recounts && !session.links.is_java && self.plan.send_timeout.is_none() {
+            probe::reached("client: counts on from the broker's number, over what it is about to resend");
+            self.next_sequence_id = (success.last_sequence_id + 1) as u64;
         }
         self.transmit(session, 0);
         Wish::Stay

@@ -161,6 +161,10 @@ fn cuts(sends: usize) -> impl Iterator<Item = (usize, usize)> {
     (0..=sends).flat_map(|stored| (0..=stored).map(move |acknowledged| (stored, acknowledged)))
 }
 
+fn reconnected() -> pulsar_wire::Producer {
+    pulsar_wire::Producer { epoch: 1, ..producer("p") }
+}
+
 fn go_client() -> Rig {
     let mut rig = Rig::new();
     let connect = pulsar_wire::Connect {
@@ -181,7 +185,7 @@ fn a_send_that_was_overtaken_by_a_higher_number_is_stored_once_wherever_the_brok
         ORDER[..stored].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
         rig.take_over(|_| true);
         let highest = ORDER[..stored].iter().max().map_or(-1, |&highest| highest as i64);
-        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, highest);
+        assert_eq!(rig.produce(A, reconnected()).last_sequence_id, highest);
         ORDER[acknowledged..].iter().for_each(|&sequence| rig.tell(A, send("p", sequence)));
         rig.settle();
         assert_eq!(rig.receipts(A).len(), ORDER.len() - acknowledged);
@@ -210,4 +214,20 @@ fn consecutive_numbers_are_known_for_duplicates_at_once_in_any_client() {
     [0, 1, 2, 1, 2].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));
     rig.settle();
     assert_eq!((rig.receipts(A).len(), rig.stored()), (5, vec![0, 1, 2]));
+}
+
+#[test]
+fn numbers_that_are_used_again_after_a_reconnection_lose_and_double_nothing() {
+    const NUMBERS: [u64; 8] = [0, 1, 2, 3, 0, 1, 2, 9];
+    let nth_send = |nth: usize| send_with(&metadata("p", NUMBERS[nth]), nth as u64);
+    for (stored, acknowledged) in cuts(NUMBERS.len()) {
+        let mut rig = go_client();
+        rig.produce(A, reconnected());
+        (0..stored).for_each(|nth| rig.tell(A, nth_send(nth)));
+        rig.take_over(|_| true);
+        rig.produce(A, reconnected());
+        (acknowledged..NUMBERS.len()).for_each(|nth| rig.tell(A, nth_send(nth)));
+        rig.settle();
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4, 5, 6, 7], "{stored} stored, {acknowledged} acknowledged");
+    }
 }
