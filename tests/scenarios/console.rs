@@ -81,10 +81,10 @@ fn it_follows_a_repair_and_warns_of_a_second_loss() {
     cluster.restart("broker");
     cluster.produce("freight", &["b"]);
     let mut page = console(&cluster, "broker-0");
-    page.sees("#verdict", &["All data is safe", "storage-3 does not answer"]);
+    page.sees("#verdict", &["All data is safe", "No answer from storage-3."]);
 
     cluster.kill("storage-0");
-    page.sees("#verdict", &["fewer copies", "storage-0 does not answer, and had a copy of"]);
+    page.sees("#verdict", &["fewer copies", "No answer from storage-0, with copies of"]);
     page.sees("#repair", &["storage-0", "to go"]);
     cluster.pause("storage-1");
     page.sees("#verdict", &["out of reach", "leave its disk as it is"]);

@@ -110,7 +110,7 @@ function repair({ leavers, fetching, bytes }) {
       h("span.faint", left ? `${counted(left, "generation")} to go` : "done"),
       meter(left ? 1 - left / peak : 1, left ? "warn" : "good"),
     );
-  const tasks = leavers.filter(({ peak }) => peak > 0).map((leaver) => task(`Replacing the copies on ${leaver.node}`, leaver));
+  const tasks = leavers.filter(({ peak }) => peak > 0).map((leaver) => task(`Copies to replace from ${leaver.node}`, leaver));
   if (fetching.left > 0) tasks.push(task("Fetching missing copies", fetching));
   return panel("repair", "Repair", bytes > 0 && `copying ${byteRate(bytes)}`, tasks.length ? h(".scroll", tasks) : h("p.empty", "Nothing needs repair."));
 }

@@ -74,27 +74,27 @@ impl Survey {
         })
     }
 
+    /// Nodes that are alike make one finding, since a whole rack may be away.
     fn absent_nodes(&self) -> impl Iterator<Item = Finding> {
-        let absent = self.repair.leavers.iter().filter(|(_, leaver)| leaver.is_unreachable);
-        absent.filter_map(|(name, leaver)| {
-            let is_lost = self.records.storage[name].state == StorageState::Lost;
-            let how = if is_lost { "was declared lost" } else { "does not answer" };
-            let advice = if is_lost {
-                "Repair is making those copies again. It needs a node that has none of them, with room."
-            } else {
-                "Bring it back. If it stays away, repair makes its copies again on other nodes."
-            };
-            Some(match leaver.generations.as_ref().map(Vec::len) {
-                None => finding(Concern::Reduced, format!("{name} {how}."), advice),
-                Some(0) if is_lost => return None,
-                Some(0) => {
-                    finding(Concern::Safe, format!("{name} {how}."), "No closed generation depends on it.")
-                }
-                Some(held) => {
-                    let held = counted(held as u64, "generation");
-                    finding(Concern::Reduced, format!("{name} {how}, and had a copy of {held}."), advice)
-                }
-            })
+        #[rustfmt::skip]
+        const KINDS: [(bool, Concern, &str, &str); 3] = [
+            (false, Concern::Reduced, "No answer from", "Bring back what you can. After a while, repair makes the missing copies on other nodes."),
+            (false, Concern::Safe, "No answer from", "Every message has all its copies elsewhere."),
+            (true, Concern::Reduced, "Declared lost:", "Repair makes those copies again. It needs nodes that have room, and none of them yet."),
+        ];
+        KINDS.into_iter().filter_map(|(is_lost, concern, what, advice)| {
+            let alike = self.repair.leavers.iter().filter(|(name, leaver)| {
+                let is_spare = leaver.generations.as_ref().is_some_and(Vec::is_empty);
+                leaver.is_unreachable
+                    && self.is_lost(name) == is_lost
+                    && is_spare == (concern == Concern::Safe)
+            });
+            let held: BTreeSet<_> =
+                alike.clone().flat_map(|(_, leaver)| leaver.generations.iter().flatten()).collect();
+            let held = (!held.is_empty())
+                .then(|| format!(", with copies of {}", counted(held.len() as u64, "generation")));
+            let names = listed(alike.map(|(name, _)| name))?;
+            Some(finding(concern, format!("{what} {names}{}.", held.unwrap_or_default()), advice))
         })
     }
 
@@ -114,8 +114,7 @@ impl Survey {
              "No room is left on", "Add nodes or space, or shorten the retention."),
         ];
         symptoms.into_iter().filter_map(|(has, concern, what, advice)| {
-            let is_lost = |name: &NodeName| self.records.storage[name].state == StorageState::Lost;
-            let nodes = self.all(Role::Storage).filter(|(name, node)| has(node) && !is_lost(name));
+            let nodes = self.all(Role::Storage).filter(|(name, node)| has(node) && !self.is_lost(name));
             Some(finding(concern, format!("{what} {}.", listed(nodes.map(|(name, _)| name))?), advice))
         })
     }
@@ -168,6 +167,10 @@ impl Survey {
         self.records.shards.values().filter_map(|shard| Some(&shard.open.as_ref()?.seats[..]))
     }
 
+    fn is_lost(&self, name: &NodeName) -> bool {
+        self.records.storage[name].state == StorageState::Lost
+    }
+
     fn is_absent(&self, seat: &Seat) -> bool {
         let is_gone = self.records.storage.get(&seat.node).is_none_or(|node| node.has_lost(seat.disk));
         is_gone || self.is_silent(Role::Storage, &seat.node)
@@ -189,4 +192,57 @@ fn listed<'a>(names: impl Iterator<Item = &'a NodeName>) -> Option<String> {
             format!("{first}, {second} and {}", counted(rest.len() as u64, "other"))
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use ledger::{GenerationId, ShardId, StorageRecord};
+
+    use super::*;
+    use crate::sample::Sample;
+
+    const HEALTHY: &str = "ledgerline_storage_caught_up 1";
+
+    /// Each storage node has its metrics, or else is silent and held these generations.
+    fn worst(nodes: &[Result<&str, Option<&[u64]>>]) -> (Concern, usize) {
+        let mut survey = Survey::default();
+        survey.records.following = true;
+        for (index, state) in nodes.iter().enumerate() {
+            let (name, mut node) = (NodeName::from(index.to_string()), Node::default());
+            match *state {
+                Ok(metrics) => node.read(Instant::now(), Sample::parse(metrics)),
+                Err(held) => {
+                    let key = |&id: &u64| Key { shard: ShardId(0), generation: GenerationId(id) };
+                    let leaver = survey.repair.leavers.entry(name.clone()).or_default();
+                    leaver.generations = held.map(|held| held.iter().map(key).collect());
+                    (leaver.is_unreachable, node.is_silent) = (true, true);
+                }
+            }
+            let (address, http_port, disk, incarnation, rack) = Default::default();
+            let record =
+                StorageRecord { address, http_port, disk, incarnation, rack, state: StorageState::Active };
+            survey.records.storage.insert(name.clone(), record);
+            survey.nodes.insert((Role::Storage, name), node);
+        }
+        let findings = survey.findings();
+        (findings.first().map_or(Concern::Safe, |worst| worst.concern), findings.len())
+    }
+
+    #[test]
+    fn what_has_not_been_seen_is_not_called_safe() {
+        assert_eq!(worst(&[Ok(HEALTHY)]), (Concern::Safe, 0));
+        assert_eq!(worst(&[Ok(HEALTHY), Ok("")]), (Concern::Unknown, 1));
+        assert_eq!(worst(&[Ok(HEALTHY), Err(None)]), (Concern::Reduced, 1));
+        assert_eq!(worst(&[Ok(HEALTHY), Err(Some(&[]))]), (Concern::Safe, 1));
+        let behind = format!("{HEALTHY}\nledgerline_storage_generations_behind 1");
+        assert_eq!(worst(&[Ok(&behind)]), (Concern::Reduced, 1));
+    }
+
+    #[test]
+    fn absent_nodes_endanger_only_what_they_have_in_common() {
+        assert_eq!(worst(&[Err(Some(&[1])), Err(Some(&[2])), Err(Some(&[3]))]), (Concern::Reduced, 1));
+        assert_eq!(worst(&[Err(Some(&[1, 2])), Err(Some(&[2, 3]))]), (Concern::Endangered, 2));
+    }
 }
