@@ -8,10 +8,12 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, mpsc};
+use std::time::Duration;
 
 use harness::{
-    Browser, Cluster, Load, PATIENCE, RawClient, assert_mentions, eventually, ledgerline, succeed,
+    Browser, Client, Cluster, GO, JAVA, Load, PATIENCE, PYTHON, Program, RUST, RawClient, assert_mentions,
+    eventually, ledgerline, succeed,
 };
 use pulsar_wire::{Command, Connect, Lookup, PROTOCOL_VERSION, Producer, ServerError, Subscribe};
 use rustls::pki_types::CertificateDer;
@@ -89,12 +91,71 @@ fn assert_error(reply: &Command, expected: ServerError) {
     assert!(matches!(reply, Command::Error(error) if error.error() == expected), "{reply:?}");
 }
 
+/// Puts a token where stock clients look for it, in one step, and the authority's certificate beside it.
+fn hand_out(dir: &Path, valid_for: &str) -> String {
+    let token = token(&VAULT, &format!("--allow public/default=produce,consume --valid-for {valid_for}"));
+    fs::write(dir.join("token.new"), &token).unwrap();
+    fs::rename(dir.join("token.new"), dir.join("token")).unwrap();
+    if !dir.join("authority.pem").exists() {
+        fs::copy(VAULT.join("client/authority.pem"), dir.join("authority.pem")).unwrap();
+    }
+    token
+}
+
+/// Runs a client's stream, while its token file is renewed every second with a token that soon expires.
+fn outlives_its_token_and_its_broker(program: &Program, class: &str) {
+    Program::force(program);
+    let mut cluster = secured("--meta 1 --storage 3 --brokers 2");
+    let (dir, port) = (cluster.dir.clone(), cluster.node("broker-0").ports[0]);
+    let first = hand_out(&dir, "20s");
+    std::thread::scope(|scope| {
+        let (_until_the_end, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while ended.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                hand_out(&dir, "20s");
+            }
+        });
+        let mut client = Client::new(program, &cluster, class);
+        client.call("advance");
+        eventually("the first token has expired", || matches!(connect(port, &first).1, Command::Error(_)));
+        client.call("advance");
+        cluster.kill("broker-1");
+        client.call("advance");
+        client.call("finish");
+    });
+}
+
+#[test]
+fn java_outlives_its_token_and_its_broker() {
+    outlives_its_token_and_its_broker(&JAVA, "Load");
+}
+
+#[test]
+fn python_outlives_its_token_and_its_broker() {
+    outlives_its_token_and_its_broker(&PYTHON, "Stream");
+}
+
+#[test]
+fn go_outlives_its_token_and_its_broker() {
+    outlives_its_token_and_its_broker(&GO, "Stream");
+}
+
+#[test]
+fn pulsar_rs_works_over_tls_through_a_broker_kill() {
+    Program::force(&RUST);
+    let mut cluster = secured("--meta 1 --storage 3 --brokers 2");
+    hand_out(&cluster.dir, "1h");
+    let mut client = Client::new(&RUST, &cluster, "Stream");
+    client.call("advance");
+    cluster.kill("broker-1");
+    client.call("advance");
+    client.call("finish");
+}
+
 #[test]
 fn the_java_client_works_over_tls_through_a_broker_kill_and_a_lost_disk() {
     let mut cluster = secured("--meta 3 --storage 3 --brokers 2");
-    let token = token(&VAULT, "--allow public/default=produce,consume");
-    fs::write(cluster.dir.join("token"), &token).unwrap();
-    fs::copy(VAULT.join("client/authority.pem"), cluster.dir.join("authority.pem")).unwrap();
+    let token = hand_out(&cluster.dir, "1h");
     let mut load = Load::start(&cluster);
     cluster.kill("broker-0");
     load.advance();

@@ -15,7 +15,12 @@ import (
 
 func main() {
 	logrus.SetLevel(logrus.WarnLevel)
-	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[1]}))
+	options := pulsar.ClientOptions{URL: os.Args[1]}
+	if strings.HasPrefix(options.URL, "pulsar+ssl:") {
+		options.Authentication = pulsar.NewAuthenticationTokenFromFile("token")
+		options.TLSTrustCertsFilePath, options.TLSValidateHostname = "authority.pem", true
+	}
+	client := must(pulsar.NewClient(options))
 	target := reflect.ValueOf(Features{client})
 	if os.Args[2] == "Stream" {
 		target = reflect.ValueOf(startStream(client))

@@ -21,7 +21,7 @@ pub use cluster::Cluster;
 pub use disk::Snapshot;
 pub use load::Load;
 pub use raw_client::RawClient;
-pub use toolchain::{GO, PYTHON, Program, RUST, promtool};
+pub use toolchain::{GO, JAVA, PYTHON, Program, RUST, promtool};
 
 /// How long anything may take. It ends a hung test, and is no limit on speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);

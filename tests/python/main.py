@@ -2,6 +2,7 @@
 
 import logging
 import os
+import pathlib
 import sys
 import traceback
 
@@ -27,6 +28,10 @@ def serve(target):
 
 logging.basicConfig(level=logging.WARNING)
 url, name = sys.argv[1:]
-client = pulsar.Client(url, logger=logging.getLogger("pulsar"))
+security = {}
+if url.startswith("pulsar+ssl:"):
+    token = pulsar.AuthenticationToken(pathlib.Path("token").read_text)
+    security = dict(authentication=token, tls_trust_certs_file_path="authority.pem", tls_validate_hostname=True)
+client = pulsar.Client(url, logger=logging.getLogger("pulsar"), **security)
 serve({"Features": Features, "Stream": Stream}[name](client))
 os._exit(0)

@@ -9,7 +9,7 @@ final class Refusals extends Scenarios {
 
     void transactions() throws Exception {
         String url = ((PulsarClientImpl) client).getConfiguration().getServiceUrl();
-        expectReason("not support transactions", () -> PulsarClient.builder().serviceUrl(url).enableTransaction(true).build());
+        expectReason("doesn't enable the transaction coordinator", () -> PulsarClient.builder().serviceUrl(url).enableTransaction(true).build());
     }
 
     void nonPersistentTopics() throws Exception {

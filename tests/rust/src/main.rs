@@ -5,7 +5,7 @@ mod features;
 mod stream;
 
 use anyhow::Result;
-use pulsar::{ConnectionRetryOptions, Pulsar, TokioExecutor};
+use pulsar::{Authentication, ConnectionRetryOptions, Pulsar, TokioExecutor};
 
 use crate::stream::Stream;
 
@@ -17,8 +17,12 @@ fn main() -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     // By default it dials a dead broker for 40 s before it looks the topic up again.
     let retries = ConnectionRetryOptions { max_retries: 3, ..Default::default() };
-    let client = runtime
-        .block_on(Pulsar::builder(url, TokioExecutor).with_connection_retry_options(retries).build())?;
+    let mut builder = Pulsar::builder(url, TokioExecutor).with_connection_retry_options(retries);
+    if url.starts_with("pulsar+ssl:") {
+        let token = Authentication { name: "token".into(), data: std::fs::read("token")? };
+        builder = builder.with_auth(token).with_certificate_chain_file("authority.pem")?;
+    }
+    let client = runtime.block_on(builder.build())?;
     let mut stream =
         (arguments[2] == "Stream").then(|| runtime.block_on(Stream::start(&client))).transpose()?;
     for method in std::io::stdin().lines() {
