@@ -8,6 +8,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::{Json, Router};
 use metadata::Client;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use shard::admin::{Outcome, Request};
 use tokio::sync::oneshot;
@@ -67,5 +68,19 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
         let bytes = axum::body::Bytes::from_request(request, state).await.map_err(Failure::malformed)?;
         let json = if bytes.is_empty() { b"null" } else { &bytes[..] };
         serde_json::from_slice(json).map(Self).map_err(Failure::malformed)
+    }
+}
+
+/// A number, which may come in quotes: Pulsar takes either, and tools have come to rely on it.
+#[derive(Clone, Copy)]
+pub struct Lenient<N>(pub N);
+
+impl<'de, N: DeserializeOwned> Deserialize<'de> for Lenient<N> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = match Value::deserialize(deserializer)? {
+            Value::String(text) => serde_json::from_str(&text),
+            other => serde_json::from_value(other),
+        };
+        number.map(Self).map_err(serde::de::Error::custom)
     }
 }

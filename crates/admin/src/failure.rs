@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use axum::Json;
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use ledger::catalogue::Refusal;
 use metadata::catalogue;
@@ -31,6 +31,11 @@ impl Failure {
     /// It was understood, and cannot be done as things are.
     pub fn refused(reason: impl Display) -> Self {
         Self::new(StatusCode::PRECONDITION_FAILED, reason)
+    }
+
+    /// Not 404, which Pulsar's tools would report as a missing topic or namespace.
+    pub fn unsupported(method: &Method, uri: &Uri) -> Self {
+        Self::new(StatusCode::NOT_IMPLEMENTED, format!("Ledgerline does not support {method} {}", uri.path()))
     }
 
     pub fn unavailable(reason: impl Display) -> Self {

@@ -18,7 +18,7 @@ mod topics;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{Method, Uri};
 use axum::routing::any;
 
 pub use self::api::{Api, Broker};
@@ -41,7 +41,6 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
         .with_state(broker)
 }
 
-/// Not 404, which Pulsar's tools would report as a missing topic or namespace.
 async fn unsupported(method: Method, uri: Uri) -> Failure {
-    Failure::new(StatusCode::NOT_IMPLEMENTED, format!("Ledgerline does not support {method} {}", uri.path()))
+    Failure::unsupported(&method, &uri)
 }

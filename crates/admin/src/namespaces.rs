@@ -7,6 +7,7 @@ use ledger::catalogue::{Compatibility, Policies};
 use ledger::meta::Retention;
 use metadata::catalogue::namespaces;
 use metadata::catalogue::topics::PARTITIONS_MAX;
+use pulsar_wire::{TopicName, TopicsMode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shard::admin::Verb;
@@ -124,16 +125,17 @@ struct Mode {
 }
 
 async fn list_topics(api: Api, names: Names, Query(Mode { mode }): Query<Mode>) -> Answer {
-    if mode.as_deref() == Some("NON_PERSISTENT") {
-        Ok(Json(json!([])))
-    } else {
-        topics::list(api, names).await
-    }
+    let mode = match mode.as_deref() {
+        Some("NON_PERSISTENT") => TopicsMode::NonPersistent,
+        Some("ALL") => TopicsMode::All,
+        _ => TopicsMode::Persistent,
+    };
+    topics::list_by_mode(&api, &names, mode).await
 }
 
 async fn unload(api: Api, names: Names) -> Done {
     for path in metadata::catalogue::topics::list(&api.store, names.namespace()).await? {
-        api.ask(&path.parse().map_err(Failure::refused)?, Verb::Unload).await?;
+        api.ask(&TopicName::from_path(&path).map_err(Failure::refused)?, Verb::Unload).await?;
     }
     DONE
 }

@@ -57,7 +57,7 @@ impl Api {
 
     /// An existing topic's partitions, or itself if it has none.
     pub async fn members(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
-        members_of(topic, topics::partitions(&self.store, topic.path(), false).await?)
+        members_of(topic, topics::partitions(&self.store, &topic.path(), false).await?)
     }
 
     async fn ask_lane(&self, topic: &TopicName, verb: Verb) -> Outcome {
@@ -65,9 +65,9 @@ impl Api {
     }
 
     async fn forward(&self, owner: &Location, topic: &TopicName, verb: &Verb) -> Outcome {
-        let (namespace, name) = (topic.namespace(), escape(topic.local_name()));
+        let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
         let url =
-            format!("http://{}:{}/admin/v2/persistent/{namespace}/{name}/owner", owner.host, owner.http_port);
+            format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
         let mut request = call::http(PATIENCE).post(credentials::secured(&url));
         if let Some(credentials) = &self.authorization {
             request = request.header(header::AUTHORIZATION, credentials);
@@ -89,9 +89,9 @@ impl Api {
 }
 
 pub fn members_of(topic: &TopicName, partitions: u32) -> Result<Vec<TopicName>, Failure> {
-    topics::members(topic.path(), partitions)
+    topics::members(&topic.path(), partitions)
         .iter()
-        .map(|path| TopicName::parse(path).map_err(Failure::refused))
+        .map(|path| TopicName::from_path(path).map_err(Failure::refused))
         .collect()
 }
 

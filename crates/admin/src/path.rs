@@ -9,7 +9,7 @@ use pulsar_wire::TopicName;
 
 use crate::failure::Failure;
 
-pub const TOPIC: &str = "/admin/v2/persistent/{tenant}/{namespace}/{topic}";
+pub const TOPIC: &str = "/admin/v2/{domain}/{tenant}/{namespace}/{topic}";
 
 /// The path's parameters. Those of `tenant`, `namespace` and `topic` that it has are valid.
 pub struct Names {
@@ -42,7 +42,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Names {
             .map_err(Failure::malformed)?;
         let [tenant, namespace, topic] =
             ["tenant", "namespace", "topic"].map(|name| parameters.get(name).map_or("_", String::as_str));
-        let topic = TopicName::parse(&format!("persistent://{tenant}/{namespace}/{topic}"))
+        let domain = parameters.get("domain").map_or("persistent", String::as_str);
+        if !domain.ends_with("persistent") {
+            return Err(Failure::unsupported(&parts.method, &parts.uri));
+        }
+        let topic = TopicName::parse(&format!("{domain}://{tenant}/{namespace}/{topic}"))
             .map_err(Failure::refused)?;
         Ok(Self { topic, parameters })
     }

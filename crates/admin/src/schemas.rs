@@ -34,15 +34,15 @@ pub fn routes() -> Routes {
 }
 
 async fn latest(api: Api, names: Names) -> Answer {
-    describe(schemas::get(&api.store, names.topic.path(), None).await?).map(Json)
+    describe(schemas::get(&api.store, &names.topic.path(), None).await?).map(Json)
 }
 
 async fn by_version(api: Api, names: Names) -> Answer {
-    describe(schemas::get(&api.store, names.topic.path(), Some(names.get("version")?)).await?).map(Json)
+    describe(schemas::get(&api.store, &names.topic.path(), Some(names.get("version")?)).await?).map(Json)
 }
 
 async fn history(api: Api, names: Names) -> Answer {
-    let all = (0..).zip(schemas::history(&api.store, names.topic.path()).await?).map(describe);
+    let all = (0..).zip(schemas::history(&api.store, &names.topic.path()).await?).map(describe);
     Ok(Json(json!({ "getSchemaResponses": all.collect::<Result<Value, _>>()? })))
 }
 
@@ -66,7 +66,7 @@ async fn upload(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
         properties: upload.properties.into_iter().flatten().collect(),
     };
     let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility;
-    let version = schemas::admit(&api.store, names.topic.path(), &schema, SchemaUse::Write, rule).await?;
+    let version = schemas::admit(&api.store, &names.topic.path(), &schema, SchemaUse::Write, rule).await?;
     Ok(Json(json!({ "version": { "version": version } })))
 }
 

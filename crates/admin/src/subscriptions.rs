@@ -56,7 +56,7 @@ impl Position {
 
 /// Creates the topic too, if a consumer could.
 async fn create(api: Api, names: Names, Body(start): Body<Option<Position>>) -> Done {
-    let topic = names.topic.path();
+    let topic = &*names.topic.path();
     if topics::partitions(&api.store, topic, true).await? == 0 {
         topics::admit(&api.store, &Admission { topic: topic.into(), may_create: true, schema: None }).await?;
     }

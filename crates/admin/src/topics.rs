@@ -7,12 +7,12 @@ use axum::routing::{get, post, put};
 use ledger::catalogue::TopicPath;
 use metadata::catalogue::{namespaces, topics};
 use net::credentials;
-use pulsar_wire::TopicName;
+use pulsar_wire::{TopicName, TopicsMode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use shard::admin::{Id, Outcome, Verb};
 
-use crate::api::{Answer, Api, Body, DONE, Done, Routes};
+use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
 use crate::failure::Failure;
 use crate::owner::{self, members_of};
 use crate::path::{Names, TOPIC};
@@ -20,13 +20,10 @@ use crate::stats;
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{TOPIC}/{rest}");
-    let none = || get(async || Json(json!([])));
     Routes::new()
-        .route("/admin/v2/persistent/{tenant}/{namespace}", get(list))
-        .route("/admin/v2/persistent/{tenant}/{namespace}/partitioned", get(list_partitioned))
-        .route("/admin/v2/non-persistent/{tenant}/{namespace}", none())
-        .route("/admin/v2/non-persistent/{tenant}/{namespace}/partitioned", none())
-        .route("/lookup/v2/topic/persistent/{tenant}/{namespace}/{topic}", get(look_up))
+        .route("/admin/v2/{domain}/{tenant}/{namespace}", get(list))
+        .route("/admin/v2/{domain}/{tenant}/{namespace}/partitioned", get(list_partitioned))
+        .route("/lookup/v2/topic/{domain}/{tenant}/{namespace}/{topic}", get(look_up))
         .route(TOPIC, put(create).delete(delete))
         .route(
             &at("partitions"),
@@ -40,19 +37,28 @@ pub fn routes() -> Routes {
         .route(&at("owner"), post(owner::serve))
 }
 
-fn full_names(paths: impl IntoIterator<Item = TopicPath>) -> Json<Value> {
-    Json(paths.into_iter().map(|path| format!("persistent://{path}")).collect())
+fn full_names(paths: impl IntoIterator<Item = TopicPath>, mode: TopicsMode) -> Json<Value> {
+    let names = paths.into_iter().filter_map(|path| TopicName::from_path(&path).ok());
+    Json(names.filter(|name| mode.includes(name)).map(|name| name.to_string()).collect())
 }
 
-pub async fn list(api: Api, names: Names) -> Answer {
+fn mode_of(names: &Names) -> TopicsMode {
+    if names.topic.is_persistent() { TopicsMode::Persistent } else { TopicsMode::NonPersistent }
+}
+
+async fn list(api: Api, names: Names) -> Answer {
+    list_by_mode(&api, &names, mode_of(&names)).await
+}
+
+pub async fn list_by_mode(api: &Api, names: &Names, mode: TopicsMode) -> Answer {
     namespaces::policies(&api.store, names.namespace()).await?;
-    Ok(full_names(topics::list(&api.store, names.namespace()).await?))
+    Ok(full_names(topics::list(&api.store, names.namespace()).await?, mode))
 }
 
 async fn list_partitioned(api: Api, names: Names) -> Answer {
     namespaces::policies(&api.store, names.namespace()).await?;
     let counts = topics::counts(&api.store, names.namespace()).await?;
-    Ok(full_names(counts.into_iter().filter(|(_, count)| *count > 0).map(|(path, _)| path)))
+    Ok(full_names(counts.into_iter().filter(|(_, count)| *count > 0).map(|(path, _)| path), mode_of(&names)))
 }
 
 async fn look_up(api: Api, names: Names) -> Answer {
@@ -60,11 +66,13 @@ async fn look_up(api: Api, names: Names) -> Answer {
         unreachable!("a lane locates or waits")
     };
     let http_url = credentials::secured(&format!("http://{}:{}", owner.host, owner.http_port));
+    // The C++ client, and so Python's and Node's, crashes unless both kinds of broker URL are there.
     if credentials::installed().is_some() {
         let broker_url = owner.broker_url.replacen("pulsar:", "pulsar+ssl:", 1);
-        return Ok(Json(json!({ "brokerUrlTls": broker_url, "httpUrlTls": http_url })));
+        return Ok(Json(json!({ "brokerUrl": "", "brokerUrlTls": broker_url, "httpUrlTls": http_url })));
     }
-    Ok(Json(json!({ "brokerUrl": owner.broker_url, "nativeUrl": owner.broker_url, "httpUrl": http_url })))
+    let url = owner.broker_url;
+    Ok(Json(json!({ "brokerUrl": url, "brokerUrlTls": "", "nativeUrl": url, "httpUrl": http_url })))
 }
 
 async fn create(api: Api, names: Names) -> Done {
@@ -75,19 +83,16 @@ async fn create(api: Api, names: Names) -> Done {
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Count {
-    Bare(u32),
-    Named { partitions: u32 },
+    Bare(Lenient<u32>),
+    Named { partitions: Lenient<u32> },
 }
 
 async fn create_partitioned(api: Api, names: Names, Body(count): Body<Count>) -> Done {
-    match count {
-        Count::Bare(0) | Count::Named { partitions: 0 } => {
-            Err(Failure::refused("a partitioned topic needs a partition"))
-        }
-        Count::Bare(partitions) | Count::Named { partitions } => {
-            create_with(&api, &names.topic, partitions).await
-        }
+    let (Count::Bare(Lenient(partitions)) | Count::Named { partitions: Lenient(partitions) }) = count;
+    if partitions == 0 {
+        return Err(Failure::refused("a partitioned topic needs a partition"));
     }
+    create_with(&api, &names.topic, partitions).await
 }
 
 async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
@@ -96,7 +101,7 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     }
     topic.partition(topics::PARTITIONS_MAX).map_err(Failure::refused)?;
     namespaces::policies(&api.store, topic.namespace()).await?;
-    topics::create(&api.store, topic.path(), partitions).await?;
+    topics::create(&api.store, &topic.path(), partitions).await?;
     DONE
 }
 
@@ -107,12 +112,12 @@ struct Creation {
 }
 
 async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Query<Creation>) -> Answer {
-    Ok(Json(json!({ "partitions": topics::partitions(&api.store, names.topic.path(), may_create).await? })))
+    Ok(Json(json!({ "partitions": topics::partitions(&api.store, &names.topic.path(), may_create).await? })))
 }
 
 /// The new partitions get the old ones' subscriptions before any producer can learn of them, so that
 /// no subscription misses their first messages.
-async fn grow(api: Api, names: Names, Body(partitions): Body<u32>) -> Done {
+async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
     let before = partitions_of(&api, &names.topic).await?;
     let added =
         members_of(&names.topic, partitions.min(topics::PARTITIONS_MAX))?.into_iter().skip(before.len());
@@ -123,7 +128,7 @@ async fn grow(api: Api, names: Names, Body(partitions): Body<u32>) -> Done {
                 .await?;
         }
     }
-    topics::grow(&api.store, names.topic.path(), partitions).await?;
+    topics::grow(&api.store, &names.topic.path(), partitions).await?;
     DONE
 }
 
@@ -163,7 +168,7 @@ async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
         listed => listed,
     };
     check_unused(&api, topic, force).await?;
-    topics::remove(&api.store, topic.path()).await?;
+    topics::remove(&api.store, &topic.path()).await?;
     match api.ask(topic, Verb::Delete).await? {
         Outcome::Done => DONE,
         _ => listed.and(DONE),
@@ -180,7 +185,7 @@ async fn delete_partitioned(api: Api, names: Names, Query(Force { force }): Quer
     for partition in &partitions {
         api.ask(partition, Verb::Delete).await?;
     }
-    topics::remove(&api.store, names.topic.path()).await?;
+    topics::remove(&api.store, &names.topic.path()).await?;
     for partition in &partitions {
         api.ask(partition, Verb::Delete).await?;
     }

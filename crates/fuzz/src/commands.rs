@@ -42,7 +42,7 @@ pub fn frame(choices: &mut Choices) -> Frame {
         36 => CloseConsumer { consumer_id, request_id, ..Default::default() }.into(),
         37 => CloseProducer { producer_id: id, request_id, ..Default::default() }.into(),
         _ => match choices.below(5) {
-            0 => Lookup { topic: topic(choices), request_id, authoritative: false }.into(),
+            0 => Lookup { topic: topic(choices), request_id, ..Lookup::default() }.into(),
             1 => PartitionedMetadata { topic: topic(choices), request_id, ..Default::default() }.into(),
             2 => Command::Unsupported { kind: choices.below(70) as u32, request_id: Some(request_id) }.into(),
             _ => Command::Pong.into(),

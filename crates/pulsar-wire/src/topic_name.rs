@@ -1,7 +1,7 @@
 //! Topic names. Every spelling of a topic parses to the same full name, or two clients could
 //! believe that they share a topic while hashing to different owners.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -9,11 +9,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const SCHEME: &str = "persistent://";
+const NON_PERSISTENT: &str = "non-persistent://";
+/// Begins the last part of a non-persistent topic's path. No topic's own name begins with a space.
+const NON_PERSISTENT_MARK: &str = " non-persistent:";
 const DEFAULT_NAMESPACE: &str = "public/default";
 const PARTITION_INFIX: &str = "-partition-";
 const MAX_LENGTH: usize = 1024;
 
-/// A valid, full name: `persistent://tenant/namespace/topic`. Cloning shares the text.
+/// A valid, full name: `persistent://tenant/namespace/topic`, or `non-persistent://` likewise. Cloning shares the text.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TopicName(Arc<str>);
 
@@ -22,7 +25,7 @@ pub struct TopicName(Arc<str>);
 pub enum TopicNameError {
     #[error("a topic name has at most {MAX_LENGTH} bytes; choose a shorter one")]
     TooLong,
-    #[error("{0:?} is not a persistent topic, and there are no others; start its name with {SCHEME}")]
+    #[error("{0:?} is no known kind of topic; start its name with {SCHEME} or {NON_PERSISTENT}")]
     Scheme(String),
     #[error(
         "{0:?} is not a topic name; write topic, tenant/namespace/topic or {SCHEME}tenant/namespace/topic"
@@ -41,18 +44,19 @@ impl TopicName {
             return Err(TopicNameError::TooLong);
         }
         let full: Arc<str> = match name.split_once("://") {
-            Some(_) if name.starts_with(SCHEME) => name.into(),
+            Some(_) if name.starts_with(SCHEME) || name.starts_with(NON_PERSISTENT) => name.into(),
             Some(_) => return Err(TopicNameError::Scheme(name.into())),
             None if name.contains('/') => format!("{SCHEME}{name}").into(),
             None => format!("{SCHEME}{DEFAULT_NAMESPACE}/{name}").into(),
         };
-        let mut parts = full[SCHEME.len()..].split('/');
+        let full = Self(full);
+        let mut parts = full.without_scheme().split('/');
         let (Some(tenant), Some(namespace), Some(local), None) =
             (parts.next(), parts.next(), parts.next(), parts.next())
         else {
             return Err(TopicNameError::Shape(name.into()));
         };
-        if full.len() > MAX_LENGTH {
+        if full.0.len() > MAX_LENGTH {
             Err(TopicNameError::TooLong)
         } else if local.is_empty() {
             Err(TopicNameError::Shape(name.into()))
@@ -61,7 +65,7 @@ impl TopicName {
         } else if local.trim() != local || local.contains(char::is_control) {
             Err(TopicNameError::Characters(name.into()))
         } else {
-            Ok(Self(full))
+            Ok(full)
         }
     }
 
@@ -70,9 +74,30 @@ impl TopicName {
         &self.0
     }
 
-    /// `tenant/namespace/topic`
-    pub fn path(&self) -> &str {
-        &self.0[SCHEME.len()..]
+    pub fn is_persistent(&self) -> bool {
+        self.0.starts_with(SCHEME)
+    }
+
+    /// `persistent` or `non-persistent`
+    pub fn domain(&self) -> &str {
+        self.0.split_once("://").expect("checked by parse").0
+    }
+
+    /// `tenant/namespace/topic`, as the catalogue knows it. Both kinds sort under their namespace.
+    pub fn path(&self) -> Cow<'_, str> {
+        if self.is_persistent() {
+            self.without_scheme().into()
+        } else {
+            format!("{}/{NON_PERSISTENT_MARK}{}", self.namespace(), self.local_name()).into()
+        }
+    }
+
+    /// The reverse of [`Self::path`].
+    pub fn from_path(path: &str) -> Result<Self, TopicNameError> {
+        match path.split_once(&format!("/{NON_PERSISTENT_MARK}")) {
+            Some((namespace, local)) => Self::parse(&format!("{NON_PERSISTENT}{namespace}/{local}")),
+            None => Self::parse(path),
+        }
     }
 
     pub fn tenant(&self) -> &str {
@@ -109,7 +134,11 @@ impl TopicName {
     }
 
     fn split(&self) -> (&str, &str) {
-        self.0[SCHEME.len()..].rsplit_once('/').expect("checked by parse")
+        self.without_scheme().rsplit_once('/').expect("checked by parse")
+    }
+
+    fn without_scheme(&self) -> &str {
+        &self.0[if self.is_persistent() { SCHEME.len() } else { NON_PERSISTENT.len() }..]
     }
 }
 

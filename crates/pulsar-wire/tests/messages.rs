@@ -72,7 +72,8 @@ fn invalid_names_are_refused() {
         "/b/c",
         "a/b/c/d",
         "a b/c/d",
-        "non-persistent://a/b/c",
+        "transient://a/b/c",
+        "a/b/ non-persistent:c",
         "persistent://",
         " x",
         "x\ny",
@@ -89,5 +90,16 @@ fn only_a_plain_number_makes_a_partition() {
     assert_eq!((partition.partition_index(), partition.parent()), (Some(12), Some(parent)));
     for suffix in ["", "01", "+1", "-1", "1x", "99999999999"] {
         assert_eq!(TopicName::parse(&format!("t-partition-{suffix}")).unwrap().partition_index(), None);
+    }
+}
+
+#[test]
+fn the_two_kinds_of_topic_never_share_a_path() {
+    let [kept, fleeting] =
+        ["persistent://a/b/c", "non-persistent://a/b/c"].map(|name| TopicName::parse(name).unwrap());
+    assert_ne!(kept.path(), fleeting.path());
+    for topic in [kept, fleeting] {
+        assert_eq!((topic.namespace(), topic.local_name()), ("a/b", "c"));
+        assert_eq!(TopicName::from_path(&topic.path()), Ok(topic));
     }
 }

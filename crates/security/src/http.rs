@@ -37,7 +37,7 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         }
         // What a client with an https:// service URL asks instead of the binary lookups.
         ["lookup", "v2", "topic", _, tenant, namespace, _]
-        | ["admin", "v2", "persistent", tenant, namespace, _, "partitions"]
+        | ["admin", "v2", "persistent" | "non-persistent", tenant, namespace, _, "partitions"]
         | ["admin", "v2", "namespaces", tenant, namespace, "topics"]
         | ["admin", "v2", "schemas", tenant, namespace, ..]
             if only_reads =>

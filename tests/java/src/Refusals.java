@@ -12,10 +12,6 @@ final class Refusals extends Scenarios {
         expectReason("doesn't enable the transaction coordinator", () -> PulsarClient.builder().serviceUrl(url).enableTransaction(true).build());
     }
 
-    void nonPersistentTopics() throws Exception {
-        expectReason("not a persistent topic", () -> producer("non-persistent://public/default/gossip").create());
-    }
-
     void replicatedSubscriptions() throws Exception {
         var builder = consumer(freshTopic(), SubscriptionType.Exclusive).replicateSubscriptionState(true);
         expectReason("not support geo-replication", builder::subscribe);

@@ -180,8 +180,11 @@ impl Client {
         let (link, request_id) = self.begin_request(handle, self.lookups, host);
         let attachment = &mut self.attachments[handle];
         attachment.stage = Stage::LookingUp { link, redirects };
-        self.links
-            .request(link, Lookup { topic: attachment.topic().to_owned(), request_id, authoritative }.into());
+        self.links.request(
+            link,
+            Lookup { topic: attachment.topic().to_owned(), request_id, authoritative, ..Lookup::default() }
+                .into(),
+        );
     }
 
     fn on_lookup(&mut self, response: &LookupResponse, notices: &mut Vec<Notice>) {

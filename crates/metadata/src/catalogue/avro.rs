@@ -182,9 +182,8 @@ impl Comparison<'_> {
                 let unknown = used.difference(symbols).next().filter(|_| !has_default);
                 unknown.map_or(Ok(()), |symbol| Err(format!("{} lacks the symbol {symbol}", name.own)))
             }
-            (Record(name, fields), Record(written, written_fields)) if name.answers_to(written) => {
-                self.resolve_fields(fields, written_fields)
-            }
+            // Avro's decoders ignore a record's name, and so does Pulsar. Clients derive it from a class's.
+            (Record(_, fields), Record(_, written)) => self.resolve_fields(fields, written),
             (read, written) => Err(format!("{} cannot be read as {}", describe(written), describe(read))),
         }
     }

@@ -1,6 +1,7 @@
 //! Finding topics, their partitions and their owners.
 
 use super::ServerError;
+use crate::TopicName;
 
 /// Asks which broker serves a topic.
 #[derive(Clone, PartialEq, prost::Message)]
@@ -11,6 +12,9 @@ pub struct Lookup {
     pub request_id: u64,
     #[prost(bool, tag = "3")]
     pub authoritative: bool,
+    /// Which of a broker's several addresses the client wants.
+    #[prost(string, tag = "7")]
+    pub listener_name: String,
 }
 
 /// The answer to [`Lookup`].
@@ -100,6 +104,12 @@ pub enum TopicsMode {
     Persistent = 0,
     NonPersistent = 1,
     All = 2,
+}
+
+impl TopicsMode {
+    pub fn includes(self, topic: &TopicName) -> bool {
+        self == Self::All || topic.is_persistent() == (self == Self::Persistent)
+    }
 }
 
 /// The answer to [`GetTopicsOfNamespace`].

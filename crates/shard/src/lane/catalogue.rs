@@ -194,12 +194,17 @@ fn response(command: &Command, answer: Result<Answer, Refused>) -> Command {
             }
             .into()
         }
-        (Command::GetTopicsOfNamespace(request), Ok(Answer::Topics(topics))) => match request.mode() {
-            TopicsMode::NonPersistent => topic_list(request.request_id, &[]),
-            TopicsMode::Persistent | TopicsMode::All => topic_list(request.request_id, &topics),
-        },
+        (Command::GetTopicsOfNamespace(request), Ok(Answer::Topics(topics))) => {
+            topic_list(request.request_id, request.mode(), &topics)
+        }
         (Command::GetTopicsOfNamespace(request), Err((error, message))) => {
             Command::error(request.request_id, error, message)
+        }
+        // The Go client stamps plain bytes with the empty version that it was given, and then asks what that means.
+        (Command::GetSchema(request), _) if request.schema_version.as_ref().is_some_and(Bytes::is_empty) => {
+            let (schema, schema_version) = (Some(Schema::default()), Some(Bytes::new()));
+            GetSchemaResponse { request_id: request.request_id, schema, schema_version, ..Default::default() }
+                .into()
         }
         (Command::GetSchema(request), answer) => {
             let found =
@@ -220,8 +225,9 @@ fn response(command: &Command, answer: Result<Answer, Refused>) -> Command {
 }
 
 /// The client applies its pattern itself, in its own language's dialect.
-fn topic_list(request_id: u64, topics: &[TopicPath]) -> Command {
-    let topics: Vec<String> = topics.iter().map(|path| format!("persistent://{path}")).collect();
+fn topic_list(request_id: u64, mode: TopicsMode, topics: &[TopicPath]) -> Command {
+    let names = topics.iter().filter_map(|path| TopicName::from_path(path).ok());
+    let topics: Vec<String> = names.filter(|name| mode.includes(name)).map(|name| name.to_string()).collect();
     if topics.iter().map(|topic| topic.len() + 3).sum::<usize>() > DEFAULT_MAX_MESSAGE_SIZE {
         return Command::error(
             request_id,

@@ -62,18 +62,17 @@ impl Topics {
             return Err((ServerError::NotAllowed, "a shared subscription takes individual acks only"));
         }
         let mut outcome = Ok(());
-        let unacked_max = cx.shared.tuning.unacked_entries_max;
         for id in &ack.ids {
             match chain.find(id.ledger, id.entry) {
                 Ok(offset) if id.ack_set.len() <= ACK_SET_WORDS_MAX => {
                     if cumulative {
-                        subscription.ack_before(offset, unacked_max);
+                        subscription.ack_before(offset);
                     }
-                    subscription.ack(offset, &id.ack_set, unacked_max);
+                    subscription.ack(offset, &id.ack_set);
                 }
                 // Entry -1 is how clients name the place before a ledger.
                 Err(next) if cumulative && id.entry < 0 && next < chain.end() => {
-                    subscription.ack_before(next, unacked_max)
+                    subscription.ack_before(next)
                 }
                 Err(_) if id.ledger < chain.start().generation.0 as i64 => {}
                 _ => outcome = Err((ServerError::NotAllowed, "this topic has no message with that id")),
@@ -155,7 +154,7 @@ impl Topics {
             response.sub_type = kind_name(subscription.kind).into();
             response.consumer_name = consumer.name.to_string();
             response.available_permits = consumer.permits.total().max(0).cast_unsigned();
-            response.blocked_on_unacked = consumer.unacked >= cx.shared.tuning.unacked_entries_max;
+            response.blocked_on_unacked = consumer.unacked >= consumer.unacked_max;
         } else {
             (response.error, response.message) =
                 (Some(ServerError::ConsumerNotFound.into()), Some(NOT_ATTACHED.into()));

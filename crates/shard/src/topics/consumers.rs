@@ -29,10 +29,10 @@ impl Topics {
         validate(request)?;
         let ledger = self.topic_named(&request.topic, cx)?;
         let topic = &self.table[ledger];
-        let partition = topic.name.partition_index();
+        let (partition, unacked_max) = (topic.name.partition_index(), topic.unacked_max(&cx.shared.tuning));
         let key = match topic.subscription_named(&request.subscription) {
             Some(subscription) => {
-                admit(subscription, request)?;
+                admit(subscription, request, request.durable() && topic.name.is_persistent())?;
                 SubscriptionKey { ledger, id: subscription.id }
             }
             None => {
@@ -53,7 +53,8 @@ impl Topics {
         let subscription = self.table.subscription(key).0;
         let was_active = subscription.active();
         subscription.kept_until = Default::default();
-        subscription.attach(Consumer::new(route, serial, request), request.sub_type(), partition);
+        subscription
+            .attach(Consumer::new(route, serial, request, partition, unacked_max), request.sub_type());
         announce_change(subscription, was_active, cx.clients);
         self.consumers.insert(route, key);
         cx.shared.stats.consumers += 1;
@@ -72,6 +73,9 @@ impl Topics {
     ) -> SubscriptionKey {
         let topic = &mut self.table[ledger];
         let id = topic.next_subscription;
+        // On a non-persistent topic, a consumer gets only what is published while it is there.
+        let (durable, start) =
+            if topic.name.is_persistent() { (durable, start) } else { (false, topic.chain.end()) };
         let mut subscription = Subscription::new(id, name.into(), durable);
         subscription.reset(start);
         topic.add_subscription(subscription);
@@ -111,10 +115,9 @@ impl Topics {
     pub(super) fn remove_consumer(&mut self, route: Route, cx: &mut Context<impl Log, impl Clients>) -> bool {
         let Some(key) = self.consumers.remove(&route) else { return false };
         cx.shared.stats.consumers -= 1;
-        let partition = self.table[key.ledger].name.partition_index();
         let subscription = self.table.subscription(key).0;
         let (was_active, welcomed) = (subscription.active(), subscription.consumer(route).welcomed);
-        subscription.detach(route, partition);
+        subscription.detach(route);
         announce_change(subscription, was_active, cx.clients);
         if subscription.consumers.is_empty() {
             subscription.fetcher.cancel(&mut self.reads, cx);
@@ -198,9 +201,9 @@ fn validate(request: &Subscribe) -> Result<(), Obstacle> {
 }
 
 /// Checks that a consumer can join those that a subscription has.
-fn admit(subscription: &Subscription, request: &Subscribe) -> Result<(), Obstacle> {
+fn admit(subscription: &Subscription, request: &Subscribe, durable: bool) -> Result<(), Obstacle> {
     let Subscription { name, kind, consumers, .. } = subscription;
-    if subscription.durable != request.durable() {
+    if subscription.durable != durable {
         let message =
             format!("{name} cannot be both a durable subscription and a reader; choose another name");
         return Err(Obstacle::refused(ServerError::NotAllowed, message));

@@ -49,7 +49,7 @@ impl Topics {
             cx.shared.leaders.offer(self.shard, &self.table[ledger]);
             self.drop_lost_readers(ledger, cx);
             self.forget_producers(ledger, cx);
-            let retention = cx.shared.retention.get(self.table[ledger].name.namespace()).copied();
+            let retention = cx.shared.retention_of(&self.table[ledger].name);
             self.table[ledger].ttl_seconds = retention.and_then(|retention| retention.ttl_seconds);
             if let Some(retention) = retention {
                 self.apply_ttl(ledger, cx);
@@ -117,7 +117,7 @@ impl Topics {
         };
         if topic.subscriptions.iter().any(|subscription| subscription.cursor.floor() < end) {
             for subscription in &mut topic.subscriptions {
-                subscription.ack_before(end, cx.shared.tuning.unacked_entries_max);
+                subscription.ack_before(end);
             }
             self.writer.touch(topic, cx.now);
             self.agenda.wake(topic);
@@ -151,7 +151,7 @@ impl Topics {
             if subscription.cursor.floor() < start.offset {
                 probe::reached("retention: the backlog limit drops unacked entries");
                 tracing::warn!(topic = %topic.name, subscription = %subscription.name, "dropping unacked messages beyond the backlog limit");
-                subscription.ack_before(start.offset, cx.shared.tuning.unacked_entries_max);
+                subscription.ack_before(start.offset);
             }
             subscription.fetcher.cancel_before(start.offset, &mut self.reads, cx);
         }

@@ -69,7 +69,7 @@ impl Topics {
             }
             Verb::Skip { entries, .. } => {
                 let end = subscription.cursor.after_unacked(entries).min(chain.end());
-                subscription.ack_before(end, cx.shared.tuning.unacked_entries_max);
+                subscription.ack_before(end);
                 self.writer.touch(&mut self.table[ledger], cx.now);
                 self.agenda.wake(&mut self.table[ledger]);
             }

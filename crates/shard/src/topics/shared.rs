@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::log::Log;
 use ledger::meta::Retention;
 use ledger::{Now, Time};
-use pulsar_wire::Connect;
+use pulsar_wire::{Connect, TopicName};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -126,7 +126,7 @@ pub struct Shared {
     pub(super) backlog_pace: BacklogPace,
     /// What the doubtful sends of all shards hold.
     pub(super) doubtful_bytes: usize,
-    pub(super) retention: BTreeMap<SmolStr, Retention>,
+    retention: BTreeMap<SmolStr, Retention>,
     /// When each connection was sent a ping that it has not answered yet.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
     /// Of the clients other than Java's.
@@ -161,6 +161,15 @@ impl Shared {
             Some(retention) => self.retention.insert(namespace, retention),
             None => self.retention.remove(&namespace),
         };
+    }
+
+    /// A non-persistent topic is stored like any other, but only for as long as a slow consumer may need.
+    pub(super) fn retention_of(&self, topic: &TopicName) -> Option<Retention> {
+        if topic.is_persistent() {
+            self.retention.get(topic.namespace()).copied()
+        } else {
+            Some(Retention { age_seconds: Some(60), backlog_bytes: Some(64 << 20), ..Retention::default() })
+        }
     }
 
     /// Takes effect for each producer when it next attaches.

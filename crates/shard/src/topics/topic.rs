@@ -11,7 +11,7 @@ use super::deduplication::Names;
 use super::report::Meter;
 use super::subscription::{Subscription, SubscriptionId};
 use super::window::Window;
-use super::{Route, SubscriptionKey};
+use super::{Route, SubscriptionKey, TopicTuning};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Life {
@@ -61,6 +61,11 @@ impl Topic {
     /// What was published before this has outlived the time to live.
     pub fn expiry(&self, now: WallTime) -> WallTime {
         WallTime(self.ttl_seconds.map_or(0, |ttl| now.0.saturating_sub(ttl.saturating_mul(1000))))
+    }
+
+    /// How many entries a Shared or Key_Shared consumer may hold. Those of a non-persistent topic need not ack.
+    pub fn unacked_max(&self, tuning: &TopicTuning) -> u32 {
+        if self.name.is_persistent() { tuning.unacked_entries_max } else { u32::MAX }
     }
 
     /// Gives back what traffic has left allocated and empty.

@@ -263,7 +263,12 @@ impl Client {
         let socket = self.links.socket_to(env, at.unwrap_or_else(|| self.dice.pick(&self.service_url)));
         let handler = &mut self.handlers[index];
         let request_id = self.links.request_id(handler.id);
-        let lookup = Lookup { topic: handler.topic.clone(), request_id, authoritative: at.is_some() };
+        let lookup = Lookup {
+            topic: handler.topic.clone(),
+            request_id,
+            authoritative: at.is_some(),
+            ..Lookup::default()
+        };
         self.links.send(env, socket, lookup.into());
         handler.phase =
             Phase::LookingUp { socket, request_id, until: env.now() + self.temper.operation_timeout };

@@ -21,6 +21,10 @@ pub struct Consumer {
     pub permits: Permits,
     /// Entries that it holds, in a Shared or Key_Shared subscription.
     pub unacked: u32,
+    /// It gets no more while it holds this many.
+    pub unacked_max: u32,
+    /// Its topic's index. Some clients learn only from a message's id which partition it came from.
+    pub partition: Option<u32>,
     /// Whether its request has been answered. Nothing may reach it before.
     pub welcomed: bool,
     /// Set until its connection has drained.
@@ -31,7 +35,13 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub fn new(route: Route, serial: Serial, request: &Subscribe) -> Self {
+    pub fn new(
+        route: Route,
+        serial: Serial,
+        request: &Subscribe,
+        partition: Option<u32>,
+        unacked_max: u32,
+    ) -> Self {
         Self {
             route,
             serial,
@@ -40,6 +50,8 @@ impl Consumer {
             epoch: request.consumer_epoch,
             permits: Permits::default(),
             unacked: 0,
+            unacked_max,
+            partition,
             welcomed: false,
             congested: false,
             ranges: sticky_ranges(request).unwrap_or_default().into(),
@@ -47,14 +59,20 @@ impl Consumer {
         }
     }
 
-    /// The consumer with the highest claim gets a slot. A claim depends on nobody else, so only a
-    /// newcomer's or a leaver's slots ever move, and none does when the shard changes owner.
-    pub fn claim_on(&self, slot: u16) -> Option<u64> {
-        if self.ranges.is_empty() {
+    /// The consumer with the highest claim gets a slot. A claim depends on no other consumer, so only a
+    /// newcomer's or a leaver's slots move, and none does when the shard changes owner.
+    ///
+    /// A pair is the exception: it takes a half of the range each, as in Pulsar. Two consumers and a few
+    /// keys are what people try first, and the keys would otherwise part differently in each run.
+    pub fn claim_on(&self, slot: u16, consumers: usize) -> Option<u64> {
+        if !self.ranges.is_empty() {
+            self.ranges.iter().any(|range| (range.start..=range.end).contains(&slot.into())).then_some(0)
+        } else if consumers == 2 {
+            Some(if slot <= u16::MAX / 2 { self.seed } else { !self.seed })
+        } else {
             let mixed = (self.seed ^ u64::from(slot)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            return Some((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));
+            Some((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93))
         }
-        self.ranges.iter().any(|range| (range.start..=range.end).contains(&slot.into())).then_some(0)
     }
 
     /// Whether it can share a Key_Shared subscription with a consumer that asks for these ranges.

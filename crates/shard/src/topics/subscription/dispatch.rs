@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::{LedgerId, Time, WallTime};
-use pulsar_wire::{Command, Message, SubType, key_slot};
+use pulsar_wire::{Command, Message, MessageId, SubType, key_slot};
 
 use super::sharing::Slot;
 use super::{Consumer, Subscription};
@@ -118,7 +118,7 @@ impl Subscription {
     fn expire(&mut self, offset: Offset, entry: &Stored, round: &mut Round<impl Log, impl Clients>) -> bool {
         let expired = entry.summary.published < round.expiry || entry.is_lost();
         if expired {
-            self.ack(offset, &[], round.cx.shared.tuning.unacked_entries_max);
+            self.ack(offset, &[]);
             round.has_expired_any = true;
         }
         expired
@@ -157,7 +157,12 @@ impl Subscription {
             (SubType::Exclusive | SubType::Failover, ..) => self.current,
             (SubType::KeyShared, Some(slot), _) => {
                 let claims = self.consumers.iter().enumerate();
-                claims.filter_map(|(index, consumer)| Some((consumer.claim_on(slot)?, index))).max()?.1
+                claims
+                    .filter_map(|(index, consumer)| {
+                        Some((consumer.claim_on(slot, self.consumers.len())?, index))
+                    })
+                    .max()?
+                    .1
             }
             // Whoever has a message's first chunk gets the others.
             (.., Some(holder)) => self.consumers.iter().position(|consumer| consumer.serial == holder)?,
@@ -203,7 +208,10 @@ impl Subscription {
         consumer.permits.spend(messages);
         let message = Message {
             consumer_id: consumer.route.id,
-            message_id: round.chain.id(offset),
+            message_id: MessageId {
+                partition: consumer.partition.map(u32::cast_signed),
+                ..round.chain.id(offset)
+            },
             redelivery_count: if shared { self.sharing.redeliveries(offset) } else { 0 },
             ack_set,
             consumer_epoch: consumer.epoch.filter(|_| !shared),
@@ -240,8 +248,7 @@ impl Subscription {
 }
 
 fn can_take(consumer: &mut Consumer, round: &mut Round<impl Log, impl Clients>) -> bool {
-    let has_room =
-        consumer.permits.usable() > 0 && consumer.unacked < round.cx.shared.tuning.unacked_entries_max;
+    let has_room = consumer.permits.usable() > 0 && consumer.unacked < consumer.unacked_max;
     if !consumer.welcomed || !has_room {
         return false;
     }

@@ -95,8 +95,8 @@ impl Subscription {
         self.consumers.get(self.current).filter(|_| !self.is_shared()).map(|consumer| consumer.serial)
     }
 
-    pub fn attach(&mut self, consumer: Consumer, kind: SubType, partition: Option<u32>) {
-        let active = self.active();
+    pub fn attach(&mut self, consumer: Consumer, kind: SubType) {
+        let (active, partition) = (self.active(), consumer.partition);
         self.kind = kind;
         let index = self.consumers.partition_point(|other| other.priority <= consumer.priority);
         reserve_sparingly(&mut self.consumers);
@@ -104,9 +104,9 @@ impl Subscription {
         self.regroup(active, partition);
     }
 
-    pub fn detach(&mut self, route: Route, partition: Option<u32>) {
+    pub fn detach(&mut self, route: Route) {
         let active = self.active();
-        let serial = self.consumer(route).serial;
+        let Consumer { serial, partition, .. } = *self.consumer(route);
         self.consumers.retain(|consumer| consumer.serial != serial);
         if self.consumers.is_empty() {
             self.sharing.restart();
@@ -135,23 +135,23 @@ impl Subscription {
     }
 
     /// Acks all of an entry but the messages in `unacked`.
-    pub fn ack(&mut self, offset: Offset, unacked: &[i64], unacked_max: u32) {
+    pub fn ack(&mut self, offset: Offset, unacked: &[i64]) {
         if self.cursor.ack(offset, unacked) {
-            self.settle(offset, unacked_max);
+            self.settle(offset);
         }
     }
 
-    pub fn ack_before(&mut self, end: Offset, unacked_max: u32) {
+    pub fn ack_before(&mut self, end: Offset) {
         self.cursor.ack_before(end);
         while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
-            self.settle(offset, unacked_max);
+            self.settle(offset);
         }
     }
 
-    fn settle(&mut self, offset: Offset, unacked_max: u32) {
+    fn settle(&mut self, offset: Offset) {
         let Some(holder) = self.sharing.settle(offset) else { return };
         if let Some(consumer) = self.consumers.iter_mut().find(|consumer| consumer.serial == holder) {
-            self.sharing.stirred |= consumer.unacked >= unacked_max;
+            self.sharing.stirred |= consumer.unacked >= consumer.unacked_max;
             consumer.unacked -= 1;
         }
     }
