@@ -103,7 +103,7 @@ fn hand_out(dir: &Path, valid_for: &str) -> String {
 }
 
 /// Runs a client's stream, while its token file is renewed every second with a token that soon expires.
-fn outlives_its_token_and_its_broker(program: &Program, class: &str) {
+fn outlives_its_token_and_its_broker(program: &Program, class: &str, [begin, end]: [&str; 2]) {
     Program::force(program);
     let mut cluster = secured("--meta 1 --storage 3 --brokers 2");
     let (dir, port) = (cluster.dir.clone(), cluster.node("broker-0").ports[0]);
@@ -116,28 +116,28 @@ fn outlives_its_token_and_its_broker(program: &Program, class: &str) {
             }
         });
         let mut client = Client::new(program, &cluster, class);
-        client.call("advance");
+        client.call(begin);
         eventually("the first token has expired", || matches!(connect(port, &first).1, Command::Error(_)));
         client.call("advance");
         cluster.kill("broker-1");
         client.call("advance");
-        client.call("finish");
+        client.call(end);
     });
 }
 
 #[test]
 fn java_outlives_its_token_and_its_broker() {
-    outlives_its_token_and_its_broker(&JAVA, "Load");
+    outlives_its_token_and_its_broker(&JAVA, "Load", ["start", "stop"]);
 }
 
 #[test]
 fn python_outlives_its_token_and_its_broker() {
-    outlives_its_token_and_its_broker(&PYTHON, "Stream");
+    outlives_its_token_and_its_broker(&PYTHON, "Stream", ["advance", "finish"]);
 }
 
 #[test]
 fn go_outlives_its_token_and_its_broker() {
-    outlives_its_token_and_its_broker(&GO, "Stream");
+    outlives_its_token_and_its_broker(&GO, "Stream", ["advance", "finish"]);
 }
 
 #[test]

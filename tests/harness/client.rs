@@ -9,8 +9,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
-use super::toolchain::JAVA;
-use super::{Cluster, PATIENCE, Program};
+use super::{Cluster, JAVA, PATIENCE, Program};
 
 pub struct Client {
     process: Child,

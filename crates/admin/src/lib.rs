@@ -10,6 +10,7 @@ mod failure;
 mod namespaces;
 mod owner;
 mod path;
+mod peek;
 mod schemas;
 mod stats;
 mod subscriptions;
@@ -32,6 +33,7 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
         namespaces::routes(),
         topics::routes(),
         subscriptions::routes(),
+        peek::routes(),
         schemas::routes(),
     ];
     let routes = parts.into_iter().fold(Router::new(), Router::merge);

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::Query;
 use axum::routing::{get, post, put};
 use ledger::catalogue::{Compatibility, Policies};
-use ledger::meta::Retention;
+use ledger::meta::{BacklogPolicy, Retention};
 use metadata::catalogue::namespaces;
 use metadata::catalogue::topics::PARTITIONS_MAX;
 use pulsar_wire::{TopicName, TopicsMode};
@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use shard::admin::Verb;
 
-use crate::api::{Answer, Api, Body, DONE, Done, Routes};
+use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
 use crate::cluster::CLUSTER;
 use crate::failure::Failure;
 use crate::path::Names;
@@ -20,7 +20,6 @@ use crate::topics;
 
 const MINUTE: u64 = 60;
 const MEGABYTE: u64 = 1 << 20;
-const EVICTION: &str = "consumer_backlog_eviction";
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("/admin/v2/namespaces/{{tenant}}/{{namespace}}{rest}");
@@ -33,6 +32,7 @@ pub fn routes() -> Routes {
         .route("/admin/v2/namespaces/{tenant}", get(list))
         .route(&at(""), get(describe).put(create).delete(remove))
         .route(&at("/topics"), get(list_topics))
+        .route(&at("/permissions/{role}"), post(grant))
         .route(&at("/unload"), put(unload))
         .route(&at("/persistence"), policy("persistence").post(check_persistence))
         .route(
@@ -76,8 +76,7 @@ async fn describe(api: Api, names: Names) -> Answer {
     let limits = metadata::cluster::retention(&api.store, names.namespace()).await?.unwrap_or_default();
     let replication = api.store.settings().replication;
     let in_units = |limit: Option<u64>, unit| limit.map_or(json!(-1), |limit| json!(limit.div_ceil(unit)));
-    let quota =
-        |bytes| json!({ "destination_storage": { "limitSize": bytes, "limitTime": -1, "policy": EVICTION } });
+    let quota = |bytes| json!({ "destination_storage": { "limitSize": bytes, "limitTime": -1, "policy": limits.backlog_policy } });
     Ok(Json(json!({
         "replication_clusters": [CLUSTER],
         "persistence": {
@@ -196,10 +195,10 @@ async fn set_ttl(api: Api, names: Names, Body(seconds): Body<u64>) -> Done {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct BacklogQuota {
-    limit: Option<i64>,
-    limit_size: Option<i64>,
+    limit: Option<Lenient<i64>>,
+    limit_size: Option<Lenient<i64>>,
     limit_time: Option<i64>,
-    policy: String,
+    policy: BacklogPolicy,
 }
 
 #[derive(Deserialize)]
@@ -222,13 +221,19 @@ async fn set_backlog(
             DONE
         };
     }
-    let bytes = quota.limit_size.or(quota.limit).and_then(|bytes| in_units(bytes, 1));
-    if bytes.is_some() && quota.policy != EVICTION {
-        return Err(Failure::refused(format!(
-            "a backlog limit never holds up producers here; use {EVICTION}"
-        )));
+    let bytes = quota.limit_size.or(quota.limit).and_then(|Lenient(bytes)| in_units(bytes, 1));
+    limit(api, names, |limits| (limits.backlog_bytes, limits.backlog_policy) = (bytes, quota.policy)).await
+}
+
+/// Without credentials everyone has every right already. With them, rights come only from tokens.
+async fn grant(api: Api, names: Names) -> Done {
+    namespaces::policies(&api.store, names.namespace()).await?;
+    match net::credentials::installed() {
+        Some(_) => {
+            Err(Failure::refused("rights are in the tokens; issue one with `ledgerline security token`"))
+        }
+        None => DONE,
     }
-    limit(api, names, |limits| limits.backlog_bytes = bytes).await
 }
 
 async fn set_deduplication(api: Api, names: Names, Body(enabled): Body<bool>) -> Done {

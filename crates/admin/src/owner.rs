@@ -60,6 +60,12 @@ impl Api {
         members_of(topic, topics::partitions(&self.store, &topic.path(), false).await?)
     }
 
+    /// Fails unless this is an existing plain topic, or one partition.
+    pub async fn check_single(&self, topic: &TopicName) -> Result<(), Failure> {
+        let reason = || format!("{topic} is partitioned; name a partition, or ask for partitioned-stats");
+        (self.members(topic).await?[0] == *topic).then_some(()).ok_or_else(|| Failure::missing(reason()))
+    }
+
     async fn ask_lane(&self, topic: &TopicName, verb: Verb) -> Outcome {
         self.broker.ask(Request { topic: topic.clone(), verb }).await.unwrap_or(Outcome::NotNow)
     }

@@ -27,9 +27,10 @@ pub async fn partitioned(api: Api, names: Names) -> Answer {
 
 pub async fn internal(api: Api, names: Names) -> Answer {
     let report = single(&api, &names, false).await?;
-    let ledgers = report.ledgers.iter().map(
-        |ledger| json!({ "ledgerId": ledger.generation, "entries": ledger.entries, "size": ledger.bytes }),
-    );
+    let ledgers = report
+        .ledgers
+        .iter()
+        .map(|ledger| json!({ "ledgerId": ledger.number, "entries": ledger.entries, "size": ledger.bytes }));
     let cursor = |subscription: &SubscriptionReport| {
         let cursor = json!({
             "markDeletePosition": subscription.acked_through.to_string(),
@@ -59,12 +60,7 @@ pub async fn last_message_id(api: Api, names: Names) -> Answer {
 }
 
 async fn single(api: &Api, names: &Names, barrier: bool) -> Result<TopicReport, Failure> {
-    if api.members(&names.topic).await?[0] != names.topic {
-        return Err(Failure::missing(format!(
-            "{} is partitioned; name a partition, or ask for partitioned-stats",
-            names.topic
-        )));
-    }
+    api.check_single(&names.topic).await?;
     api.inspect(&names.topic, barrier).await
 }
 
@@ -74,7 +70,12 @@ fn stored_bytes(report: &TopicReport) -> u64 {
 
 fn describe(report: &TopicReport) -> Value {
     let publishers = report.producers.iter().map(|producer| {
-        json!({ "producerName": producer.name, "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" } })
+        json!({
+            "producerName": producer.name,
+            "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
+            "clientVersion": producer.client.version,
+            "metadata": producer.client.properties,
+        })
     });
     let subscriptions =
         report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each)));
@@ -95,7 +96,13 @@ fn describe(report: &TopicReport) -> Value {
 
 fn describe_subscription(report: &SubscriptionReport) -> Value {
     let consumers = report.consumers.iter().map(|consumer| {
-        json!({ "consumerName": consumer.name, "availablePermits": consumer.permits.min(i32::MAX.into()), "unackedMessages": consumer.unacked })
+        json!({
+            "consumerName": consumer.name,
+            "availablePermits": consumer.permits.min(i32::MAX.into()),
+            "unackedMessages": consumer.unacked,
+            "clientVersion": consumer.client.version,
+            "metadata": consumer.client.properties,
+        })
     });
     json!({
         "type": report.kind,

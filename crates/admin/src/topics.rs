@@ -10,7 +10,7 @@ use net::credentials;
 use pulsar_wire::{TopicName, TopicsMode};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shard::admin::{Id, Outcome, Verb};
+use shard::admin::{Id, Outcome, TopicReport, Verb};
 
 use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
 use crate::failure::Failure;
@@ -30,6 +30,11 @@ pub fn routes() -> Routes {
             get(partitions).put(create_partitioned).post(grow).delete(delete_partitioned),
         )
         .route(&at("unload"), put(unload))
+        .route(&at("terminate"), post(terminate))
+        .route(
+            &at("maxUnackedMessagesOnConsumer"),
+            get(unacked_max).post(limit_unacked).delete(limit_unacked),
+        )
         .route(&at("stats"), get(stats::stats))
         .route(&at("partitioned-stats"), get(stats::partitioned))
         .route(&at("internalStats"), get(stats::internal))
@@ -121,8 +126,11 @@ async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u3
     let before = partitions_of(&api, &names.topic).await?;
     let added =
         members_of(&names.topic, partitions.min(topics::PARTITIONS_MAX))?.into_iter().skip(before.len());
-    let subscriptions = api.inspect(&before[0], true).await?.subscriptions;
+    let TopicReport { subscriptions, unacked_max, .. } = api.inspect(&before[0], true).await?;
     for partition in added.filter(|_| partitions <= topics::PARTITIONS_MAX) {
+        if unacked_max.is_some() {
+            api.ask(&partition, Verb::LimitUnacked(unacked_max)).await?;
+        }
         for subscription in subscriptions.iter().filter(|subscription| subscription.durable) {
             api.ask(&partition, Verb::Subscribe { name: subscription.name.clone(), start: Id::EARLIEST })
                 .await?;
@@ -143,6 +151,25 @@ pub async fn partitions_of(api: &Api, topic: &TopicName) -> Result<Vec<TopicName
 async fn unload(api: Api, names: Names) -> Done {
     for member in api.members(&names.topic).await? {
         api.ask(&member, Verb::Unload).await?;
+    }
+    DONE
+}
+
+/// Answers with the last message's id.
+async fn terminate(api: Api, names: Names) -> Answer {
+    api.check_single(&names.topic).await?;
+    api.ask(&names.topic, Verb::Terminate).await?;
+    stats::last_message_id(api, names).await
+}
+
+async fn unacked_max(api: Api, names: Names) -> Answer {
+    let first = &api.members(&names.topic).await?[0];
+    Ok(Json(json!(api.inspect(first, true).await?.unacked_max)))
+}
+
+async fn limit_unacked(api: Api, names: Names, Body(limit): Body<Option<u32>>) -> Done {
+    for member in api.members(&names.topic).await? {
+        api.ask(&member, Verb::LimitUnacked(limit)).await?;
     }
     DONE
 }

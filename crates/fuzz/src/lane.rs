@@ -87,7 +87,13 @@ fn harass(rig: &mut Rig, choices: &mut Choices) {
                     [2, 2, 999, 999].map(|usual| choices.maybe(2, |choices| choices.number(usual)));
                 rig.meta.set_retention(
                     "public/default",
-                    Some(Retention { age_seconds, ttl_seconds, bytes, backlog_bytes }),
+                    Some(Retention {
+                        age_seconds,
+                        ttl_seconds,
+                        bytes,
+                        backlog_bytes,
+                        ..Retention::default()
+                    }),
                 );
             }
             _ => {

@@ -105,11 +105,27 @@ pub struct Retention {
     pub age_seconds: Option<u64>,
     /// ...or when their topic holds more than this.
     pub bytes: Option<u64>,
-    /// Unacked messages go too, oldest first, when a topic holds more than this.
+    /// How far a subscription may lag, and what happens beyond that.
     pub backlog_bytes: Option<u64>,
+    pub backlog_policy: BacklogPolicy,
     /// Messages count as acked by every subscription at this age.
     #[serde(default)]
     pub ttl_seconds: Option<u64>,
+}
+
+/// What a backlog beyond its limit does. The names are Pulsar's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BacklogPolicy {
+    /// The subscription skips its oldest messages.
+    #[default]
+    #[serde(rename = "consumer_backlog_eviction")]
+    Skip,
+    /// Producers are sent away, and keep trying.
+    #[serde(rename = "producer_request_hold")]
+    Hold,
+    /// Producers are sent away, and fail their sends.
+    #[serde(rename = "producer_exception")]
+    Fail,
 }
 
 /// A record that a watch has seen, in the store's order. After a broken watch, records come again.

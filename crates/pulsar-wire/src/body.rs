@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use crate::fields::{put_sized, split_sized};
-use crate::{DecodeError, Metadata};
+use crate::{DecodeError, KeyValue, Metadata};
 
 /// One message, batch or chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,14 @@ impl Body {
     /// Reads the metadata in place. A client can send anything here, so a failure is its error.
     pub fn metadata(&self) -> Result<Metadata<'_>, DecodeError> {
         Metadata::of_body(&self.bytes)
+    }
+
+    /// The application's own properties. Those of a batch's messages are in its payload.
+    pub fn properties(&self) -> Vec<KeyValue> {
+        #[derive(prost::Message)]
+        struct Properties(#[prost(message, repeated, tag = "4")] Vec<KeyValue>);
+        let metadata = split(&self.bytes).unwrap_or_default().0;
+        <Properties as prost::Message>::decode(metadata).unwrap_or_default().0
     }
 
     /// What follows the metadata, still compressed or batched if it was sent so.

@@ -3,6 +3,9 @@
 //! The topic is one that clients attach to: a plain topic, or a single partition. Both types can be
 //! serialized, since a broker passes on what it is asked about another's topics.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use ledger::{GenerationId, WallTime};
 use pulsar_wire::TopicName;
 use serde::{Deserialize, Serialize};
@@ -31,6 +34,17 @@ pub enum Verb {
     Unload,
     /// Deletes its messages and subscriptions, whoever is attached.
     Delete,
+    /// It takes no more messages, for good.
+    Terminate,
+    /// How many entries a Shared or Key_Shared consumer may hold. Zero is no limit, and `None` the lane's.
+    LimitUnacked(Option<u32>),
+    /// Answered with [`Outcome::Entry`].
+    PeekId(Id),
+    /// Likewise, for the subscription's `nth` unacked entry, counted from 1.
+    PeekUnacked {
+        name: SmolStr,
+        nth: u64,
+    },
     Subscribe {
         name: SmolStr,
         start: Id,
@@ -76,6 +90,9 @@ impl std::fmt::Display for Id {
 pub enum Outcome {
     Done,
     Report(Box<TopicReport>),
+    /// With its body's bytes.
+    Entry(Id, Bytes),
+    NoEntry,
     /// Whom to ask.
     At(Location),
     /// No client has attached to it yet.
@@ -106,6 +123,8 @@ pub struct TopicReport {
     pub ledgers: Vec<LedgerReport>,
     /// The last entry, and its size if it is a batch.
     pub last: Option<(Id, Option<u32>)>,
+    /// The topic's own limit, if it has one.
+    pub unacked_max: Option<u32>,
     pub exclusive_epoch: Option<u64>,
     pub producers: Vec<ProducerReport>,
     pub subscriptions: Vec<SubscriptionReport>,
@@ -122,6 +141,8 @@ pub struct Traffic<N = u64> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerReport {
     pub generation: GenerationId,
+    /// As message ids have it.
+    pub number: i64,
     pub entries: u64,
     pub bytes: u64,
 }
@@ -129,7 +150,15 @@ pub struct LedgerReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProducerReport {
     pub name: SmolStr,
+    pub client: ClientReport,
     pub exclusive: bool,
+}
+
+/// What a producer or a consumer says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientReport {
+    pub version: SmolStr,
+    pub properties: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +180,7 @@ pub struct SubscriptionReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerReport {
     pub name: SmolStr,
+    pub client: ClientReport,
     pub permits: i64,
     pub unacked: u64,
     /// Whether it is the one that an Exclusive or Failover subscription serves.

@@ -187,7 +187,10 @@ fn draw_retention(dice: &mut Dice) -> Retention {
     match dice.index(5 + usize::from(keep_all.ttl_seconds.is_some())) {
         0 | 1 => Retention { age_seconds: Some(dice.within(0..=3)), ..keep_all },
         2 | 3 => Retention { bytes: Some(dice.scale(1..=2_000)), ..keep_all },
-        4 => Retention { backlog_bytes: Some(dice.scale(100..=2_000)), ..keep_all },
+        4 => {
+            let limit = Some(dice.scale(100..=2_000));
+            Retention { bytes: limit, backlog_bytes: limit, ..keep_all }
+        }
         _ => keep_all,
     }
 }
@@ -197,6 +200,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     let usual = TopicTuning::default();
     let mut tiny_or = |tiny, usual: usize| if dice.chance(0.6) { dice.scale(tiny) as usize } else { usual };
     Tuning {
+        message_bytes_max: Tuning::default().message_bytes_max,
         unconfirmed_bytes: tiny_or(200..=20_000, 32 << 20),
         balance,
         log: LogTuning {

@@ -52,10 +52,61 @@ final class Admin extends Administered {
         Check.equal(3600, namespaces.getPolicies(namespace).message_ttl_in_seconds);
         Check.equal(1L << 30, namespaces.getBacklogQuotaMap(namespace).values().iterator().next().getLimitSize());
 
-        var holding = evicting.retentionPolicy(BacklogQuota.RetentionPolicy.producer_request_hold).build();
-        Check.refused(PreconditionFailedException.class, () -> namespaces.setBacklogQuota(namespace, holding));
         Check.refused(PreconditionFailedException.class, () -> namespaces.setPersistence(namespace, new PersistencePolicies(5, 5, 3, 0)));
         Check.refused(ServerSideErrorException.class, () -> namespaces.setCompactionThreshold(namespace, 1));
+    }
+
+    void aBacklogQuotaCanKeepProducersOut() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        publish(topic, range(0, 5));
+        var failing = BacklogQuota.builder().limitSize(1).retentionPolicy(BacklogQuota.RetentionPolicy.producer_exception);
+        admin.namespaces().setBacklogQuota(namespace, failing.build());
+        Check.eventually("the owner hears of it", () -> {
+            try (var producer = producer(topic).create()) {
+                return false;
+            } catch (PulsarClientException.ProducerBlockedQuotaExceededException refusal) {
+                return true;
+            }
+        });
+        admin.topics().skipAllMessages(topic, "billing");
+        publish(topic, List.of(5));
+    }
+
+    void aPeekShowsAMessageAndMovesNothing() throws Exception {
+        String topic = freshTopic();
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        try (var single = producer(topic).create(); var batching = batchingProducer(topic, 2).create()) {
+            var id = (MessageIdAdv) single.newMessage().key("berth-4").value(payload(0)).send();
+            publish(batching, range(1, 3));
+            Check.equal("berth-4", admin.topics().getMessageById(topic, id.getLedgerId(), id.getEntryId()).getKey());
+        }
+        Check.equal(range(0, 3), numbers(admin.topics().peekMessages(topic, "billing", 9)));
+        expectUnacked(topic, range(0, 3));
+    }
+
+    void aTerminatedTopicEnds() throws Exception {
+        String topic = freshTopic();
+        List<MessageId> ids = publish(topic, range(0, 3));
+        Check.equal(0, ids.get(2).compareTo(admin.topics().terminateTopic(topic)));
+        Check.refused(PulsarClientException.TopicTerminatedException.class, () -> producer(topic).create());
+        try (var reader = reader(topic, MessageId.earliest).create()) {
+            expect(reader, range(0, 3));
+            Check.eventually("the reader learns of the end", reader::hasReachedEndOfTopic);
+        }
+    }
+
+    void aNonPersistentTopicHasNoPast() throws Exception {
+        String namespace = freshNamespace(), topic = "non-persistent://" + namespace + "/gossip";
+        publish(topic, List.of(0));
+        try (var consumer = consumer(topic, SubscriptionType.Exclusive).subscribe()) {
+            publish(namespace + "/gossip", List.of(1));
+            publish(topic, List.of(2));
+            expect(consumer, List.of(2));
+            Check.equal(2L, admin.topics().getStats(topic).getMsgInCounter());
+        }
+        expectUnacked(topic, List.of());
+        Check.equal(Set.of(topic, "persistent://" + namespace + "/gossip"), Set.copyOf(admin.topics().getList(namespace)));
     }
 
     void deduplicationCanBeTurnedOff() throws Exception {

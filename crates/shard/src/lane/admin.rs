@@ -26,7 +26,7 @@ impl Lane {
                 let (broker_url, host) = (broker.record.url_for(shard), broker.record.host.clone());
                 Outcome::At(Location { broker_url, host, http_port: broker.record.http_port })
             }
-            (Some(_), Verb::Subscribe { .. }) => {
+            (Some(_), Verb::Subscribe { .. } | Verb::Terminate | Verb::LimitUnacked(_)) => {
                 if is_unclaimed && self.can_claim(shard) {
                     self.claim(shard, Reason::FirstUse);
                     self.touch(shard);

@@ -23,6 +23,8 @@ pub struct LaneConfig {
 pub struct Tuning {
     /// Publishes are not read from their sockets while this much waits to be confirmed.
     pub unconfirmed_bytes: usize,
+    /// Clients are told to refuse, or to cut into chunks, anything larger. It can be at most 5 MiB.
+    pub message_bytes_max: usize,
     /// Whether the balancer may move shards.
     pub balance: bool,
     pub log: LogTuning,
@@ -33,6 +35,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             unconfirmed_bytes: 32 << 20,
+            message_bytes_max: pulsar_wire::DEFAULT_MAX_MESSAGE_SIZE,
             balance: true,
             log: LogTuning::default(),
             topics: TopicTuning::default(),

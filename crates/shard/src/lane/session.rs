@@ -132,7 +132,7 @@ impl Lane {
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),
-            max_message_size: Some(DEFAULT_MAX_MESSAGE_SIZE as i32),
+            max_message_size: Some(self.config.tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE) as i32),
             feature_flags: Some(FeatureFlags {
                 partition_metadata_without_creation: true,
                 ..Default::default()

@@ -6,8 +6,10 @@ use pulsar_wire::{
     ServerError,
 };
 
+use super::chain::generation_of;
 use super::consumers::{NOT_ATTACHED, not_attached};
 use super::report::kind_name;
+use super::termination::Intake;
 use super::turns::Step;
 use super::{Context, Route, Serial, Topics};
 use crate::port::{ClientId, Clients};
@@ -64,6 +66,9 @@ impl Topics {
         let mut outcome = Ok(());
         for id in &ack.ids {
             match chain.find(id.ledger, id.entry) {
+                _ if chain.is_foreign(id.ledger) => {
+                    outcome = Err((ServerError::NotAllowed, "that id is another topic's"))
+                }
                 Ok(offset) if id.ack_set.len() <= ACK_SET_WORDS_MAX => {
                     if cumulative {
                         subscription.ack_before(offset);
@@ -74,7 +79,7 @@ impl Topics {
                 Err(next) if cumulative && id.entry < 0 && next < chain.end() => {
                     subscription.ack_before(next)
                 }
-                Err(_) if id.ledger < chain.start().generation.0 as i64 => {}
+                Err(_) if generation_of(id.ledger) < Some(chain.start().generation) => {}
                 _ => outcome = Err((ServerError::NotAllowed, "this topic has no message with that id")),
             }
         }
@@ -84,7 +89,7 @@ impl Topics {
         if durable {
             self.writer.touch(topic, cx.now);
         }
-        if has_work {
+        if has_work || topic.intake == Intake::Closed {
             self.agenda.wake(topic);
         }
         outcome

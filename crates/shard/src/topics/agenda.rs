@@ -8,6 +8,7 @@ use ledger::{LedgerId, Time};
 
 use super::chain::Offset;
 use super::subscription::Round;
+use super::termination::Intake;
 use super::topic::Topic;
 use super::{Context, Shared, SubscriptionKey, Topics};
 use crate::port::Clients;
@@ -138,6 +139,9 @@ impl Topics {
             }
         }
         let Round { alarm, deliveries, has_expired_any, .. } = round;
+        if topic.intake == Intake::Closed {
+            topic.announce_end(cx.clients);
+        }
         if has_expired_any {
             self.writer.touch(topic, cx.now);
         }

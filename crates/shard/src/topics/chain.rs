@@ -2,17 +2,29 @@
 //!
 //! Every confirmed entry has an *offset*: dense, and the same under every owner. Cursors and
 //! checkpoints use offsets, so only this file knows that generations interrupt the numbering.
+//!
+//! The ledger number in a message id is the generation, under a tag that no other topic of the cluster has.
+//! Clients keep the ids of many topics in one set, and lose track of a message whose id is there already.
 
 use std::ops::Range;
 
 use ledger::protocol::Span;
-use ledger::{Extent, GenerationId, LedgerId, Position, WallTime};
+use ledger::{Extent, GenerationId, LedgerId, Position, ShardId, WallTime};
 use pulsar_wire::MessageId;
 use serde::{Deserialize, Serialize};
 
 use super::topic::reserve_sparingly;
 
 pub type Offset = u64;
+
+/// Java's helper that packs an id into 64 bits keeps this many bits of the ledger number, so it drops just the tag.
+const GENERATION_BITS: u32 = 36;
+const TAGS: u64 = 1 << (63 - GENERATION_BITS);
+
+/// The generation that the ledger number of a message id names. `None` is before them all.
+pub fn generation_of(ledger: i64) -> Option<GenerationId> {
+    u64::try_from(ledger).ok().map(|number| GenerationId(number % (1 << GENERATION_BITS)))
+}
 
 /// Where a chain begins. Deleting its older ledgers takes a while, so this has the last word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,11 +45,33 @@ pub struct Link {
 
 #[derive(Debug, Default)]
 pub struct Chain {
+    tag: i64,
     start: Start,
     links: Vec<Link>,
 }
 
 impl Chain {
+    /// Call it before any id is given out. Every owner comes to the same tag.
+    pub fn set_tag(&mut self, ledger: LedgerId, shard: ShardId, shards: u32) {
+        let number = u64::from(ledger.0 - 1) * u64::from(shards) + u64::from(shard.0);
+        self.tag = ((number % TAGS) << GENERATION_BITS).cast_signed();
+    }
+
+    /// Whether a ledger number has another topic's tag.
+    pub fn is_foreign(&self, ledger: i64) -> bool {
+        let tag = ledger >> GENERATION_BITS << GENERATION_BITS;
+        tag > 0 && tag != self.tag
+    }
+
+    /// A generation, as message ids name it.
+    pub fn ledger_number(&self, generation: GenerationId) -> i64 {
+        self.tag | generation.0.cast_signed()
+    }
+
+    pub fn id_at(&self, position: Position) -> MessageId {
+        MessageId::new(self.ledger_number(position.generation), position.entry.cast_signed())
+    }
+
     pub fn start(&self) -> Start {
         self.start
     }
@@ -87,21 +121,21 @@ impl Chain {
     }
 
     pub fn id(&self, offset: Offset) -> MessageId {
-        message_id(self.position(offset))
+        self.id_at(self.position(offset))
     }
 
     /// The id of the entry before `offset`; with entry -1 if the chain holds none.
     pub fn id_before(&self, offset: Offset) -> MessageId {
         match self.links.first() {
             Some(_) if offset > self.start.offset => self.id(offset - 1),
-            Some(first) => MessageId::new(first.generation.0 as i64, -1),
+            Some(first) => MessageId::new(self.ledger_number(first.generation), -1),
             None => MessageId::NONE,
         }
     }
 
     /// The offset of the entry with this id or else, as the error, that of the first one after it.
     pub fn find(&self, ledger: i64, entry: i64) -> Result<Offset, Offset> {
-        let Ok(generation) = u64::try_from(ledger).map(GenerationId) else { return Err(self.start.offset) };
+        let Some(generation) = generation_of(ledger) else { return Err(self.start.offset) };
         let index = self.links.partition_point(|link| link.generation < generation);
         let first = self.first_of(index);
         match (self.links.get(index), u64::try_from(entry)) {
@@ -142,6 +176,16 @@ impl Chain {
         self.links[index].bytes / (self.links[index].end - self.first_of(index)) + 1
     }
 
+    /// The size of the entries from `offset` on, taking those of one ledger to be alike.
+    pub fn bytes_from(&self, offset: Offset) -> u64 {
+        let later = self.links.iter().enumerate().filter(|(_, link)| link.end > offset);
+        let share = |(index, link): (usize, &Link)| {
+            let entries = link.end - self.first_of(index);
+            (u128::from(link.bytes) * u128::from(entries.min(link.end - offset)) / u128::from(entries)) as u64
+        };
+        later.map(share).sum()
+    }
+
     fn index_of(&self, offset: Offset) -> usize {
         assert!((self.start.offset..self.end()).contains(&offset), "offset {offset} is outside {self:?}");
         let last = self.links.len() - 1;
@@ -155,8 +199,4 @@ impl Chain {
     fn first_of(&self, index: usize) -> Offset {
         index.checked_sub(1).map_or(self.start.offset, |before| self.links[before].end)
     }
-}
-
-pub fn message_id(position: Position) -> MessageId {
-    MessageId::new(position.generation.0 as i64, position.entry as i64)
 }

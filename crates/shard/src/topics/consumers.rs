@@ -29,6 +29,12 @@ impl Topics {
         validate(request)?;
         let ledger = self.topic_named(&request.topic, cx)?;
         let topic = &self.table[ledger];
+        if request.read_compacted && !topic.name.is_persistent() {
+            return Err(Obstacle::refused(
+                ServerError::NotAllowed,
+                "a non-persistent topic has no past to read",
+            ));
+        }
         let (partition, unacked_max) = (topic.name.partition_index(), topic.unacked_max(&cx.shared.tuning));
         let key = match topic.subscription_named(&request.subscription) {
             Some(subscription) => {

@@ -33,6 +33,7 @@ impl Topics {
         for step in self.turns.into_steps().chain(self.writer.into_steps()) {
             give_up(step, next_url, clients, shared);
         }
+        shared.outcomes.extend(self.reads.peeks().map(|(_, request, _)| (request, Outcome::NotNow)));
         for (route, producer) in &self.producers {
             self.doubts.take(*route, shared);
             let attachment = Attachment::Producer(route.id);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ledger::log::Log;
-use ledger::meta::Retention;
+use ledger::meta::{BacklogPolicy, Retention};
 use ledger::{GenerationId, LedgerId, Time, WallTime};
 
 use super::chain::{Link, Offset, Start};
@@ -53,6 +53,7 @@ impl Topics {
             self.table[ledger].ttl_seconds = retention.and_then(|retention| retention.ttl_seconds);
             if let Some(retention) = retention {
                 self.apply_ttl(ledger, cx);
+                self.limit_backlog(ledger, retention, cx);
                 wants_roll |= self.apply_retention(ledger, retention, cx);
                 overdue_bytes += overdue(&self.table[ledger], retention, self.opened.generation, open_for);
             }
@@ -148,11 +149,8 @@ impl Topics {
         probe::reached("retention: a chain is trimmed");
         let topic = &mut self.table[ledger];
         for subscription in &mut topic.subscriptions {
-            if subscription.cursor.floor() < start.offset {
-                probe::reached("retention: the backlog limit drops unacked entries");
-                tracing::warn!(topic = %topic.name, subscription = %subscription.name, "dropping unacked messages beyond the backlog limit");
-                subscription.ack_before(start.offset);
-            }
+            // Only the planted bug trims what is not acked.
+            subscription.ack_before(start.offset);
             subscription.fetcher.cancel_before(start.offset, &mut self.reads, cx);
         }
         topic.chain.trim(start);
@@ -160,6 +158,7 @@ impl Topics {
         self.writer.touch(topic, cx.now);
         self.writer.record(ledger, &Record::Trimmed(start), cx.now);
         self.writer.release_closed(cx.log);
+        self.cancel_peeks(ledger, cx);
         self.writer.when_durable(Step::Trim { ledger, keep_from: start.generation });
     }
 }
@@ -187,21 +186,20 @@ fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Du
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
     let acked = acked(topic);
-    let mut left: u64 = topic.chain.links().iter().map(|link| link.bytes).sum();
+    let mut left = topic.chain.bytes_from(0);
     let may_go = |link: &&Link| {
         left -= link.bytes;
         let age = now.0.saturating_sub(link.newest.0) / 1000;
         let unwanted = retention.age_seconds.is_some_and(|limit| age >= limit)
             || retention.bytes.is_some_and(|limit| left >= limit);
         unwanted && (link.end <= acked || probe::planted(probe::Bug::TrimUnacked))
-            || retention.backlog_bytes.is_some_and(|limit| left >= limit)
     };
     topic.chain.links().iter().take_while(may_go).count()
 }
 
 /// Whether one ledger alone is over a size limit, so that only a roll lets any of it go.
 fn is_outgrown(open: &Link, retention: Retention) -> bool {
-    [retention.bytes, retention.backlog_bytes]
+    [retention.bytes, retention.backlog_bytes.filter(|_| retention.backlog_policy == BacklogPolicy::Skip)]
         .into_iter()
         .flatten()
         .any(|limit| open.bytes > limit.max(ROLL_BYTES_MIN))

@@ -8,6 +8,7 @@
 
 mod acknowledge;
 mod agenda;
+mod backlog_limit;
 mod backlog_pace;
 mod chain;
 mod consumers;
@@ -19,6 +20,7 @@ mod housekeeping;
 mod latencies;
 mod leaders;
 mod operator;
+mod peek;
 mod producers;
 mod publish;
 mod reads;
@@ -29,6 +31,7 @@ mod shared;
 mod state;
 mod subscription;
 mod takeover;
+mod termination;
 #[cfg(test)]
 mod tests;
 mod topic;
@@ -43,6 +46,7 @@ use ledger::{Epoch, LedgerId, Payload, Position, ShardId, Time};
 use pulsar_wire::{Command, Frame, Success, TopicName};
 
 use self::agenda::Agenda;
+pub use self::chain::generation_of;
 use self::housekeeping::Opened;
 pub use self::latencies::Latencies;
 pub use self::leaders::Leaders;
@@ -214,6 +218,7 @@ impl Topics {
                 Step::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),
                 Step::Outcome(id, outcome) => cx.shared.outcomes.push((id, outcome)),
                 Step::Deleted(ledger) => self.table[ledger].life = Life::Deleted,
+                Step::Terminated(ledger) => self.terminated(ledger),
                 Step::Wake(ledger) => self.agenda.wake(&mut self.table[ledger]),
             }
         }
@@ -225,6 +230,7 @@ impl Topics {
         match read.reader {
             Reader::StateLoader => self.on_state_read(&read, payloads, cx),
             Reader::Replay(ledger) => self.on_tail_read(ledger, read.offset, payloads, cx),
+            Reader::Operator(id) => cx.shared.outcomes.push((id, self.peeked(&read, payloads))),
             Reader::Subscription(key) => {
                 let total = &mut cx.shared.stats.read_bytes;
                 self.table.subscription(key).0.fetcher.on_read(read.offset, payloads, total);
@@ -237,7 +243,7 @@ impl Topics {
         let Some(read) = self.reads.get_mut(id).filter(|read| read.alert.is_none()) else { return };
         let what = match read.reader {
             Reader::StateLoader => format!("the state ledger of shard {}", self.shard),
-            Reader::Replay(_) | Reader::Subscription(_) => self.table[read.span.ledger].name.to_string(),
+            _ => self.table[read.span.ledger].name.to_string(),
         };
         let (generation, entry) = (read.span.generation, read.span.entries.start);
         let alert =

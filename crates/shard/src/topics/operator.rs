@@ -8,7 +8,7 @@ use super::rivals::{NAME_BYTES_MAX, overtaken};
 use super::seek::{Asker, Search};
 use super::state::Record;
 use super::turns::Step;
-use super::{Attachment, Context, Route, SubscriptionKey, Topics};
+use super::{Context, SubscriptionKey, Topics};
 use crate::admin::{Id, Outcome, Request, RequestId, Verb};
 use crate::port::Clients;
 
@@ -19,6 +19,12 @@ impl Topics {
         let is_hasty = verb == Verb::Inspect { barrier: false };
         let outcome = match (self.table.find(&topic), verb) {
             (_, Verb::Subscribe { name, start }) => Some(self.subscribe(topic, &name, start, cx)),
+            (_, Verb::Terminate) => {
+                let ledger = self.find_or_create(topic, cx);
+                self.terminate(ledger, cx);
+                Some(Outcome::Done)
+            }
+            (_, Verb::LimitUnacked(limit)) => Some(self.limit_unacked(topic, limit, cx)),
             (Some(ledger), verb) => self.apply_verb(id, ledger, verb, cx),
             (None, _) => Some(Outcome::UnusedTopic),
         };
@@ -40,12 +46,22 @@ impl Topics {
         let name = match &verb {
             Verb::Unload => return Some(self.unload(ledger, cx)),
             Verb::Delete => return Some(self.delete(ledger, cx)),
+            Verb::PeekId(at) => {
+                let chain = &self.table[ledger].chain;
+                let offset = chain.find(at.ledger, at.entry).ok().filter(|_| !chain.is_foreign(at.ledger));
+                return self.peek(id, ledger, offset, cx);
+            }
             Verb::Unsubscribe { name, .. }
+            | Verb::PeekUnacked { name, .. }
             | Verb::SeekId { name, .. }
             | Verb::SeekTime { name, .. }
             | Verb::Skip { name, .. } => name,
-            Verb::Inspect { .. } | Verb::Locate | Verb::Subscribe { .. } => {
-                return Some(Outcome::Report(self.table[ledger].report().into()));
+            Verb::Inspect { .. }
+            | Verb::Locate
+            | Verb::Subscribe { .. }
+            | Verb::Terminate
+            | Verb::LimitUnacked(_) => {
+                return Some(Outcome::Report(self.report(ledger, cx.shared).into()));
             }
         };
         let Some(subscription) = self.table[ledger].subscription_named(name) else {
@@ -54,6 +70,10 @@ impl Topics {
         let key = SubscriptionKey { ledger, id: subscription.id };
         let (subscription, chain) = self.table.subscription(key);
         match verb {
+            Verb::PeekUnacked { nth, .. } => {
+                let offset = (nth > 0).then(|| subscription.cursor.after_unacked(nth) - 1);
+                return self.peek(id, ledger, offset, cx);
+            }
             _ if subscription.search.is_some() => {
                 return Some(Outcome::Refused("a seek is under way".into()));
             }
@@ -108,12 +128,24 @@ impl Topics {
         Outcome::Done
     }
 
+    fn limit_unacked(
+        &mut self,
+        topic: TopicName,
+        limit: Option<u32>,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) -> Outcome {
+        let ledger = self.find_or_create(topic, cx);
+        let topic = &mut self.table[ledger];
+        topic.own_unacked_max = limit;
+        let unacked_max = topic.unacked_max(&cx.shared.tuning);
+        topic.subscriptions.iter_mut().for_each(|subscription| subscription.limit_unacked(unacked_max));
+        self.agenda.wake(topic);
+        self.writer.record(ledger, &Record::UnackedMax(limit), cx.now);
+        Outcome::Done
+    }
+
     fn unload(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) -> Outcome {
-        let producers: Vec<Route> =
-            self.table[ledger].names.all().iter().filter_map(|name| name.holder).collect();
-        for route in producers {
-            self.evict(route.client, Attachment::Producer(route.id), cx);
-        }
+        self.evict_producers(ledger, cx);
         for key in self.table[ledger].subscription_keys() {
             self.evict_consumers(key, cx);
         }

@@ -7,9 +7,10 @@ use pulsar_wire::{AccessMode, Command, ProducerSuccess, ServerError};
 use smol_str::{SmolStr, format_smolstr};
 
 use super::deduplication::{NameId, Numbering};
-
+use super::report::Labels;
 use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::state::Record;
+use super::termination::Intake;
 use super::turns::Step;
 use super::{Attachment, Context, Route, Serial, Topics};
 use crate::port::{ClientId, Clients};
@@ -31,6 +32,7 @@ pub struct Producer {
     pub numbering: Numbering,
     /// Until it gets past the last stored entry, a doubtful send may be a repeat of a stored one.
     pub is_resending: bool,
+    pub labels: Labels,
     serial: Serial,
     reconnections: u64,
 }
@@ -57,6 +59,11 @@ impl Topics {
             ));
         }
         let ledger = self.topic_named(&request.topic, cx)?;
+        let topic = &self.table[ledger];
+        if topic.intake != Intake::Open {
+            return Err(Obstacle::refused(ServerError::TopicTerminated, "this topic has been terminated"));
+        }
+        topic.check_backlog(cx.shared.retention_of(&topic.name).unwrap_or_default())?;
         let serial = self.next_serial();
         let text = match request.producer_name.as_deref() {
             None | Some("") => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
@@ -78,7 +85,7 @@ impl Topics {
             id
         });
         names.get_mut(name).expect("just found or added").holder = Some(route);
-        let reconnections = request.epoch;
+        let (reconnections, labels) = (request.epoch, Labels::of(&request.properties));
         let producer = Producer {
             ledger,
             name,
@@ -87,6 +94,7 @@ impl Topics {
             deduplicated,
             numbering: cx.shared.dialect(client).numbering(reconnections),
             is_resending: true,
+            labels,
             serial,
             reconnections,
         };
@@ -171,7 +179,8 @@ impl Topics {
         match mode {
             _ if others.is_empty() => {}
             AccessMode::ExclusiveWithFencing => {
-                others.iter().for_each(|other| self.evict(other.client, Attachment::Producer(other.id), cx));
+                self.evict_producers(ledger, cx);
+                self.fence_queued(ledger, cx);
             }
             AccessMode::WaitForExclusive => return Err(Obstacle::Queued),
             _ => {
@@ -189,6 +198,12 @@ impl Topics {
         (topic.exclusive_epoch, topic.exclusive_holder) = (Some(epoch), Some(route));
         self.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
         Ok(())
+    }
+
+    pub(super) fn evict_producers(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let holders: Vec<Route> =
+            self.table[ledger].names.all().iter().filter_map(|name| name.holder).collect();
+        holders.iter().for_each(|holder| self.evict(holder.client, Attachment::Producer(holder.id), cx));
     }
 
     /// Every send that the name's earlier holders had accepted is confirmed by now.

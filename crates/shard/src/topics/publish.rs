@@ -9,7 +9,6 @@ use ledger::{LedgerId, Payload, Position, Time};
 use probe::Bug;
 use pulsar_wire::{Body, Message, MessageId, SendError, SendMessage, SendReceipt, ServerError};
 
-use super::chain::message_id;
 use super::deduplication::{NameId, Numbering, Stamp, Verdict};
 use super::turns::Step;
 use super::window::{Stored, Summary, body_of};
@@ -104,7 +103,8 @@ impl Topics {
         (position, payload): (Position, Payload),
         cx: &mut Context<impl Log, impl Clients>,
     ) {
-        let receipt = SendReceipt { message_id: message_id(position), ..publish.receipt };
+        let receipt =
+            SendReceipt { message_id: self.table[publish.ledger].chain.id_at(position), ..publish.receipt };
         cx.clients.send(publish.client, &receipt.into(), None);
         cx.shared.latencies.record(cx.now.time - publish.arrived);
 

@@ -8,12 +8,14 @@ use ledger::protocol::{Class, ReadId, Span};
 
 use super::SubscriptionKey;
 use super::chain::Offset;
+use crate::admin::RequestId;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Reader {
     StateLoader,
     Replay(LedgerId),
     Subscription(SubscriptionKey),
+    Operator(RequestId),
 }
 
 #[derive(Debug)]
@@ -58,6 +60,14 @@ impl Reads {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The reads that an operator waits for.
+    pub fn peeks(&self) -> impl Iterator<Item = (ReadId, RequestId, LedgerId)> {
+        self.0.iter().filter_map(|(&id, read)| match read.reader {
+            Reader::Operator(request) => Some((id, request, read.span.ledger)),
+            _ => None,
+        })
     }
 
     pub fn alerts(&self) -> impl Iterator<Item = &str> {

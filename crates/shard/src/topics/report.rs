@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use pulsar_wire::{MessageId, SubType};
+use ledger::LedgerId;
+use pulsar_wire::{KeyValue, MessageId, SubType};
 
 use super::chain::Chain;
 use super::subscription::{Consumer, Subscription};
-use super::topic::Topic;
+use super::{Route, Shared, Topics};
 use crate::admin::{
-    ConsumerReport, Id, LedgerReport, ProducerReport, SubscriptionReport, TopicReport, Traffic,
+    ClientReport, ConsumerReport, Id, LedgerReport, ProducerReport, SubscriptionReport, TopicReport, Traffic,
 };
 
 /// Counts a topic's traffic, and turns it into rates whenever it is sampled.
@@ -32,40 +33,71 @@ impl Meter {
     }
 }
 
-impl Topic {
-    pub fn report(&self) -> TopicReport {
-        let mut start = self.chain.start().offset;
-        let ledgers = self.chain.links().iter().map(|link| {
+/// The properties that a producer or a consumer came with. They are only ever shown, so a long list is cut.
+#[derive(Debug)]
+pub struct Labels(Box<[KeyValue]>);
+
+impl Labels {
+    const BYTES_MAX: usize = 4096;
+
+    pub fn of(properties: &[KeyValue]) -> Self {
+        let mut bytes = 0;
+        let fits = |pair: &&KeyValue| {
+            bytes += size_of::<KeyValue>() + pair.key.len() + pair.value.len();
+            bytes <= Self::BYTES_MAX
+        };
+        Self(properties.iter().take_while(fits).cloned().collect())
+    }
+
+    fn report(&self, route: Route, shared: &Shared) -> ClientReport {
+        let properties = self.0.iter().map(|pair| (pair.key.clone(), pair.value.clone())).collect();
+        ClientReport { version: shared.version(route.client), properties }
+    }
+}
+
+impl Topics {
+    pub(super) fn report(&self, ledger: LedgerId, shared: &Shared) -> TopicReport {
+        let topic = &self.table[ledger];
+        let mut start = topic.chain.start().offset;
+        let ledgers = topic.chain.links().iter().map(|link| {
             let entries = link.end - std::mem::replace(&mut start, link.end);
-            LedgerReport { generation: link.generation, entries, bytes: link.bytes }
+            LedgerReport {
+                generation: link.generation,
+                number: topic.chain.ledger_number(link.generation),
+                entries,
+                bytes: link.bytes,
+            }
         });
-        let attached = self.names.all().iter().filter(|name| name.holder.is_some());
-        let last = Some(self.chain.id_before(self.chain.end())).filter(|&id| id != MessageId::NONE);
+        let attached = topic.names.all().iter().filter_map(|name| Some((name, name.holder?)));
+        let last = Some(topic.chain.id_before(topic.chain.end())).filter(|&id| id != MessageId::NONE);
         TopicReport {
-            totals: self.meter.totals,
-            rates: self.meter.rates,
+            totals: topic.meter.totals,
+            rates: topic.meter.rates,
             ledgers: ledgers.collect(),
-            last: last.map(|id| (plain(id), self.last_batch_size)),
-            exclusive_epoch: self.exclusive_epoch,
+            last: last.map(|id| (plain(id), topic.last_batch_size)),
+            unacked_max: topic.own_unacked_max,
+            exclusive_epoch: topic.exclusive_epoch,
             producers: attached
-                .map(|name| ProducerReport {
+                .map(|(name, route)| ProducerReport {
+                    client: self.producers[&route].labels.report(route, shared),
                     name: name.text.clone(),
-                    exclusive: name.holder == self.exclusive_holder,
+                    exclusive: name.holder == topic.exclusive_holder,
                 })
                 .collect(),
-            subscriptions: self
+            subscriptions: topic
                 .subscriptions
                 .iter()
-                .map(|subscription| subscription.report(&self.chain))
+                .map(|subscription| subscription.report(&topic.chain, shared))
                 .collect(),
         }
     }
 }
 
 impl Subscription {
-    fn report(&self, chain: &Chain) -> SubscriptionReport {
+    fn report(&self, chain: &Chain, shared: &Shared) -> SubscriptionReport {
         let consumer = |consumer: &Consumer| ConsumerReport {
             name: consumer.name.clone(),
+            client: consumer.labels.report(consumer.route, shared),
             permits: consumer.permits.total(),
             unacked: self.unacked_by(consumer),
             active: self.active() == Some(consumer.serial),
@@ -92,6 +124,6 @@ pub fn kind_name(kind: SubType) -> &'static str {
     }
 }
 
-fn plain(id: MessageId) -> Id {
+pub fn plain(id: MessageId) -> Id {
     Id { ledger: id.ledger, entry: id.entry }
 }

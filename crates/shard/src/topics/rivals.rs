@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
-use pulsar_wire::{Command, ErrorResponse, ServerError, Subscribe, TopicName};
+use pulsar_wire::{AccessMode, Command, ErrorResponse, ServerError, Subscribe, TopicName};
 
 use super::state::Record;
 use super::turns::Step;
@@ -150,6 +150,33 @@ impl Topics {
                 (error, message)
             }
         };
+        self.refuse_held(&held, error, message, cx);
+    }
+
+    /// A producer that takes a topic by force also ends the wait of those that were queued for it.
+    pub(super) fn fence_queued(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
+        let name = &self.table[ledger].name;
+        let is_queued = |held: &mut Held| {
+            matches!(&held.request, Request::Producer(request, _) if request.access_mode() == AccessMode::WaitForExclusive)
+                && TopicName::parse(held.request.topic()).as_ref() == Ok(name)
+        };
+        for held in self.held.extract_if(.., is_queued).collect::<Vec<_>>() {
+            self.refuse_held(
+                &held,
+                ServerError::ProducerFenced,
+                "another producer has taken the topic by force".into(),
+                cx,
+            );
+        }
+    }
+
+    fn refuse_held(
+        &mut self,
+        held: &Held,
+        error: ServerError,
+        message: String,
+        cx: &mut Context<impl Log, impl Clients>,
+    ) {
         // A deposed owner's refusal could be as wrong as its consent, and some refusals are final.
         let refusal = ErrorResponse { request_id: held.request.request_id(), error: error.into(), message };
         self.turns.after_barrier(cx.log, Step::Refuse { client: held.client, refusal });
@@ -258,6 +285,7 @@ impl Topics {
     ) -> LedgerId {
         self.table.find(&name).unwrap_or_else(|| {
             let ledger = self.table.create(name.clone());
+            self.table[ledger].chain.set_tag(ledger, self.shard, cx.shared.shards);
             self.writer.record(ledger, &Record::Created(name), cx.now);
             cx.shared.stats.topics += 1;
             ledger

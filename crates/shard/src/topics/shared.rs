@@ -16,6 +16,8 @@ use super::{Latencies, Leaders};
 use crate::admin::{Outcome, RequestId};
 use crate::port::{ClientId, Clients};
 
+const VERSION_CHARS_MAX: usize = 128;
+
 /// Everything that one call on a shard's topics may touch.
 pub struct Context<'a, L: Log, C: Clients> {
     pub now: Now,
@@ -131,6 +133,8 @@ pub struct Shared {
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
     /// Of the clients other than Java's.
     dialects: BTreeMap<ClientId, Dialect>,
+    /// What each client calls itself.
+    versions: BTreeMap<ClientId, SmolStr>,
     /// The namespaces that have turned deduplication off.
     undeduplicated: BTreeSet<SmolStr>,
 }
@@ -151,6 +155,7 @@ impl Shared {
             retention: BTreeMap::new(),
             unanswered_pings: BTreeMap::new(),
             dialects: BTreeMap::new(),
+            versions: BTreeMap::new(),
             undeduplicated: BTreeSet::new(),
         }
     }
@@ -168,7 +173,13 @@ impl Shared {
         if topic.is_persistent() {
             self.retention.get(topic.namespace()).copied()
         } else {
-            Some(Retention { age_seconds: Some(60), backlog_bytes: Some(64 << 20), ..Retention::default() })
+            let limit = Some(64 << 20);
+            Some(Retention {
+                age_seconds: Some(60),
+                bytes: limit,
+                backlog_bytes: limit,
+                ..Retention::default()
+            })
         }
     }
 
@@ -190,6 +201,7 @@ impl Shared {
     }
 
     pub fn client_connected(&mut self, client: ClientId, connect: &Connect) {
+        self.versions.insert(client, connect.client_version.chars().take(VERSION_CHARS_MAX).collect());
         let dialect = Dialect::of(connect);
         if dialect != Dialect::Java {
             self.dialects.insert(client, dialect);
@@ -203,7 +215,12 @@ impl Shared {
 
     pub fn client_closed(&mut self, client: ClientId) {
         self.dialects.remove(&client);
+        self.versions.remove(&client);
         self.unanswered_pings.remove(&client);
+    }
+
+    pub(super) fn version(&self, client: ClientId) -> SmolStr {
+        self.versions.get(&client).cloned().unwrap_or_default()
     }
 
     pub(super) fn dialect(&self, client: ClientId) -> Dialect {

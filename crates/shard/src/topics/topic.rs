@@ -10,6 +10,7 @@ use super::chain::{Chain, Offset};
 use super::deduplication::Names;
 use super::report::Meter;
 use super::subscription::{Subscription, SubscriptionId};
+use super::termination::Intake;
 use super::window::Window;
 use super::{Route, SubscriptionKey, TopicTuning};
 
@@ -29,6 +30,9 @@ pub struct Topic {
     pub ledger: LedgerId,
     pub name: TopicName,
     pub life: Life,
+    pub intake: Intake,
+    /// An operator's limit for this topic, in place of the lane's.
+    pub own_unacked_max: Option<u32>,
     pub meter: Meter,
     /// Confirmed entries only.
     pub chain: Chain,
@@ -65,7 +69,11 @@ impl Topic {
 
     /// How many entries a Shared or Key_Shared consumer may hold. Those of a non-persistent topic need not ack.
     pub fn unacked_max(&self, tuning: &TopicTuning) -> u32 {
-        if self.name.is_persistent() { tuning.unacked_entries_max } else { u32::MAX }
+        match self.own_unacked_max {
+            Some(limit @ 1..) => limit,
+            None if self.name.is_persistent() => tuning.unacked_entries_max,
+            _ => u32::MAX,
+        }
     }
 
     /// Gives back what traffic has left allocated and empty.
@@ -171,6 +179,7 @@ impl Table {
         self.by_name.remove(&name);
         let topic = &mut self[ledger];
         (topic.life, topic.names, topic.exclusive_epoch) = (Life::Dying, Names::default(), None);
+        (topic.intake, topic.own_unacked_max) = (Intake::Open, None);
     }
 
     pub fn free(&mut self, ledger: LedgerId) {
@@ -192,6 +201,8 @@ impl Table {
             ledger,
             name,
             life: Life::Deleted,
+            intake: Intake::Open,
+            own_unacked_max: None,
             meter: Meter::default(),
             chain: Chain::default(),
             last_batch_size: None,

@@ -73,6 +73,8 @@ pub enum Step {
     Outcome(RequestId, Outcome),
     /// A topic's deletion is confirmed, and so is every entry that it will ever have.
     Deleted(LedgerId),
+    /// Likewise its termination.
+    Terminated(LedgerId),
 }
 
 #[derive(Debug, Default)]

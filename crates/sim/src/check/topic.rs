@@ -49,7 +49,7 @@ pub struct Topic {
 }
 
 pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
-    Some(Position { generation: GenerationId(ledger.try_into().ok()?), entry: entry.try_into().ok()? })
+    Some(Position { generation: shard::topics::generation_of(ledger)?, entry: entry.try_into().ok()? })
 }
 
 impl Stored {

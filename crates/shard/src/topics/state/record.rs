@@ -10,6 +10,7 @@ use super::StateError;
 use crate::topics::chain::{Offset, Start};
 use crate::topics::deduplication::{Mark, NameId};
 use crate::topics::subscription::{Acks, Cursor, Subscription, SubscriptionId};
+use crate::topics::termination::Intake;
 use crate::topics::topic::{Life, Table, Topic};
 
 /// Each record is about one topic, whose ledger id precedes it.
@@ -36,6 +37,8 @@ pub enum Record {
     Deleted,
     /// In a snapshot, stands for a deleted topic's `Created`.
     Vacant,
+    Terminated,
+    UnackedMax(Option<u32>),
 }
 
 impl Record {
@@ -64,6 +67,12 @@ impl Record {
         write(Self::Trimmed(topic.chain.start()));
         if let Some(epoch) = topic.exclusive_epoch {
             write(Self::ExclusiveEpoch(epoch));
+        }
+        if topic.intake != Intake::Open {
+            write(Self::Terminated);
+        }
+        if topic.own_unacked_max.is_some() {
+            write(Self::UnackedMax(topic.own_unacked_max));
         }
         for name in topic.names.all() {
             write(Self::Named(name.id, name.text.clone()));
@@ -99,6 +108,8 @@ impl Record {
         match self {
             Self::Trimmed(start) => topic.chain.trim(start),
             Self::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
+            Self::Terminated => topic.intake = Intake::Closed,
+            Self::UnackedMax(limit) => topic.own_unacked_max = limit,
             Self::Named(id, text)
                 if (topic.names.next_id()..NameId::LIMIT).contains(&id)
                     && topic.names.find(&text).is_none() =>

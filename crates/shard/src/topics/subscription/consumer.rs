@@ -3,10 +3,11 @@
 use std::hash::{BuildHasher, Hash};
 
 use pulsar_wire::{HashRange, KEY_SLOTS, KeySharedMode, SubType, Subscribe};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use smol_str::SmolStr;
 
 use super::permits::Permits;
+use crate::topics::report::Labels;
 use crate::topics::{Route, Serial};
 
 #[derive(Debug)]
@@ -29,6 +30,9 @@ pub struct Consumer {
     pub welcomed: bool,
     /// Set until its connection has drained.
     pub congested: bool,
+    /// Whether it has been told that its topic has ended.
+    pub knows_the_end: bool,
+    pub labels: Labels,
     /// The key slots that it has asked for. Empty leaves the choice to the broker.
     pub ranges: Box<[HashRange]>,
     seed: u64,
@@ -54,8 +58,18 @@ impl Consumer {
             partition,
             welcomed: false,
             congested: false,
+            knows_the_end: false,
+            labels: Labels::of(&request.properties),
             ranges: sticky_ranges(request).unwrap_or_default().into(),
-            seed: hash((&request.consumer_name, request.consumer_id)),
+            seed: hash(&request.consumer_name),
+        }
+    }
+
+    /// Claims go by name, so that a consumer of several topics gets the same keys of each. Namesakes go by arrival.
+    pub fn stand_apart_from(&mut self, others: &[Self]) {
+        let taken: FxHashSet<u64> = others.iter().map(|other| other.seed).collect();
+        while taken.contains(&self.seed) {
+            self.seed = self.seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
         }
     }
 

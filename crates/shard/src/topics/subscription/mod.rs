@@ -95,9 +95,12 @@ impl Subscription {
         self.consumers.get(self.current).filter(|_| !self.is_shared()).map(|consumer| consumer.serial)
     }
 
-    pub fn attach(&mut self, consumer: Consumer, kind: SubType) {
+    pub fn attach(&mut self, mut consumer: Consumer, kind: SubType) {
         let (active, partition) = (self.active(), consumer.partition);
         self.kind = kind;
+        if kind == SubType::KeyShared {
+            consumer.stand_apart_from(&self.consumers);
+        }
         let index = self.consumers.partition_point(|other| other.priority <= consumer.priority);
         reserve_sparingly(&mut self.consumers);
         self.consumers.insert(index, consumer);
@@ -188,6 +191,11 @@ impl Subscription {
 
     pub fn routes(&self) -> impl Iterator<Item = Route> {
         self.consumers.iter().map(|consumer| consumer.route)
+    }
+
+    pub fn limit_unacked(&mut self, unacked_max: u32) {
+        self.consumers.iter_mut().for_each(|consumer| consumer.unacked_max = unacked_max);
+        self.sharing.stirred = true;
     }
 
     pub fn welcome(&mut self, route: Route) {

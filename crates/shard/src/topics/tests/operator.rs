@@ -1,5 +1,5 @@
 use ledger::{LedgerId, WallTime};
-use pulsar_wire::{Command, Producer, SubType, TopicName};
+use pulsar_wire::{Command, Producer, ServerError, SubType, TopicName};
 
 use super::rig::*;
 use crate::admin::{Id, Outcome, Request, RequestId, TopicReport, Verb};
@@ -87,4 +87,43 @@ fn a_request_that_meets_a_takeover_is_answered() {
     rig.crash();
     assert_eq!(rig.shared.outcomes, [(RequestId(0), Outcome::Interrupted)]);
     assert_eq!(rig.unacked(), [0]);
+}
+
+#[test]
+fn a_terminated_topic_keeps_what_was_on_its_way_and_then_ends_for_good() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    rig.tell(A, send("p", 0));
+    assert_eq!(run(&mut rig, Verb::Terminate), Outcome::Done);
+    let [Command::Message(last)] = &rig.heard(B)[..] else { panic!("the end was announced too early") };
+    assert!(matches!(rig.ask(B, ack(&[last.message_id]))[0], Command::ReachedEndOfTopic(_)));
+    rig.crash();
+    assert_eq!(error_in(&rig.ask(A, producer("p"))), Some(ServerError::TopicTerminated));
+}
+
+#[test]
+fn a_peek_finds_an_entry_by_its_id_or_its_place_among_the_unacked() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    let ids = rig.fill(3);
+    rig.ask(A, ack(&ids[1..2]));
+    let last = Id { ledger: ids[2].ledger, entry: ids[2].entry };
+    let nth = |nth| Verb::PeekUnacked { name: "billing".into(), nth };
+    for verb in [Verb::PeekId(last), nth(2)] {
+        assert!(matches!(run(&mut rig, verb), Outcome::Entry(id, _) if id == last));
+    }
+    assert_eq!([0, 3].map(|place| run(&mut rig, nth(place))), [Outcome::NoEntry, Outcome::NoEntry]);
+}
+
+#[test]
+fn a_topics_own_limit_on_unacked_entries_outlives_its_owner() {
+    let mut rig = Rig::new();
+    rig.fill(3);
+    assert_eq!(run(&mut rig, Verb::LimitUnacked(Some(1))), Outcome::Done);
+    rig.crash();
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    assert_eq!(rig.received(A), [0]);
+    run(&mut rig, Verb::LimitUnacked(None));
+    assert_eq!(rig.received(A), [1, 2]);
 }

@@ -231,3 +231,20 @@ fn numbers_that_are_used_again_after_a_reconnection_lose_and_double_nothing() {
         assert_eq!(rig.stored(), [0, 1, 2, 3, 4, 5, 6, 7], "{stored} stored, {acknowledged} acknowledged");
     }
 }
+
+#[test]
+fn no_two_topics_share_a_message_id_and_neither_takes_the_others_acks() {
+    let mut rig = Rig::new();
+    rig.consume(B, subscribe(pulsar_wire::SubType::Shared), 0);
+    let ours = rig.fill(1);
+    rig.produce(A, pulsar_wire::Producer { topic: "other".into(), ..producer("p") });
+    rig.tell(A, send("p", 0));
+    rig.settle();
+    let theirs = rig.receipts(A);
+    assert_ne!(ours, theirs);
+    assert!(!is_receipt(&rig.ask(B, ack(&theirs))));
+    rig.crash();
+    assert_eq!(rig.unacked(), [0]);
+    rig.consume(B, pulsar_wire::Subscribe { topic: "other".into(), ..reader(MessageId::EARLIEST) }, 1);
+    assert_eq!(rig.messages(B)[0].1.message_id, theirs[0]);
+}

@@ -1,5 +1,5 @@
-use ledger::meta::Retention;
-use pulsar_wire::{MessageId, SubType};
+use ledger::meta::{BacklogPolicy, Retention};
+use pulsar_wire::{Command, MessageId, ServerError, SubType};
 
 use super::rig::*;
 
@@ -46,7 +46,7 @@ fn a_size_limit_leaves_at_least_that_much() {
 
 #[test]
 fn the_backlog_limit_drops_unacked_messages_from_under_a_consumer() {
-    let mut rig = retaining(Retention { backlog_bytes: Some(1), ..Retention::default() });
+    let mut rig = retaining(Retention { bytes: Some(1), backlog_bytes: Some(1), ..Retention::default() });
     let ids = fill_three_generations(&mut rig);
     rig.flow(A, 1);
     rig.tell(A, redeliver(&[]));
@@ -120,4 +120,28 @@ fn messages_past_their_time_to_live_count_as_acked() {
     rig.shared.set_retention("public/default".into(), None);
     rig.crash();
     assert_eq!(rig.unacked(), [2]);
+}
+
+#[test]
+fn a_backlog_limit_alone_moves_cursors_and_deletes_nothing() {
+    let mut rig = retaining(Retention { backlog_bytes: Some(1), ..Retention::default() });
+    fill_three_generations(&mut rig);
+    rig.wait(5_000);
+    rig.crash();
+    assert_eq!(rig.unacked(), [4, 5]);
+    rig.consume(B, reader(MessageId::EARLIEST), 10);
+    assert_eq!(rig.received(B), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_holding_backlog_limit_keeps_producers_out_until_the_subscription_catches_up() {
+    let backlog_policy = BacklogPolicy::Hold;
+    let mut rig = retaining(Retention { backlog_bytes: Some(1), backlog_policy, ..Retention::default() });
+    rig.produce(B, producer("p"));
+    let ids = rig.fill(2);
+    rig.wait(5_000);
+    assert!(matches!(rig.heard(B)[..], [Command::CloseProducer(_)]));
+    assert_eq!(error_in(&rig.ask(B, producer("p"))), Some(ServerError::ProducerBlockedByQuota));
+    rig.ask(A, ack(&ids));
+    rig.produce(B, producer("p"));
 }
