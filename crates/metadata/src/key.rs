@@ -30,6 +30,11 @@ pub const IMPASSES: &str = "/ledgerline/impasse/";
 const CLOSED: &str = "/ledgerline/closed/";
 const SEATS: &str = "/ledgerline/seat/";
 
+/// Whether a list under this prefix can be long. The others are one shard's or one topic's.
+pub fn grows_with_the_cluster(prefix: &str) -> bool {
+    !(prefix.starts_with(CLOSED) || prefix.starts_with(SCHEMAS))
+}
+
 pub fn shard(shard: ShardId) -> String {
     format!("{SHARDS}{:010}", shard.0)
 }

@@ -13,11 +13,11 @@ use ledger::{ClusterId, ClusterSettings, Revision, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
-use super::endpoints::Endpoints;
-use crate::kv::{Outcome, Store, Txn};
+use super::endpoints::{Endpoints, Size};
+use crate::kv::{Op, Outcome, Store, Txn};
 use crate::{Embedded, Error, Fatal, cluster, key, seats};
 
-/// Of reads, and again of writes. When it is full, callers wait.
+/// Of each of the three kinds. When it is full, callers wait.
 const QUEUE_MAX: usize = 4096;
 const BATCHES_IN_FLIGHT: usize = 2;
 const BATCH_SPACING: Duration = Duration::from_millis(5);
@@ -29,8 +29,9 @@ type Answer = oneshot::Sender<Result<Outcome, Error>>;
 #[derive(Clone)]
 pub struct Client {
     pub(super) shared: Arc<Shared>,
-    // Apart, so that reads wait for no fsync, and swaps for no long list.
+    // Apart, so that reads wait for no fsync, and nothing else for a long list.
     reads: mpsc::Sender<(Txn, Answer)>,
+    lists: mpsc::Sender<(Txn, Answer)>,
     writes: mpsc::Sender<(Txn, Answer)>,
 }
 
@@ -72,12 +73,12 @@ impl Client {
     fn start(backend: Backend, settings: ClusterSettings) -> Self {
         let (seen, fatal, transactions) = Default::default();
         let shared = Arc::new(Shared { backend, settings, seen, fatal, transactions });
-        let [reads, writes] = [(); 2].map(|()| {
+        let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
-            tokio::spawn(send_batches(shared.clone(), queue));
+            tokio::spawn(send_batches(shared.clone(), size, queue));
             sender
         });
-        Self { shared, reads, writes }
+        Self { shared, reads, lists, writes }
     }
 
     pub fn settings(&self) -> ClusterSettings {
@@ -115,7 +116,12 @@ impl Client {
 impl Store for Client {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
         let stopped = || Error::Unknown("this process is stopping".into());
-        let queue = if txn.writes() { &self.writes } else { &self.reads };
+        let is_long = |op: &Op| matches!(op, Op::List(prefix) if key::grows_with_the_cluster(prefix));
+        let queue = match (txn.writes(), txn.ops().any(is_long)) {
+            (true, _) => &self.writes,
+            (false, true) => &self.lists,
+            (false, false) => &self.reads,
+        };
         let (answer, answered) = oneshot::channel();
         queue.send((txn, answer)).await.map_err(|_| stopped())?;
         answered.await.map_err(|_| stopped())?
@@ -136,7 +142,7 @@ async fn read_settings(store: &impl Store, belongs_to: Option<ClusterId>) -> Res
     settings.await
 }
 
-async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answer)>) {
+async fn send_batches(shared: Arc<Shared>, size: Size, mut queue: mpsc::Receiver<(Txn, Answer)>) {
     let in_flight = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
     let mut next = queue.recv().await;
     while next.is_some() {
@@ -149,7 +155,7 @@ async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answe
         }
         let shared = shared.clone();
         tokio::spawn(async move {
-            let outcomes = match shared.send(&batch).await {
+            let outcomes = match shared.send(size, &batch).await {
                 Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
                 Err(error) => {
                     shared.report(&error);
@@ -169,7 +175,7 @@ async fn send_batches(shared: Arc<Shared>, mut queue: mpsc::Receiver<(Txn, Answe
 }
 
 impl Shared {
-    async fn send(&self, batch: &Batch) -> Result<Vec<Outcome>, Error> {
+    async fn send(&self, size: Size, batch: &Batch) -> Result<Vec<Outcome>, Error> {
         let endpoints = match &self.backend {
             Backend::Etcd(endpoints) => endpoints,
             Backend::Embedded(store) => return Ok(store.commit(batch.txns())?),
@@ -182,7 +188,7 @@ impl Shared {
             let seen = Revision(self.seen.load(Ordering::Relaxed));
             self.transactions.fetch_add(1, Ordering::Relaxed);
             tries -= 1;
-            match endpoints.send(batch.request(&self.settings, seen)).await {
+            match endpoints.send(size, batch.request(&self.settings, seen)).await {
                 Ok(response) => {
                     let (clock, outcomes) = batch.outcomes(&response, &self.settings, seen)?;
                     self.seen.fetch_max(clock.0, Ordering::Relaxed);

@@ -1,13 +1,14 @@
 //! Following the store.
 //!
-//! A watch that breaks, for any reason, starts again from a fresh snapshot. What is watched is small, and
-//! so a compacted history is no special case, and every resumption passes the checks of a read.
+//! A watch that breaks resumes after the last revision that it saw, once a read has vouched for the store. It
+//! starts from a snapshot only if that history has been compacted. Watches break together, mostly because etcd
+//! is in trouble, and a snapshot for each would keep a large cluster's etcd in trouble for good.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use etcd_client::{EventType, WatchOptions, WatchStream};
+use etcd_client::{EventType, WatchOptions, WatchResponse, WatchStream};
 use ledger::meta::Change;
 use ledger::reconcile::News;
 use ledger::{NodeName, Revision};
@@ -23,22 +24,21 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Storage nodes are many, and nothing urgent waits on their watches. Their leases' renewals check on it too.
 const STORAGE_PROBE_EVERY: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(50);
+/// Snapshots after the first are put off at random, by up to this much for each key.
+const SPREAD_PER_KEY: Duration = Duration::from_micros(500);
 
 enum Update {
-    /// All that is there, and a deletion of whatever has gone since the last update.
-    Snapshot(Vec<Event>),
     Events(Vec<Event>),
-    Broken,
+    Following(bool),
 }
 
 impl Client {
-    /// Starts a broker's feed. The first call brings a snapshot that ends in `Following(true)`.
+    /// Starts a broker's feed. It begins with a snapshot, and then `Following(true)`.
     pub fn watch(&self, mut deliver: impl FnMut(Vec<Change>) + Send + 'static) {
         self.follow(key::LIVE.into(), PROBE_EVERY, move |update| {
             deliver(match update {
-                Update::Snapshot(events) => [feed::changes(&events)?, vec![Change::Following(true)]].concat(),
                 Update::Events(events) => feed::changes(&events)?,
-                Update::Broken => vec![Change::Following(false)],
+                Update::Following(following) => vec![Change::Following(following)],
             });
             Ok(())
         });
@@ -49,13 +49,11 @@ impl Client {
         for prefix in [key::NODES.into(), key::seats_of(&node)] {
             let (node, deliver, of_nodes) = (node.clone(), deliver.clone(), prefix == key::NODES);
             self.follow(prefix, STORAGE_PROBE_EVERY, move |update| {
-                let (mut news, following) = match update {
-                    Update::Snapshot(events) => (feed::news(&node, &events)?, Some(true)),
-                    Update::Events(events) => (feed::news(&node, &events)?, None),
-                    Update::Broken => (Vec::new(), Some(false)),
-                };
-                news.extend(following.filter(|_| of_nodes).map(News::Following));
-                deliver(news);
+                match update {
+                    Update::Events(events) => deliver(feed::news(&node, &events)?),
+                    Update::Following(following) if of_nodes => deliver(vec![News::Following(following)]),
+                    Update::Following(_) => {}
+                }
                 Ok(())
             });
         }
@@ -73,16 +71,18 @@ impl Client {
             probe_every,
             deliver,
             keys: BTreeSet::new(),
+            position: None,
             following: false,
         };
         tokio::spawn(follower.run());
     }
 
-    async fn probe(&self, every: Duration) -> Error {
+    /// A read that goes unanswered gives up on the member by itself.
+    async fn probe(&self, every: Duration) -> Fatal {
         loop {
             tokio::time::sleep(every).await;
-            if let Err(error) = self.transact(Txn::default()).await {
-                return error;
+            if let Err(Error::Fatal(fatal)) = self.transact(Txn::default()).await {
+                return fatal;
             }
         }
     }
@@ -94,6 +94,8 @@ struct Follower<F> {
     probe_every: Duration,
     deliver: F,
     keys: BTreeSet<String>,
+    /// Every write up to this revision has been delivered.
+    position: Option<Revision>,
     following: bool,
 }
 
@@ -101,9 +103,9 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
     async fn run(mut self) {
         loop {
             let Err(error) = self.follow().await;
-            if std::mem::take(&mut self.following) {
+            if self.following {
                 tracing::info!(%error, "the watch on {} broke", self.prefix);
-                let _ = (self.deliver)(Update::Broken);
+                let _ = self.set_following(false);
             } else {
                 tokio::time::sleep(RETRY).await;
             }
@@ -124,6 +126,7 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
     async fn follow_embedded(&mut self, store: &Embedded) -> Result<Infallible, Error> {
         let (items, mut commits) = store.watch(&self.prefix)?;
         self.start_from(items)?;
+        self.set_following(true)?;
         loop {
             let commit = commits.recv().await.map_err(|error| Error::Unknown(error.to_string()))?;
             let watched = commit.iter().filter(|event| event.key().starts_with(&self.prefix));
@@ -132,36 +135,82 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
     }
 
     async fn follow_etcd(&mut self, client: &Client, endpoints: &Endpoints) -> Result<Infallible, Error> {
-        let mut snapshot = client.transact(Txn::of([Op::List(self.prefix.clone())])).await?;
+        // This read finds a member that answers, and shows that the store is still the one that we knew.
+        let found = client.transact(Txn::default()).await?.revision;
+        let (position, snapshot) = match self.position {
+            Some(seen) if found < seen => return Err(Fatal::Backwards { seen, found }.into()),
+            Some(position) => (position, None),
+            None => {
+                tokio::time::sleep((SPREAD_PER_KEY * self.keys.len() as u32).mul_f64(rand::random())).await;
+                let mut snapshot = client.transact(Txn::of([Op::List(self.prefix.clone())])).await?;
+                (snapshot.revision, snapshot.reads.pop())
+            }
+        };
+        if let Some(items) = snapshot {
+            self.start_from(items)?;
+            self.position = Some(position);
+        }
         let turn = endpoints.turn();
-        let stream = endpoints.watch(self.prefix.clone(), snapshot.revision).await?;
-        self.start_from(snapshot.reads.swap_remove(0))?;
+        let stream = endpoints.watch(self.prefix.clone(), position).await?;
+        self.set_following(true)?;
 
         let probe = client.probe(self.probe_every);
-        let error = tokio::select! {
-            Err(error) = self.relay(stream) => error,
-            error = probe => error,
-            () = endpoints.given_up(turn) => Error::Unknown("its member has stopped answering".into()),
-        };
-        endpoints.give_up(turn);
-        Err(error)
-    }
-
-    async fn relay(&mut self, mut stream: WatchStream) -> Result<Infallible, Error> {
-        loop {
-            let response = stream.message().await.map_err(|error| Error::Unknown(error.to_string()))?;
-            let response = response.filter(|response| !response.canceled());
-            let response = response.ok_or_else(|| Error::Unknown("etcd ended the watch".into()))?;
-            self.pass_on(response.events().iter().filter_map(event).collect())?;
+        tokio::select! {
+            Err(error) = self.relay(stream, endpoints, turn) => Err(error),
+            fatal = probe => Err(fatal.into()),
+            () = endpoints.given_up(turn) => Err(Error::Unknown("its member has stopped answering".into())),
         }
     }
 
+    async fn relay(
+        &mut self,
+        mut stream: WatchStream,
+        endpoints: &Endpoints,
+        turn: usize,
+    ) -> Result<Infallible, Error> {
+        let broken = |reason: String| {
+            endpoints.give_up(turn);
+            Error::Unknown(reason)
+        };
+        loop {
+            let response = stream.message().await.map_err(|error| broken(error.to_string()))?;
+            endpoints.heard(turn);
+            match response {
+                Some(response) if response.compact_revision() > 0 => {
+                    self.position = None;
+                    return Err(Error::Unknown("what it missed has been compacted".into()));
+                }
+                Some(response) if !response.canceled() => self.advance(&response)?,
+                _ => return Err(broken("etcd ended the watch".into())),
+            }
+        }
+    }
+
+    fn advance(&mut self, response: &WatchResponse) -> Result<(), Fatal> {
+        let revision_of =
+            |event: &etcd_client::Event| event.kv().map(|item| Revision(item.mod_revision() as u64));
+        let fresh = response.events().iter().filter(|event| revision_of(event) > self.position);
+        self.pass_on(fresh.filter_map(event).collect())?;
+        // A header can be ahead of the events that have been sent, unless it is all that the response says.
+        let reached = match response.events().last() {
+            Some(last) => revision_of(last),
+            None if response.created() => None,
+            None => response.header().map(|header| Revision(header.revision() as u64)),
+        };
+        self.position = self.position.max(reached);
+        Ok(())
+    }
+
+    fn set_following(&mut self, following: bool) -> Result<(), Fatal> {
+        self.following = following;
+        (self.deliver)(Update::Following(following))
+    }
+
+    /// Delivers all that is there, and a deletion of whatever has gone.
     fn start_from(&mut self, items: Vec<Item>) -> Result<(), Fatal> {
         let before = std::mem::replace(&mut self.keys, items.iter().map(|item| item.key.clone()).collect());
         let gone = before.difference(&self.keys).cloned().map(Event::Deleted);
-        (self.deliver)(Update::Snapshot(gone.chain(items.into_iter().map(Event::Put)).collect()))?;
-        self.following = true;
-        Ok(())
+        (self.deliver)(Update::Events(gone.chain(items.into_iter().map(Event::Put)).collect()))
     }
 
     fn pass_on(&mut self, events: Vec<Event>) -> Result<(), Fatal> {
@@ -176,8 +225,11 @@ impl<F: FnMut(Update) -> Result<(), Fatal>> Follower<F> {
 }
 
 impl Endpoints {
-    async fn watch(&self, prefix: String, after: Revision) -> Result<WatchStream, Error> {
-        let options = WatchOptions::new().with_prefix().with_start_revision(after.0 as i64 + 1);
+    /// Begins with the last revision that was seen, not the next: etcd silently drops a deletion that is
+    /// at the very revision up to which it has compacted.
+    async fn watch(&self, prefix: String, seen: Revision) -> Result<WatchStream, Error> {
+        let options =
+            WatchOptions::new().with_prefix().with_progress_notify().with_start_revision(seen.0 as i64);
         let open = |member: etcd_client::Client| async move {
             member.watch_client().max_decoding_message_size(usize::MAX).watch(prefix, Some(options)).await
         };

@@ -3,23 +3,23 @@
 use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, PutOptions, TxnOp, TxnOpResponse, TxnResponse};
 use ledger::Revision;
 
-use super::endpoints::Endpoints;
+use super::endpoints::{Endpoints, Size};
 use crate::Error;
 use crate::kv::{Item, Lease, Op, Outcome, Store, Txn};
 
 /// The bare store, with no check of whose it is: for finding that out.
 impl Store for Endpoints {
     async fn transact(&self, plain: Txn) -> Result<Outcome, Error> {
-        let response = self.send(txn(&plain)).await?;
+        let response = self.send(Size::Small, txn(&plain)).await?;
         Ok(outcome(response.succeeded(), response.op_responses(), revision(&response)))
     }
 }
 
 impl Endpoints {
-    pub async fn send(&self, txn: etcd_client::Txn) -> Result<TxnResponse, Error> {
-        self.call(
-            |member| async move { member.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await },
-        )
+    pub async fn send(&self, size: Size, txn: etcd_client::Txn) -> Result<TxnResponse, Error> {
+        self.call_of(size, |member| async move {
+            member.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await
+        })
         .await
     }
 }

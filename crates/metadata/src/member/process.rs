@@ -18,9 +18,11 @@ const FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
     "--election-timeout=500",
     "--pre-vote=true",
-    // Watches resume from snapshots, so nobody needs the history.
+    // A watch that has missed more than this starts from a snapshot.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=1m",
+    // Tells a quiet watch how far it has got, so that it too can resume where it was.
+    "--experimental-watch-progress-notify-interval=20s",
     "--quota-backend-bytes=8589934592",
     "--snapshot-count=10000",
     // Its check waits five seconds after any reconnection. Ours is the barrier, and only learners are added.

@@ -142,6 +142,23 @@ async fn a_lease_outlasts_a_loss_of_quorum_that_is_longer_than_itself() {
     assert_eq!(crate::cluster::eventually_some("a read", async || listing().await.ok()).await, before);
 }
 
+#[tokio::test]
+async fn a_broken_watch_resumes_with_just_what_it_missed() {
+    let mut members = Members::start(3).await;
+    let mut feed = Feed::of(&Client::connect(&[members.url(0)], None).await.unwrap());
+    let client = members.client().await;
+    claim(&client, 1).await;
+    feed.until(|change| matches!(change, Change::Shard(ShardId(1), _))).await;
+    members.kill([0]).await;
+    claim(&client, 2).await;
+    members.restart([0]).await;
+    let mut change = feed.next().await;
+    while matches!(change, Change::Following(_)) {
+        change = feed.next().await;
+    }
+    assert!(matches!(change, Change::Shard(ShardId(2), _)), "{change:?}");
+}
+
 /// The watcher's only member is down while the others write, delete, and compact all of that away by themselves.
 #[tokio::test]
 async fn history_is_compacted_and_a_watch_that_missed_it_catches_up() {

@@ -1,5 +1,6 @@
 //! Real etcd members for tests, each cluster on a loopback address of its own.
 
+use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -98,6 +99,10 @@ impl Members {
             supervisor.abort();
             assert!(supervisor.await.unwrap_err().is_cancelled());
             eventually("etcd dies", async || net::bind(self.address(member, 0)).is_ok()).await;
+            // Another test's child shares every lock of this process, from its fork until its exec.
+            let folder = File::open(self.data_dir(member)).unwrap();
+            let is_unlocked = async || folder.try_lock().is_ok() && folder.unlock().is_ok();
+            eventually("its folder is free", is_unlocked).await;
         }
     }
 

@@ -55,7 +55,8 @@ pub struct Links {
     by_id: FxHashMap<LinkId, Link>,
     by_node: BTreeMap<NodeName, [Option<LinkId>; CLASSES.len()]>,
     reconnect_at: Time,
-    /// When a node in use last fell silent. Power and switches fail many at once, so all are pinged then.
+    /// When a node in use last fell silent. Power and switches fail many at once, so all are pinged then;
+    /// but not again and again, since the cause may be overload.
     alarmed_at: Time,
     opened: u64,
 }
@@ -166,7 +167,7 @@ impl Links {
             } else if waited >= SLOW_AFTER {
                 if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {
                     env.nodes.mark_slow(&link.node, now);
-                    if link.is_in_use(env) && now - self.alarmed_at >= DEAD_AFTER {
+                    if link.is_in_use(env) && now - self.alarmed_at >= idle_ping_every {
                         self.alarmed_at = now;
                     }
                 }
