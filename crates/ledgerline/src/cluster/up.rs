@@ -23,6 +23,7 @@ pub fn run(selection: &Selection) -> Result<()> {
             let child = daemon.pid().is_none().then(|| daemon.start()).transpose()?;
             starting.push((daemon, child));
         }
+        std::thread::sleep(POLL);
         let deadline = Instant::now() + PATIENCE;
         for (daemon, child) in starting {
             await_ready(&daemon, child, deadline)?;
@@ -36,7 +37,6 @@ pub fn run(selection: &Selection) -> Result<()> {
 fn await_ready(daemon: &Daemon, mut child: Option<Child>, deadline: Instant) -> Result<()> {
     let name = &daemon.node.name;
     loop {
-        std::thread::sleep(POLL);
         let ready = daemon.node.is_ready();
         // Looked at second, because whatever answered may be a stranger that holds the node's port.
         if let Some(status) = child.as_mut().map(Child::try_wait).transpose()?.flatten() {
@@ -46,5 +46,6 @@ fn await_ready(daemon: &Daemon, mut child: Option<Child>, deadline: Instant) -> 
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "{name} runs but is not ready yet. {}", daemon.last_words());
+        std::thread::sleep(POLL);
     }
 }

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use metadata::Client;
 use metadata::member::{self, Config, Recover, Report};
+use rustix::fs::FlockOperation::{NonBlockingLockExclusive, Unlock};
+use rustix::fs::flock;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::task::JoinHandle;
 
@@ -101,7 +103,9 @@ impl Members {
             eventually("etcd dies", async || net::bind(self.address(member, 0)).is_ok()).await;
             // Another test's child shares every lock of this process, from its fork until its exec.
             let folder = File::open(self.data_dir(member)).unwrap();
-            let is_unlocked = async || folder.try_lock().is_ok() && folder.unlock().is_ok();
+            let is_unlocked = async || {
+                [NonBlockingLockExclusive, Unlock].into_iter().all(|step| flock(&folder, step).is_ok())
+            };
             eventually("its folder is free", is_unlocked).await;
         }
     }

@@ -20,6 +20,10 @@ pub fn plan(burdens: Burdens) -> BTreeMap<ShardId, NodeName> {
     let total = |shards: &[(ShardId, f64)]| shards.iter().map(|&(_, cost)| cost).sum::<f64>();
     let mut brokers: Vec<_> =
         burdens.into_iter().map(|(name, shards)| (total(&shards), name, shards)).collect();
+    // One that is busiest with a single shard can neither give nor take. Left in, it would make the cluster
+    // look uneven for ever, and every small difference between the others would move a shard.
+    brokers.sort_by(|a, b| a.0.total_cmp(&b.0));
+    while brokers.pop_if(|(.., shards)| shards.len() == 1).is_some() {}
     let mean = brokers.iter().map(|&(load, ..)| load).sum::<f64>() / brokers.len() as f64;
     let mut moves = BTreeMap::new();
     if brokers.iter().all(|&(load, ..)| (TOO_IDLE * mean..=TOO_BUSY * mean).contains(&load)) {
@@ -83,6 +87,24 @@ mod tests {
         let loads: Vec<f64> = after.values().map(|shards| shards.iter().map(|shard| shard.1).sum()).collect();
         let mean = loads.iter().sum::<f64>() / 4.0;
         assert!(loads.iter().all(|load| (load / mean - 1.0).abs() < 0.1), "{loads:?}");
+        assert_eq!(plan(after), BTreeMap::new());
+    }
+
+    /// Among 400,000 topics with Zipf 0.7, the busiest alone is twice the mean of 330 brokers.
+    #[test]
+    fn a_large_cluster_settles_and_then_ignores_noise() {
+        let mut before: Burdens = (0..330).map(|broker| (broker.to_string().into(), Vec::new())).collect();
+        for (shard, broker) in (0..8250).zip((0..330).cycle()) {
+            let topics = (shard + 1..=400_000).step_by(8250).map(|rank| f64::from(rank).powf(-0.7));
+            before.get_mut(broker.to_string().as_str()).unwrap().push((ShardId(shard), topics.sum()));
+        }
+        let began = std::time::Instant::now();
+        let moves = plan(before.clone());
+        println!("{} moves in {:?}", moves.len(), began.elapsed());
+        let mut after = apply(&before, &moves);
+        for (shards, noise) in after.values_mut().zip([0.95, 1.05].into_iter().cycle()) {
+            shards.iter_mut().for_each(|(_, cost)| *cost *= noise);
+        }
         assert_eq!(plan(after), BTreeMap::new());
     }
 
