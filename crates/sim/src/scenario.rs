@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use ledger::meta::Retention;
+use ledger::meta::{BacklogPolicy, Retention};
 use ledger::owner::LogTuning;
 use ledger::{ClusterId, ClusterSettings, Replication};
 use shard::Tuning;
@@ -182,6 +182,10 @@ pub fn draw_store_settings(dice: &mut Dice) -> store::Settings {
 }
 
 fn draw_retention(dice: &mut Dice) -> Retention {
+    if dice.chance(0.15) {
+        let backlog_bytes = Some(dice.scale(100..=5_000));
+        return Retention { backlog_bytes, backlog_policy: BacklogPolicy::Hold, ..Retention::default() };
+    }
     let keep_all =
         Retention { ttl_seconds: dice.chance(0.2).then(|| dice.within(1..=3)), ..Retention::default() };
     match dice.index(5 + usize::from(keep_all.ttl_seconds.is_some())) {

@@ -5,6 +5,7 @@ use pulsar_wire::{Body, Message, MessageId};
 use shard::admin::{Outcome, Request, RequestId, Verb};
 
 use super::answers::Line;
+use super::subscription::Messages;
 use super::topic::position_of;
 use super::{Asked, Checker, Label, ensure, violated};
 use crate::network::Socket;
@@ -13,9 +14,13 @@ use crate::network::Socket;
 const CONSOLE: Socket = Socket(usize::MAX);
 
 impl Checker {
-    /// Every durable subscription so far, with its topic.
-    pub fn subscriptions(&self) -> impl Iterator<Item = &(usize, String)> {
-        self.subscriptions.keys()
+    /// The topic's durable subscriptions so far.
+    pub fn subscriptions_of(&self, topic: usize) -> impl Iterator<Item = &str> {
+        self.subscriptions.keys().filter(move |(of, _)| *of == topic).map(|(_, name)| name.as_str())
+    }
+
+    pub fn may_be_terminated(&self, topic: usize) -> bool {
+        self.topics[topic].may_be_terminated
     }
 
     pub fn on_admin_request(&mut self, id: RequestId, request: &Request) {
@@ -27,6 +32,22 @@ impl Checker {
             }
             Verb::Inspect { barrier: true } => {
                 self.await_answer(CONSOLE, id.0, Asked::LastMessageId { topic })
+            }
+            Verb::Terminate => {
+                self.topics[topic].may_be_terminated = true;
+                self.await_answer(CONSOLE, id.0, Asked::Terminate { topic });
+            }
+            Verb::PeekUnacked { .. } => self.await_answer(CONSOLE, id.0, Asked::Peek { topic }),
+            Verb::Skip { name, entries } => {
+                self.subscriptions.get_mut(&(topic, name.to_string())).expect("it was listed").skipped_at =
+                    now;
+                if *entries == u64::MAX {
+                    self.await_answer(
+                        CONSOLE,
+                        id.0,
+                        Asked::SkipAll { topic, subscription: name.to_string() },
+                    );
+                }
             }
             Verb::SeekId { name, id: to } => {
                 let log = &self.topics[topic].log;
@@ -48,15 +69,72 @@ impl Checker {
     pub fn on_admin_outcome(&mut self, broker: Incarnation, id: RequestId, outcome: &Outcome) {
         self.step();
         let line = Line { broker, socket: CONSOLE };
-        match (outcome, self.asked.get(&(CONSOLE, id.0))) {
-            (Outcome::Report(report), Some((_, Asked::LastMessageId { topic })))
-                if !self.topics[*topic].is_forgotten =>
-            {
+        if self.topic_asked_about(CONSOLE, id.0).is_some_and(|topic| self.topics[topic].is_forgotten) {
+            return;
+        }
+        let Some(&(asked_at, ref asked)) = self.asked.get(&(CONSOLE, id.0)) else { return };
+        match (asked, outcome) {
+            (Asked::LastMessageId { .. }, Outcome::Report(report)) => {
                 let last = report.last.map_or(MessageId::NONE, |(id, _)| MessageId::new(id.ledger, id.entry));
                 self.on_last_message_id(line, id.0, last);
             }
+            (&Asked::Peek { topic }, Outcome::Entry(id, bytes)) => {
+                probe::reached("operator: peeks at an entry");
+                let topic = &mut self.topics[topic];
+                let ordinal = topic.expose(self.now, &mut self.ledgers, MessageId::new(id.ledger, id.entry));
+                ensure!(
+                    topic.log[ordinal].payload.bytes == bytes,
+                    Order,
+                    "{}: {id} is shown with other bytes",
+                    topic.name
+                );
+            }
+            (&Asked::Terminate { topic }, Outcome::Done) => {
+                probe::reached("operator: terminates a topic");
+                self.check_fresh(line, topic, asked_at, "a termination");
+                self.topics[topic].terminated_at.get_or_insert(self.now);
+            }
+            (&Asked::SkipAll { topic, ref subscription }, Outcome::Done) => {
+                probe::reached("operator: clears a backlog");
+                let subscription =
+                    self.subscriptions.get_mut(&(topic, subscription.clone())).expect("it was listed");
+                if subscription.is_steady_since(asked_at) {
+                    for ordinal in 0..self.topics[topic].length_at(asked_at) {
+                        subscription.note_receipt(self.now, Some(broker), ordinal, Messages::MAX);
+                    }
+                }
+            }
+            (&Asked::Delete { topic }, Outcome::Done) => {
+                probe::reached("operator: deletes a topic");
+                self.check_fresh(line, topic, asked_at, "a deletion");
+                self.topics[topic].deletions.push((asked_at, self.now));
+            }
             _ => self.on_outcome(line, id.0, *outcome == Outcome::Done),
         }
+    }
+
+    /// A consumer may be told that its topic has ended only when its subscription has acked all of it.
+    pub(super) fn on_end_of_topic(&mut self, line: Line, consumer_id: u64) {
+        probe::reached("client: hears that its topic has ended");
+        let attachment = &self.attachments[&(line.socket, consumer_id)];
+        let topic = &mut self.topics[attachment.topic];
+        ensure!(topic.may_be_terminated, RightAnswer, "{} ends unasked", topic.name);
+        topic.terminated_at.get_or_insert(self.now);
+        let Some(name) = attachment.subscription.clone() else { return };
+        let subscription = &self.subscriptions[&(attachment.topic, name)];
+        // What a backlog limit has skipped may not be known yet.
+        let may_skip = self.retention.is_some_and(|retention| retention.backlog_bytes.is_some());
+        let is_fresh = self.ledgers.reigned_after(topic.shard, line.broker, self.now);
+        let is_owed = |(ordinal, stored)| {
+            attachment.is_owed(Some(subscription), ordinal, stored) && subscription.protects(ordinal, stored)
+        };
+        ensure!(
+            may_skip || !is_fresh || !topic.log.iter().enumerate().any(is_owed),
+            Redelivery,
+            "{} ends for {:?} before all is acked",
+            topic.name,
+            attachment.subscription
+        );
     }
 
     /// A topic that has been deleted has no one true log. But nothing that it held before, and nothing of

@@ -34,6 +34,7 @@ impl Checker {
             Command::GetLastMessageIdResponse(response) => {
                 self.on_last_message_id(line, response.request_id, response.last_message_id)
             }
+            Command::ReachedEndOfTopic(end) => self.on_end_of_topic(line, end.consumer_id),
             Command::Success(success) => self.on_outcome(line, success.request_id, true),
             Command::Error(error) => self.on_outcome(line, error.request_id, false),
             Command::AckResponse(response) => {
@@ -44,7 +45,7 @@ impl Checker {
     }
 
     /// What a broker remembers is an answer only if nobody had taken over when the question came.
-    fn check_fresh(&self, line: Line, topic: usize, asked_at: Step, what: &str) {
+    pub(super) fn check_fresh(&self, line: Line, topic: usize, asked_at: Step, what: &str) {
         let topic = &self.topics[topic];
         ensure!(
             self.ledgers.reigned_after(topic.shard, line.broker, asked_at),
@@ -223,11 +224,6 @@ impl Checker {
                 }
             }
             _ if !succeeded => {}
-            Asked::Delete { topic } => {
-                probe::reached("operator: deletes a topic");
-                self.check_fresh(line, topic, asked_at, "a deletion");
-                self.topics[topic].deletions.push((asked_at, now));
-            }
             Asked::Subscribe { consumer_id } => {
                 let attachment = self.attachments.get_mut(&(line.socket, consumer_id)).expect("it was noted");
                 attachment.attached_at = Some(now);
@@ -248,7 +244,7 @@ impl Checker {
                     }
                 }
             }
-            Asked::Producer { .. } | Asked::LastMessageId { .. } => {
+            _ => {
                 violated!(RightAnswer, "request {request_id} gets an answer of the wrong kind")
             }
         }

@@ -20,7 +20,7 @@ mod violation;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use ledger::meta::Retention;
+use ledger::meta::{BacklogPolicy, Retention};
 use ledger::protocol::Append;
 use ledger::{ClosedGeneration, Epoch, GenerationId, Incarnation, Key, LedgerId, Payload, Position, ShardId};
 use pulsar_wire::{Body, MessageId};
@@ -49,6 +49,9 @@ enum Asked {
     Seek { topic: usize, subscription: Option<String>, target: Ordinal },
     LastMessageId { topic: usize },
     Delete { topic: usize },
+    Terminate { topic: usize },
+    Peek { topic: usize },
+    SkipAll { topic: usize, subscription: String },
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub struct Checker {
     fences: BTreeMap<(ShardId, GenerationId), Epoch>,
     /// Each producer name, with the id of the one producer that may have it.
     names: BTreeMap<String, u64>,
+    /// Unless it only holds producers back.
     retention: Option<Retention>,
     /// The closed generations' records, as they stand.
     closed: BTreeMap<Key, ClosedGeneration>,
@@ -103,7 +107,7 @@ impl Checker {
             names: BTreeMap::new(),
             closed: BTreeMap::new(),
             has_forgiven: false,
-            retention: scenario.retention,
+            retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
     }
 

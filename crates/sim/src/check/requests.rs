@@ -62,25 +62,35 @@ impl Checker {
     pub(super) fn topic_in(&self, socket: Socket, command: &Command) -> Option<usize> {
         let producer = |id| self.producers.get(&id).copied();
         let consumer = |id| Some(self.attachments.get(&(socket, id))?.topic);
-        let request = |id| match self.asked.get(&(socket, id))?.1 {
-            Asked::Producer { topic, .. } | Asked::LastMessageId { topic } | Asked::Seek { topic, .. } => {
-                Some(topic)
-            }
-            Asked::Subscribe { consumer_id } | Asked::Ack { consumer_id, .. } => consumer(consumer_id),
-            Asked::Delete { .. } => None,
-        };
+        let request = |id| self.topic_asked_about(socket, id);
         match command {
             Command::Send(SendMessage { producer_id, .. })
             | Command::SendReceipt(SendReceipt { producer_id, .. }) => producer(*producer_id),
             Command::Ack(ack) => consumer(ack.consumer_id),
             Command::Seek(seek) => consumer(seek.consumer_id),
             Command::Unsubscribe(request) => consumer(request.consumer_id),
+            Command::ReachedEndOfTopic(end) => consumer(end.consumer_id),
             Command::Message(message) => consumer(message.consumer_id),
             Command::ProducerSuccess(success) => request(success.request_id),
             Command::GetLastMessageIdResponse(response) => request(response.request_id),
             Command::Success(success) => request(success.request_id),
             Command::AckResponse(response) => request(response.request_id),
             _ => None,
+        }
+    }
+
+    pub(super) fn topic_asked_about(&self, socket: Socket, request_id: u64) -> Option<usize> {
+        match self.asked.get(&(socket, request_id))?.1 {
+            Asked::Producer { topic, .. }
+            | Asked::LastMessageId { topic }
+            | Asked::Seek { topic, .. }
+            | Asked::Peek { topic }
+            | Asked::SkipAll { topic, .. }
+            | Asked::Terminate { topic } => Some(topic),
+            Asked::Subscribe { consumer_id } | Asked::Ack { consumer_id, .. } => {
+                Some(self.attachments.get(&(socket, consumer_id))?.topic)
+            }
+            Asked::Delete { .. } => None,
         }
     }
 

@@ -34,12 +34,20 @@ pub struct Subscription {
     seeks_open: u32,
     /// When a seek last arrived or was answered.
     pub sought_at: Step,
+    /// When an operator last asked to skip. Whatever was written by then may count as acked.
+    pub skipped_at: Step,
 }
 
 impl Subscription {
     pub fn new(now: Step, topic: &Topic, starts_at_latest: bool) -> Self {
-        let mut subscription =
-            Self { acks: Vec::new(), starts_at_latest, created_at: None, seeks_open: 0, sought_at: 0 };
+        let mut subscription = Self {
+            acks: Vec::new(),
+            starts_at_latest,
+            created_at: None,
+            seeks_open: 0,
+            sought_at: 0,
+            skipped_at: 0,
+        };
         if starts_at_latest {
             for ordinal in 0..topic.log.len() {
                 subscription.note_receipt(now, None, ordinal, Messages::MAX);
@@ -59,7 +67,7 @@ impl Subscription {
     pub fn owed(&self, ordinal: Ordinal, stored: &Stored) -> Messages {
         let is_before_start =
             self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created);
-        if is_before_start || stored.expired {
+        if is_before_start || stored.expired || stored.written_at < self.skipped_at {
             return 0;
         }
         stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)

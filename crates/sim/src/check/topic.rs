@@ -42,6 +42,9 @@ pub struct Topic {
     /// It has been deleted, or an operator has accepted a loss.
     pub is_forgotten: bool,
     pub times_forgotten: u32,
+    pub may_be_terminated: bool,
+    /// When somebody was first told that it is.
+    pub terminated_at: Option<Step>,
     pub former_ledgers: Vec<Chain>,
     pub last_since_loss: Option<Position>,
     /// When each deletion was asked for, and when it was done.
@@ -73,6 +76,8 @@ impl Topic {
             expired_before: 0,
             is_forgotten: false,
             times_forgotten: 0,
+            may_be_terminated: false,
+            terminated_at: None,
             former_ledgers: Vec::new(),
             last_since_loss: None,
             deletions: Vec::new(),
@@ -152,6 +157,12 @@ impl Topic {
             let Some(chain) = self.chain() else { violated!(Durable, "{} was never written", self.name) };
             let position = Position { generation, entry };
             let written = ledgers.durable(chain, position);
+            ensure!(
+                self.terminated_at.is_none_or(|end| written.at < end),
+                RightAnswer,
+                "{} takes {position:?} after its end",
+                self.name
+            );
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
             self.check_sender(&metadata, &written.payload, position);
             self.log.push(Stored {

@@ -62,6 +62,8 @@ pub struct Producer {
     /// It has not been told yet where to count from.
     is_new: bool,
     has_asked_for_exclusive: bool,
+    /// Its topic is terminated. It tries again all the same, which must be in vain.
+    is_turned_away: bool,
     topic_epoch: Option<u64>,
     next_sequence_id: u64,
     overtaken_ids: Vec<u64>,
@@ -81,6 +83,7 @@ impl Producer {
             attachments: 0,
             is_new: true,
             has_asked_for_exclusive: false,
+            is_turned_away: false,
             topic_epoch: None,
             next_sequence_id: 0,
             overtaken_ids: Vec::new(),
@@ -110,6 +113,7 @@ impl Producer {
 
     pub fn unfinished(&self) -> Option<String> {
         match self.pending.front() {
+            _ if self.is_turned_away => None,
             Some(oldest) => Some(format!("has no receipt for {}", oldest.send.sequence_id)),
             None => (self.plan.entries > 0).then(|| "cannot publish".into()),
         }
@@ -134,6 +138,15 @@ impl Producer {
 
     /// Once a generated name has been forgotten, or exclusive access is lost, the application makes a new producer.
     pub fn on_refused(&mut self, env: &Env, refusal: &ErrorResponse) {
+        self.is_turned_away = refusal.error() == ServerError::TopicTerminated;
+        ensure!(
+            !self.is_turned_away || env.checker.may_be_terminated(self.plan.topic),
+            RightAnswer,
+            "{refusal:?} is not true"
+        );
+        if refusal.error() == ServerError::ProducerBlockedByQuota {
+            probe::reached("client: a producer is held back by a backlog");
+        }
         if refusal.error() == ServerError::ProducerFenced {
             let may_be_forgotten = self.plan.name.is_none()
                 && (self.plan.is_soon_forgotten || env.checker.times_forgotten(self.plan.topic) > 0);
@@ -155,6 +168,7 @@ impl Producer {
         };
         let name = self.name.get_or_insert_with(|| success.producer_name.clone());
         self.topic_epoch = success.topic_epoch;
+        self.is_turned_away = false;
         self.expired_ids.clear();
         if std::mem::take(&mut self.is_new) {
             self.next_sequence_id = (success.last_sequence_id + 1) as u64;

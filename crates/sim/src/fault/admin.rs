@@ -8,19 +8,21 @@ use crate::world::World;
 
 impl World {
     pub(super) fn meddle(&mut self, broker: usize) -> Option<()> {
-        let dice = &mut self.nemesis.dice;
-        let (topic, verb) = match dice.index(3) {
-            0 => (dice.index(self.scenario.topics.len()), Verb::Unload),
-            1 => (dice.index(self.scenario.topics.len()), Verb::Inspect { barrier: dice.chance(0.5) }),
-            _ => {
-                let (topic, name) = dice.pick_from(self.env.checker.subscriptions())?;
-                let end = self.env.checker.end_of(*topic)?;
-                let id = Id {
-                    ledger: dice.within(1..=end.generation.0) as i64,
-                    entry: dice.within(0..=end.entry) as i64,
-                };
-                (*topic, Verb::SeekId { name: name.into(), id })
-            }
+        let (dice, checker) = (&mut self.nemesis.dice, &self.env.checker);
+        let topic = dice.index(self.scenario.topics.len());
+        let name = dice.pick_from(checker.subscriptions_of(topic)).map(Into::into);
+        let id = checker.end_of(topic).map(|end| Id {
+            ledger: dice.within(1..=end.generation.0) as i64,
+            entry: dice.within(0..=end.entry) as i64,
+        });
+        let verb = match dice.index(8) {
+            0 => Verb::Unload,
+            1 => Verb::Inspect { barrier: dice.chance(0.7) },
+            2 => Verb::LimitUnacked(dice.pick(&[None, Some(0), Some(1), Some(5)])),
+            3 => Verb::PeekUnacked { name: name?, nth: dice.scale(1..=20) },
+            4 => Verb::Skip { name: name?, entries: dice.pick(&[1, 5, u64::MAX, u64::MAX]) },
+            5 if dice.chance(0.5) => Verb::Terminate,
+            _ => Verb::SeekId { name: name?, id: id? },
         };
         self.administer(broker, topic, verb)
     }

@@ -62,7 +62,7 @@ pub enum Fault {
     ResetConnection,
     MetadataOutage,
     JumpClock,
-    /// An operator unloads or inspects a topic, or moves a cursor.
+    /// An operator unloads, inspects, limits or terminates a topic, or moves a cursor.
     Meddle,
     DeleteTopic,
     /// One disk after another goes bad, each the moment that the last has caught up.
