@@ -7,9 +7,11 @@ see an fsync.
 **What it is.** `crates/sim` runs the real `shard::Lane`, `store::Node`, `store::reconciler` and the metadata crate's
 transactions in one thread and virtual time. A seed draws a cluster, its limits, its clients and its kinds of fault.
 The faults rage; they end, and every client must be served; all power fails, and a stranger must read everything
-back; at last every closed generation must have all its copies, and no disk anything else.
+back; at last retention must have deleted what it may, a drain must have ended, and every closed generation must
+have all its copies, and no disk anything else.
 
-`make soak` runs fresh seeds, `make replay SEED=n` tells one seed's story, and `make test` runs 1,000 fixed ones.
+`make soak` runs fresh seeds, `make replay SEED=n` tells one seed's story, and `make test` runs 1,000 fixed ones. A seed
+costs about 14 ms. Its profile is flat, with the allocator at a fifth, so we left the speed alone.
 
 ## Choices
 
@@ -36,6 +38,27 @@ The options not chosen were rejected by reasoning, except faults without plots. 
 We had guessed that enough random faults would do. A deposed owner that still has clients and a quorum of restarted
 seats practically never comes about by chance.
 
+## It can fail
+
+Eighteen bugs are planted behind `probe::planted`, and `make test` demands that a promise's own check catches each.
+
+| Planted bug | Caught by one seed in | Planted bug | Caught by one seed in |
+|---|--:|---|--:|
+| acknowledge before fsync | 2 | no barrier | 240 |
+| one fence reply suffices | 4 | deduplication lost at a takeover | 1 |
+| a timeout counts as absent | 25 | a receipt before its ack is durable | 2 |
+| a doubtful denial counts as sure | 660 | damage is read as absence | 260 |
+| a restart does not fence | 180 | a send is stored after a failed one | 5 |
+| no copy step | 4 | a seat moves before it is whole | 2 |
+| confirm during a roll | 9 | caught up too early | 17 |
+| a roll is abandoned | 27 | an open generation is dropped | 1 |
+| deliver before confirmed | 1 | retention trims what is unacked | 27 |
+
+Twelve more were put in by hand, once, to try the later checks. Each was caught within 400 seeds: a key lent to two
+consumers, two consumers on an Exclusive subscription, sticky ranges ignored, a stale exclusive epoch let in, the epoch not
+saved, expiry too early, retention too early, retention that never rolls, a drain that moves nothing, no balancer, a
+doubtful resend stored on a timeout alone, and Go's numbers trusted like Java's.
+
 ## What it found
 
 - [A power cut left shards stuck](bugs/torn-flush-taken-for-damage.md), in a third of all seeds.
@@ -45,8 +68,15 @@ seats practically never comes about by chance.
 - [A trimmed generation stayed on a disk](bugs/deleted-before-the-watch.md).
 - [An extra holder never caught up](bugs/extra-holder-caught-up.md).
 - [An entry was neither readable nor lost](bugs/neither-readable-nor-lost.md).
+- [A broker's death was noticed late](bugs/new-seats-unwatched.md).
+- [A marooned owner kept a client waiting](bugs/marooned-owner-kept-its-clients.md).
 
-**One limit that it found is still there**, in about 3 of 10,000 seeds. An owner that has not yet heard of a disk's loss can
+**What it missed.** The worst bugs needed no fault at all: [overtaken sends](bugs/overtaken-send-called-duplicate.md) and
+[chunks](bugs/chunks-doubled-and-dropped.md). Its clients were written from the same picture of a client as the broker was,
+so both were wrong together. The official clients found them. It now plays those habits too, and each fails within 100 seeds
+without its fix.
+
+**One limit that it found is still there**, in about 1 of 10,000 seeds. An owner that has not yet heard of a disk's loss can
 give that disk a seat, even after the node is back and has caught up. If a second seat's disk is then lost, and the owner
 fails before it has rolled, the recovery sees two losses and waits for `cluster accept-loss`, although nothing is missing.
 Closing it would take a guard on the storage records in every swap. The simulated operator accepts the loss in exactly this
@@ -67,11 +97,14 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | demanded a start on a disk that was both empty and full | there is no room for an identity, and the node says so | that one refusal is allowed while the disk is full |
 | kept a bad sector bad when it was written to | real disks remap it | a write remaps it, and loses the rest of the sector |
 | demanded that the *first* seed to fail with a planted bug show a wrong answer | a bug that loses data sometimes wedges a shard first | the search goes on until some seed shows one, within the same 50,000 |
+| held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | keys are not judged under such a limit |
+| demanded that the balancer rest while consumers still sought and asked again | their load did change | the traffic ends first |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
 
 ## What it does not cover
 
 The drivers (`net`, `broker`, `storage`), etcd and its client, and the wire codecs, since messages travel as values. A
 store job runs whole or dies part-way, but two never interleave as they can on real threads. A trim's read and write are
-one step. Its clients use no chunks, exclusive producers, time to live, sticky key ranges, schemas or admin commands. After an
+one step. Its clients use no schemas, partitions or non-persistent topics, and none speaks as pulsar-rs. The metadata never
+goes backwards. A deleted topic is checked only for what must never come out of it. After an
 operator has accepted a real loss it checks only that nothing panics, that everyone is served again, and that repair ends.
