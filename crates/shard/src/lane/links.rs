@@ -14,6 +14,9 @@ use rustc_hash::FxHashMap;
 use crate::port::{LinkId, Peers};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(200);
+/// With many nodes down the pause grows by this for each. A node that restarts is called at once in any case.
+const RECONNECT_SPACING: Duration = Duration::from_millis(10);
+const RECONNECT_AFTER_MAX: Duration = Duration::from_secs(3);
 /// Keeps the node's free space current, and shows a dead node that has none of this lane's seats.
 const PING_EVERY: Duration = Duration::from_secs(2);
 /// Every lane has a link to every node. So the links that it does not use are pinged one at a time, this far
@@ -91,8 +94,10 @@ impl Links {
             // The process behind these links has ended, though their sockets may not show it.
             self.disconnect_node(&name, env, out);
         }
-        env.nodes.set_record(name, record);
-        self.reconnect_at = env.now.time;
+        env.nodes.set_record(name.clone(), record);
+        if let Some(node) = env.nodes.get(&name) {
+            self.open(&name, node, Class::Write, env.now.time, out);
+        }
     }
 
     /// Deals with what concerns the link itself, and hands on any other reply with its sender.
@@ -135,7 +140,9 @@ impl Links {
                 tracing::warn!(node = %link.node, "lost the connection to a storage node");
             }
             env.nodes.disconnected(&link.node);
-            self.reconnect_at = self.reconnect_at.min(env.now.time + RECONNECT_AFTER);
+            let down = (env.nodes.iter().len() - env.nodes.connected()) as u32;
+            let pause = (RECONNECT_SPACING * down).clamp(RECONNECT_AFTER, RECONNECT_AFTER_MAX);
+            self.reconnect_at = self.reconnect_at.min(env.now.time + pause);
         }
     }
 
