@@ -48,5 +48,9 @@ fn what_the_commands_do_outlives_the_brokers() {
     expect(&cluster, &format!("topics stats {topic} --json"), true, &["\"msgBacklog\": 3"]);
     expect(&cluster, &format!("topics ledgers {topic}"), true, &["ENTRIES"]);
     expect(&cluster, "namespaces delete harbor/east", false, &["still has topics"]);
+    expect(&cluster, &format!("subscriptions expire {topic} billing 0s"), true, &[]);
+    expect(&cluster, &format!("topics stats {topic} --json"), true, &["\"msgBacklog\": 0"]);
+    expect(&cluster, "tenants delete harbor --force", true, &["Deleted"]);
+    expect(&cluster, "namespaces list harbor", false, &["does not exist"]);
     assert_mentions(&succeed(ledgerline().args(["completions", "bash"])), &["subscriptions"]);
 }

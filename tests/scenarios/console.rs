@@ -58,9 +58,9 @@ fn it_shows_where_the_log_ended_and_which_node_a_shard_waits_for() {
     cluster.restart("broker");
     let mut page = console(&cluster, "broker-0");
     page.click("#takeovers a");
-    page.sees("#ending tr", &["freight", "1:2"]);
+    page.sees("#ending tr", &["freight", "\t2\t"]);
     page.click("#ending a");
-    page.sees("#chain .link", &["Ledger 1", "closed", "3 entries"]);
+    page.sees("#chain .link", &["Generation 1", "closed", "3 entries"]);
     page.click(".brand");
 
     // The owner dies while one seat is down, and another restarts.
@@ -95,7 +95,7 @@ fn it_follows_a_repair_and_warns_of_a_second_loss() {
     page.sees("#repair", &["storage-0", "done"]);
     page.sees("#verdict", SAFE);
     page.enter("#search", "freight");
-    let first = page.sees("#chain .link", &["Ledger 1", "storage-3"]);
+    let first = page.sees("#chain .link", &["Generation 1", "storage-3"]);
     assert!(!first.contains("storage-0"), "{first}");
 }
 

@@ -32,6 +32,7 @@ pub type Answer = Result<Json<Value>, Failure>;
 pub type Done = Result<StatusCode, Failure>;
 pub const DONE: Done = Ok(StatusCode::NO_CONTENT);
 
+#[derive(Clone)]
 pub struct Api {
     pub store: Client,
     pub broker: Arc<dyn Broker>,

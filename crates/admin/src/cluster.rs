@@ -3,29 +3,59 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
-use axum::routing::get;
+use axum::extract::{Query, State};
+use axum::routing::{any, get};
+use ledger::BrokerRecord;
+use ledger::catalogue::Refusal;
+use metadata::catalogue;
 use metadata::catalogue::namespaces::{self, Tenant};
+use net::credentials;
 use serde_json::json;
 
-use crate::Broker;
 use crate::api::{Answer, Api, Body, DONE, Done, Routes};
 use crate::failure::Failure;
+use crate::namespaces::remove_with_topics;
 use crate::path::Names;
+use crate::topics::Force;
+use crate::{Broker, unsupported};
 
-/// There is no replication between clusters, so the only one needs no name of its own.
+/// There is no replication between clusters, so the only one needs no name of its own, and answers to any.
 pub const CLUSTER: &str = "ledgerline";
 
 pub fn routes() -> Routes {
     Routes::new()
         .route("/admin/v2/clusters", get(async || Json([CLUSTER])))
+        .route("/admin/v2/clusters/{cluster}", get(cluster).put(async || DONE))
         .route("/admin/v2/brokers", get(brokers))
         .route("/admin/v2/brokers/{cluster}", get(brokers))
+        .route("/admin/v2/brokers/leaderBroker", any(unsupported))
+        .route("/admin/v2/brokers/configuration", any(unsupported))
+        .route("/admin/v2/brokers/internal-configuration", any(unsupported))
         .route("/admin/v2/brokers/health", get(health))
         .route("/admin/v2/brokers/ready", get(health))
         .route("/admin/v2/brokers/version", get(async || env!("CARGO_PKG_VERSION")))
         .route("/admin/v2/tenants", get(tenants))
         .route("/admin/v2/tenants/{tenant}", get(tenant).put(create).post(update).delete(remove))
+}
+
+async fn cluster(api: Api) -> Answer {
+    let brokers = metadata::cluster::brokers(&api.store).await?;
+    let hosts = |port: fn(&BrokerRecord) -> u16| {
+        brokers
+            .values()
+            .map(|broker| format!("{}:{}", broker.host, port(broker)))
+            .collect::<Vec<_>>()
+            .join(",")
+    };
+    let (http, pulsar) = (hosts(|broker| broker.http_port), hosts(|broker| broker.port));
+    Ok(Json(match credentials::installed() {
+        Some(_) => {
+            json!({ "serviceUrlTls": format!("https://{http}"), "brokerServiceUrlTls": format!("pulsar+ssl://{pulsar}") })
+        }
+        None => {
+            json!({ "serviceUrl": format!("http://{http}"), "brokerServiceUrl": format!("pulsar://{pulsar}") })
+        }
+    }))
 }
 
 async fn brokers(api: Api) -> Answer {
@@ -55,7 +85,18 @@ async fn update(api: Api, names: Names, Body(tenant): Body<Tenant>) -> Done {
     DONE
 }
 
-async fn remove(api: Api, names: Names) -> Done {
-    namespaces::remove_tenant(&api.store, names.tenant()).await?;
-    DONE
+async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    namespaces::tenant(&api.store, names.tenant()).await?;
+    if force {
+        let all = namespaces::list(&api.store, names.tenant()).await?;
+        all.iter().try_for_each(|namespace| namespaces::check_removable(namespace))?;
+        for namespace in &all {
+            remove_with_topics(&api, namespace).await?;
+        }
+    }
+    match namespaces::remove_tenant(&api.store, names.tenant()).await {
+        // One that only its namespaces implied has gone with them.
+        Err(catalogue::Failure::Refused(Refusal::NotFound(_))) => DONE,
+        outcome => outcome.map_err(Failure::from).and(DONE),
+    }
 }

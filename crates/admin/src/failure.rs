@@ -28,6 +28,10 @@ impl Failure {
         Self::new(StatusCode::NOT_FOUND, reason)
     }
 
+    pub fn conflict(reason: impl Display) -> Self {
+        Self::new(StatusCode::CONFLICT, reason)
+    }
+
     /// It was understood, and cannot be done as things are.
     pub fn refused(reason: impl Display) -> Self {
         Self::new(StatusCode::PRECONDITION_FAILED, reason)
@@ -54,7 +58,7 @@ impl From<catalogue::Failure> for Failure {
         match failure {
             catalogue::Failure::Store(error) => error.into(),
             catalogue::Failure::Refused(Refusal::NotFound(reason)) => Self::missing(reason),
-            catalogue::Failure::Refused(conflict) => Self::new(StatusCode::CONFLICT, conflict),
+            catalogue::Failure::Refused(conflict) => Self::conflict(conflict),
         }
     }
 }

@@ -11,6 +11,7 @@ mod namespaces;
 mod owner;
 mod path;
 mod peek;
+mod policies;
 mod schemas;
 mod stats;
 mod subscriptions;
@@ -31,6 +32,7 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
     let parts = [
         cluster::routes(),
         namespaces::routes(),
+        policies::routes(),
         topics::routes(),
         subscriptions::routes(),
         peek::routes(),

@@ -7,19 +7,25 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::http::header;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use metadata::catalogue::topics;
 use net::call::{self, ureq};
 use net::credentials;
 use pulsar_wire::TopicName;
 use shard::admin::{Location, Outcome, Request, TopicReport, Verb};
+use smol_str::SmolStr;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Api, Body};
+use crate::api::{Api, Body, DONE, Done};
 use crate::failure::Failure;
 use crate::path::{Names, escape};
 
 /// Within the tools' own timeout of a minute.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A question can be asked again. So it need not wait for a frozen owner, whose successor is soon ready.
+const QUESTION_PATIENCE: Duration = Duration::from_secs(3);
+/// Of a topic's partitions, or a namespace's topics.
+const AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_millis(25);
 const UNCERTAIN: &str =
     "the topic's owner did not answer, and may or may not have done it; check, and try again";
@@ -45,6 +51,28 @@ impl Api {
             Ok(Outcome::Interrupted) | Err(_) => Err(Failure::unavailable(UNCERTAIN)),
             Ok(outcome) => Ok(outcome),
         }
+    }
+
+    pub async fn ask_all(&self, topics: &[TopicName], verb: &Verb) -> Result<Vec<Outcome>, Failure> {
+        for_each(topics, |topic| self.ask(topic, verb.clone())).await
+    }
+
+    pub async fn ask_every_subscription(&self, topics: &[TopicName], verb: impl Fn(SmolStr) -> Verb) -> Done {
+        let reports = self.inspect_all(topics, true).await?;
+        let mut requests = Vec::new();
+        for (topic, report) in topics.iter().zip(reports) {
+            let durable = report.subscriptions.into_iter().filter(|subscription| subscription.durable);
+            requests.extend(durable.map(|subscription| (topic, verb(subscription.name))));
+        }
+        for_each(requests, |(topic, verb)| self.ask(topic, verb)).await.and(DONE)
+    }
+
+    pub async fn inspect_all(
+        &self,
+        topics: &[TopicName],
+        barrier: bool,
+    ) -> Result<Vec<TopicReport>, Failure> {
+        for_each(topics, |topic| self.inspect(topic, barrier)).await
     }
 
     /// A topic that no client has used yet has an empty report.
@@ -74,7 +102,9 @@ impl Api {
         let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
         let url =
             format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-        let mut request = call::http(PATIENCE).post(credentials::secured(&url));
+        let is_question = matches!(verb, Verb::Inspect { .. });
+        let patience = if is_question { QUESTION_PATIENCE } else { PATIENCE };
+        let mut request = call::http(patience).post(credentials::secured(&url));
         if let Some(credentials) = &self.authorization {
             request = request.header(header::AUTHORIZATION, credentials);
         }
@@ -88,10 +118,18 @@ impl Api {
             Err(ureq::Error::StatusCode(status @ 400..500)) => Outcome::Refused(format!(
                 "its owner answers {status}; do all brokers have the same token keys?"
             )),
-            Err(_) if matches!(verb, Verb::Inspect { .. }) => Outcome::NotNow,
+            Err(_) if is_question => Outcome::NotNow,
             Err(_) => Outcome::Interrupted,
         }
     }
+}
+
+/// Does a few at a time, and stops at the first failure. The results are in the items' order.
+pub fn for_each<I: IntoIterator, T, F: Future<Output = Result<T, Failure>>>(
+    items: I,
+    work: impl FnMut(I::Item) -> F,
+) -> impl Future<Output = Result<Vec<T>, Failure>> {
+    stream::iter(items.into_iter().map(work).collect::<Vec<_>>()).buffered(AT_ONCE).try_collect()
 }
 
 pub fn members_of(topic: &TopicName, partitions: u32) -> Result<Vec<TopicName>, Failure> {

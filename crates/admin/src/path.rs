@@ -9,9 +9,11 @@ use pulsar_wire::TopicName;
 
 use crate::failure::Failure;
 
+pub const NAMESPACE: &str = "/admin/v2/namespaces/{tenant}/{namespace}";
 pub const TOPIC: &str = "/admin/v2/{domain}/{tenant}/{namespace}/{topic}";
 
 /// The path's parameters. Those of `tenant`, `namespace` and `topic` that it has are valid.
+#[derive(Clone)]
 pub struct Names {
     pub topic: TopicName,
     parameters: BTreeMap<String, String>,

@@ -1,19 +1,22 @@
-//! Reading and uploading a topic's schemas. They are deleted only with their topic, since its messages
-//! name them by version.
+//! Reading, uploading and deleting a topic's schemas.
 
 use std::collections::BTreeMap;
 
 use axum::Json;
+use axum::extract::Query;
 use axum::http::StatusCode;
-use axum::routing::get;
+use axum::routing::{get, post};
 use ledger::catalogue::{Schema, SchemaUse, SchemaVersion};
-use metadata::catalogue::{namespaces, schemas};
+use metadata::catalogue::{namespaces, schemas, topics};
+use pulsar_wire::TopicName;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use shard::admin::TopicReport;
 
 use crate::api::{Answer, Api, Body, Routes};
 use crate::failure::Failure;
 use crate::path::Names;
+use crate::topics::Force;
 
 /// The types' names, in the order of their numbers in the binary protocol.
 #[rustfmt::skip]
@@ -28,7 +31,9 @@ const KEY_VALUE: &str = "KEY_VALUE";
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("/admin/v2/schemas/{{tenant}}/{{namespace}}/{{topic}}/{rest}");
     Routes::new()
-        .route(&at("schema"), get(latest).post(upload))
+        .route(&at("schema"), get(latest).post(upload).delete(remove))
+        .route(&at("version"), post(version))
+        .route(&at("compatibility"), post(check))
         .route(&at("schema/{version}"), get(by_version))
         .route(&at("schemas"), get(history))
 }
@@ -54,20 +59,59 @@ struct Upload {
     properties: Option<BTreeMap<String, String>>,
 }
 
+impl Upload {
+    fn into_schema(self, names: &Names) -> Result<Schema, Failure> {
+        let kind = KINDS.iter().position(|&kind| kind == self.kind && kind != KEY_VALUE);
+        Ok(Schema {
+            kind: kind.ok_or_else(|| not_over_http(&self.kind))? as i32,
+            definition: self.schema.unwrap_or_default().into(),
+            name: names.topic.local_name().into(),
+            properties: self.properties.into_iter().flatten().collect(),
+        })
+    }
+}
+
 async fn upload(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
-    let kind = KINDS
-        .iter()
-        .position(|&kind| kind == upload.kind && kind != KEY_VALUE)
-        .ok_or_else(|| not_over_http(&upload.kind))?;
-    let schema = Schema {
-        kind: kind as i32,
-        definition: upload.schema.unwrap_or_default().into(),
-        name: names.topic.local_name().into(),
-        properties: upload.properties.into_iter().flatten().collect(),
-    };
+    let schema = upload.into_schema(&names)?;
     let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility;
     let version = schemas::admit(&api.store, &names.topic.path(), &schema, SchemaUse::Write, rule).await?;
     Ok(Json(json!({ "version": { "version": version } })))
+}
+
+async fn version(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
+    let version = schemas::version_of(&api.store, &names.topic.path(), &upload.into_schema(&names)?).await?;
+    Ok(Json(json!({ "version": version })))
+}
+
+async fn check(
+    api: Api,
+    names: Names,
+    Body(upload): Body<Upload>,
+) -> Result<(StatusCode, Json<Value>), Failure> {
+    let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility;
+    let verdict =
+        schemas::is_compatible(&api.store, &names.topic.path(), &upload.into_schema(&names)?, rule).await?;
+    Ok((StatusCode::ACCEPTED, Json(json!({ "compatibility": verdict, "schemaCompatibilityStrategy": rule }))))
+}
+
+/// Messages name their schema by version, so while there are any, or producers to make some, it takes force.
+async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Answer {
+    let path = names.topic.path();
+    let (version, _) = schemas::get(&api.store, &path, None).await?;
+    let family = topics::partition_of(&path).map_or(&*path, |(parent, _)| parent);
+    let family = TopicName::from_path(family).map_err(Failure::refused)?;
+    let members = match api.members(&family).await {
+        Err(failure) if failure.status == StatusCode::NOT_FOUND => vec![family.clone()],
+        members => members?,
+    };
+    let is_in_use = |report: &TopicReport| !(report.ledgers.is_empty() && report.producers.is_empty());
+    if !force && api.inspect_all(&members, true).await?.iter().any(is_in_use) {
+        return Err(Failure::conflict(format!(
+            "{family} has messages or producers that use its schemas; force it"
+        )));
+    }
+    schemas::remove(&api.store, &path).await?;
+    Ok(Json(json!({ "version": version })))
 }
 
 fn describe((version, schema): (SchemaVersion, Schema)) -> Result<Value, Failure> {

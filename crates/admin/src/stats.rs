@@ -1,6 +1,8 @@
 //! A topic's statistics, under Pulsar's names. Backlogs count entries, as Pulsar's do.
 
 use axum::Json;
+use axum::extract::Query;
+use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use shard::admin::{Id, SubscriptionReport, TopicReport};
 
@@ -9,24 +11,47 @@ use crate::failure::Failure;
 use crate::path::Names;
 use crate::topics::partitions_of;
 
-pub async fn stats(api: Api, names: Names) -> Answer {
-    Ok(Json(describe(&single(&api, &names, false).await?)))
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+pub struct Options {
+    per_partition: Option<bool>,
+    exclude_publishers: bool,
+    exclude_consumers: bool,
 }
 
-pub async fn partitioned(api: Api, names: Names) -> Answer {
-    let (mut whole, mut parts) = (json!({}), Map::new());
-    for partition in partitions_of(&api, &names.topic).await? {
-        let part = describe(&api.inspect(&partition, false).await?);
-        add(&mut whole, &part);
-        parts.insert(partition.to_string(), part);
-    }
-    whole["metadata"] = json!({ "partitions": parts.len() });
-    whole["partitions"] = parts.into();
+pub async fn stats(api: Api, names: Names, Query(options): Query<Options>) -> Answer {
+    Ok(Json(describe(&single(&api, &names, false).await?, &options)))
+}
+
+pub async fn partitioned(api: Api, names: Names, Query(options): Query<Options>) -> Answer {
+    let mut whole = by_partition(&api, &names, |report| describe(report, &options)).await?;
+    let parts = whole["partitions"].take();
+    parts.as_object().into_iter().flatten().for_each(|(_, part)| add(&mut whole, part));
+    whole["partitions"] = if options.per_partition == Some(false) { json!({}) } else { parts };
     Ok(Json(whole))
 }
 
 pub async fn internal(api: Api, names: Names) -> Answer {
-    let report = single(&api, &names, false).await?;
+    Ok(Json(describe_ledgers(&single(&api, &names, false).await?)))
+}
+
+pub async fn partitioned_internal(api: Api, names: Names) -> Answer {
+    by_partition(&api, &names, describe_ledgers).await.map(Json)
+}
+
+async fn by_partition(
+    api: &Api,
+    names: &Names,
+    describe: impl Fn(&TopicReport) -> Value,
+) -> Result<Value, Failure> {
+    let partitions = partitions_of(api, &names.topic).await?;
+    let reports = api.inspect_all(&partitions, false).await?;
+    let parts: Map<_, _> =
+        partitions.iter().map(ToString::to_string).zip(reports.iter().map(describe)).collect();
+    Ok(json!({ "metadata": { "partitions": parts.len() }, "partitions": parts }))
+}
+
+fn describe_ledgers(report: &TopicReport) -> Value {
     let ledgers = report
         .ledgers
         .iter()
@@ -39,15 +64,15 @@ pub async fn internal(api: Api, names: Names) -> Answer {
         });
         (subscription.name.to_string(), cursor)
     };
-    Ok(Json(json!({
-        "numberOfEntries": report.ledgers.iter().map(|ledger| ledger.entries).sum::<u64>(),
-        "totalSize": stored_bytes(&report),
+    json!({
+        "numberOfEntries": stored_entries(report),
+        "totalSize": stored_bytes(report),
         "currentLedgerEntries": report.ledgers.last().map_or(0, |ledger| ledger.entries),
         "currentLedgerSize": report.ledgers.last().map_or(0, |ledger| ledger.bytes),
         "lastConfirmedEntry": report.last.map_or(Id::EARLIEST, |(id, _)| id).to_string(),
         "ledgers": ledgers.collect::<Value>(),
         "cursors": report.subscriptions.iter().map(cursor).collect::<Map<_, _>>(),
-    })))
+    })
 }
 
 pub async fn last_message_id(api: Api, names: Names) -> Answer {
@@ -68,8 +93,17 @@ fn stored_bytes(report: &TopicReport) -> u64 {
     report.ledgers.iter().map(|ledger| ledger.bytes).sum()
 }
 
-fn describe(report: &TopicReport) -> Value {
-    let publishers = report.producers.iter().map(|producer| {
+fn stored_entries(report: &TopicReport) -> u64 {
+    report.ledgers.iter().map(|ledger| ledger.entries).sum()
+}
+
+/// An estimate from the entries' mean size, as Pulsar's is.
+fn backlog_bytes(report: &TopicReport, entries: u64) -> u64 {
+    (stored_bytes(report) as f64 * entries as f64 / stored_entries(report) as f64) as u64
+}
+
+fn describe(report: &TopicReport, options: &Options) -> Value {
+    let publishers = report.producers.iter().filter(|_| !options.exclude_publishers).map(|producer| {
         json!({
             "producerName": producer.name,
             "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
@@ -77,8 +111,11 @@ fn describe(report: &TopicReport) -> Value {
             "metadata": producer.client.properties,
         })
     });
-    let subscriptions =
-        report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each)));
+    let subscriptions = report
+        .subscriptions
+        .iter()
+        .map(|each| (each.name.to_string(), describe_subscription(each, report, options)));
+    let backlog = report.subscriptions.iter().filter(|each| each.durable).map(|each| each.backlog).max();
     json!({
         "msgRateIn": report.rates.messages_in,
         "msgThroughputIn": report.rates.bytes_in,
@@ -89,13 +126,14 @@ fn describe(report: &TopicReport) -> Value {
         "msgOutCounter": report.totals.messages_out,
         "bytesOutCounter": report.totals.bytes_out,
         "storageSize": stored_bytes(report),
+        "backlogSize": backlog_bytes(report, backlog.unwrap_or(0)),
         "publishers": publishers.collect::<Value>(),
         "subscriptions": subscriptions.collect::<Map<_, _>>(),
     })
 }
 
-fn describe_subscription(report: &SubscriptionReport) -> Value {
-    let consumers = report.consumers.iter().map(|consumer| {
+fn describe_subscription(report: &SubscriptionReport, topic: &TopicReport, options: &Options) -> Value {
+    let consumers = report.consumers.iter().filter(|_| !options.exclude_consumers).map(|consumer| {
         json!({
             "consumerName": consumer.name,
             "availablePermits": consumer.permits.min(i32::MAX.into()),
@@ -105,8 +143,10 @@ fn describe_subscription(report: &SubscriptionReport) -> Value {
         })
     });
     json!({
-        "type": report.kind,
+        "type": report.kind.as_deref().unwrap_or("None"),
         "durable": report.durable,
+        "isDurable": report.durable,
+        "backlogSize": backlog_bytes(topic, report.backlog),
         "msgBacklog": report.backlog,
         "msgBacklogNoDelayed": report.backlog.saturating_sub(report.delayed),
         "msgDelayed": report.delayed,

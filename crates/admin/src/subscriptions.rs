@@ -25,17 +25,16 @@ pub fn routes() -> Routes {
         .route(&at(""), put(create).delete(delete))
         .route(&at("/skip_all"), post(skip_all))
         .route(&at("/skip/{count}"), post(skip))
+        .route(&at("/expireMessages/{seconds}"), post(expire))
+        .route(&format!("{TOPIC}/all_subscription/expireMessages/{{seconds}}"), post(expire_all))
         .route(&at("/resetcursor"), post(seek_id))
         .route(&at("/resetcursor/{time}"), post(seek_time))
 }
 
 async fn list(api: Api, names: Names) -> Answer {
-    let mut subscriptions = BTreeSet::new();
-    for member in api.members(&names.topic).await? {
-        subscriptions
-            .extend(api.inspect(&member, true).await?.subscriptions.into_iter().map(|each| each.name));
-    }
-    Ok(Json(json!(subscriptions)))
+    let reports = api.inspect_all(&api.members(&names.topic).await?, true).await?;
+    let subscriptions = reports.into_iter().flat_map(|report| report.subscriptions);
+    Ok(Json(json!(subscriptions.map(|each| each.name).collect::<BTreeSet<_>>())))
 }
 
 #[derive(Deserialize)]
@@ -75,9 +74,24 @@ async fn skip_all(api: Api, names: Names) -> Done {
 
 async fn skip(api: Api, names: Names) -> Done {
     if api.members(&names.topic).await?.len() > 1 {
-        return Err(Failure::refused("partitions have no common order to count in; name one"));
+        let reason = "partitions have no common order to count in; name one";
+        return Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, reason));
     }
     apply(&api, &names, Verb::Skip { name: names.get("subscription")?, entries: names.get("count")? }).await
+}
+
+async fn expire(api: Api, names: Names) -> Done {
+    apply(&api, &names, Verb::Expire { name: names.get("subscription")?, before: expiry(&names)? }).await
+}
+
+async fn expire_all(api: Api, names: Names) -> Done {
+    let before = expiry(&names)?;
+    api.ask_every_subscription(&api.members(&names.topic).await?, |name| Verb::Expire { name, before }).await
+}
+
+fn expiry(names: &Names) -> Result<WallTime, Failure> {
+    let age = names.get::<u64>("seconds")?.saturating_mul(1000);
+    Ok(WallTime(net::Clock::start().now().wall.0.saturating_sub(age)))
 }
 
 async fn seek_id(api: Api, names: Names, Body(position): Body<Position>) -> Done {
@@ -105,15 +119,12 @@ async fn check_single(api: &Api, names: &Names, id: Id) -> Result<(), Failure> {
 
 /// Succeeds if the verb applied to any partition, so that a request that failed half-way can be repeated.
 async fn apply(api: &Api, names: &Names, verb: Verb) -> Done {
-    let mut outcomes = Vec::new();
-    for member in api.members(&names.topic).await? {
-        outcomes.push(api.ask(&member, verb.clone()).await?);
-    }
+    let outcomes = api.ask_all(&api.members(&names.topic).await?, &verb).await?;
     let name: String = names.get("subscription")?;
     if outcomes.contains(&Outcome::Done) {
         DONE
     } else if outcomes.contains(&Outcome::SubscriptionExists) {
-        Err(Failure::new(StatusCode::CONFLICT, format!("the subscription {name} already exists")))
+        Err(Failure::conflict(format!("the subscription {name} already exists")))
     } else {
         Err(Failure::missing(format!("{} has no subscription {name}", names.topic)))
     }

@@ -14,7 +14,7 @@ use shard::admin::{Id, Outcome, TopicReport, Verb};
 
 use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
 use crate::failure::Failure;
-use crate::owner::{self, members_of};
+use crate::owner::{self, for_each, members_of};
 use crate::path::{Names, TOPIC};
 use crate::stats;
 
@@ -24,11 +24,12 @@ pub fn routes() -> Routes {
         .route("/admin/v2/{domain}/{tenant}/{namespace}", get(list))
         .route("/admin/v2/{domain}/{tenant}/{namespace}/partitioned", get(list_partitioned))
         .route("/lookup/v2/topic/{domain}/{tenant}/{namespace}/{topic}", get(look_up))
-        .route(TOPIC, put(create).delete(delete))
+        .route(TOPIC, put(create).delete(remove))
         .route(
             &at("partitions"),
-            get(partitions).put(create_partitioned).post(grow).delete(delete_partitioned),
+            get(partitions).put(create_partitioned).post(grow).delete(remove_partitioned),
         )
+        .route(&at("createMissedPartitions"), post(check_partitions))
         .route(&at("unload"), put(unload))
         .route(&at("terminate"), post(terminate))
         .route(
@@ -38,6 +39,7 @@ pub fn routes() -> Routes {
         .route(&at("stats"), get(stats::stats))
         .route(&at("partitioned-stats"), get(stats::partitioned))
         .route(&at("internalStats"), get(stats::internal))
+        .route(&at("partitioned-internalStats"), get(stats::partitioned_internal))
         .route(&at("lastMessageId"), get(stats::last_message_id))
         .route(&at("owner"), post(owner::serve))
 }
@@ -95,13 +97,16 @@ enum Count {
 async fn create_partitioned(api: Api, names: Names, Body(count): Body<Count>) -> Done {
     let (Count::Bare(Lenient(partitions)) | Count::Named { partitions: Lenient(partitions) }) = count;
     if partitions == 0 {
-        return Err(Failure::refused("a partitioned topic needs a partition"));
+        return Err(Failure::new(StatusCode::NOT_ACCEPTABLE, "a partitioned topic needs a partition"));
     }
     create_with(&api, &names.topic, partitions).await
 }
 
 async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     if topic.partition_index().is_some() {
+        if api.members(topic).await.is_ok() {
+            return Err(Failure::conflict(format!("the partition {topic} already exists")));
+        }
         return Err(Failure::refused("such a name is a partition's; create the partitioned topic instead"));
     }
     topic.partition(topics::PARTITIONS_MAX).map_err(Failure::refused)?;
@@ -124,20 +129,30 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
 /// no subscription misses their first messages.
 async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
     let before = partitions_of(&api, &names.topic).await?;
-    let added =
-        members_of(&names.topic, partitions.min(topics::PARTITIONS_MAX))?.into_iter().skip(before.len());
+    if !(before.len()..=topics::PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
+        let reason = format!(
+            "{} can have from {} to {} partitions",
+            names.topic,
+            before.len(),
+            topics::PARTITIONS_MAX
+        );
+        return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, reason));
+    }
+    let added = members_of(&names.topic, partitions)?.split_off(before.len());
     let TopicReport { subscriptions, unacked_max, .. } = api.inspect(&before[0], true).await?;
-    for partition in added.filter(|_| partitions <= topics::PARTITIONS_MAX) {
-        if unacked_max.is_some() {
-            api.ask(&partition, Verb::LimitUnacked(unacked_max)).await?;
-        }
-        for subscription in subscriptions.iter().filter(|subscription| subscription.durable) {
-            api.ask(&partition, Verb::Subscribe { name: subscription.name.clone(), start: Id::EARLIEST })
-                .await?;
-        }
+    if unacked_max.is_some() {
+        api.ask_all(&added, &Verb::LimitUnacked(unacked_max)).await?;
+    }
+    for subscription in subscriptions.into_iter().filter(|subscription| subscription.durable) {
+        api.ask_all(&added, &Verb::Subscribe { name: subscription.name, start: Id::EARLIEST }).await?;
     }
     topics::grow(&api.store, &names.topic.path(), partitions).await?;
     DONE
+}
+
+/// A partition has no record of its own, so none can be missing.
+async fn check_partitions(api: Api, names: Names) -> Done {
+    partitions_of(&api, &names.topic).await.and(DONE)
 }
 
 /// Fails unless the topic is partitioned.
@@ -149,10 +164,7 @@ pub async fn partitions_of(api: &Api, topic: &TopicName) -> Result<Vec<TopicName
 }
 
 async fn unload(api: Api, names: Names) -> Done {
-    for member in api.members(&names.topic).await? {
-        api.ask(&member, Verb::Unload).await?;
-    }
-    DONE
+    api.ask_all(&api.members(&names.topic).await?, &Verb::Unload).await.and(DONE)
 }
 
 /// Answers with the last message's id.
@@ -168,10 +180,7 @@ async fn unacked_max(api: Api, names: Names) -> Answer {
 }
 
 async fn limit_unacked(api: Api, names: Names, Body(limit): Body<Option<u32>>) -> Done {
-    for member in api.members(&names.topic).await? {
-        api.ask(&member, Verb::LimitUnacked(limit)).await?;
-    }
-    DONE
+    api.ask_all(&api.members(&names.topic).await?, &Verb::LimitUnacked(limit)).await.and(DONE)
 }
 
 #[derive(Deserialize)]
@@ -180,21 +189,25 @@ pub struct Force {
     pub force: bool,
 }
 
+async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    delete_plain(&api, &names.topic, force).await
+}
+
+async fn remove_partitioned(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    delete_partitioned(&api, &names.topic, force).await
+}
+
 /// The catalogue forgets a topic before its owner does, or a client that came in between would create
 /// one that is not listed. If the second step fails, asking again finishes it.
-async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
-    let topic = &names.topic;
+pub async fn delete_plain(api: &Api, topic: &TopicName, force: bool) -> Done {
     let listed = match api.members(topic).await {
         Ok(members) if members[0] != *topic => {
-            return Err(Failure::new(
-                StatusCode::CONFLICT,
-                format!("{topic} is partitioned; delete it as such"),
-            ));
+            return Err(Failure::conflict(format!("{topic} is partitioned; delete it as such")));
         }
         Err(failure) if failure.status != StatusCode::NOT_FOUND => return Err(failure),
         listed => listed,
     };
-    check_unused(&api, topic, force).await?;
+    check_unused(api, topic, force).await?;
     topics::remove(&api.store, &topic.path()).await?;
     match api.ask(topic, Verb::Delete).await? {
         Outcome::Done => DONE,
@@ -204,19 +217,15 @@ async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 
 /// Partitions are listed through their parent, so here the catalogue comes last: if an owner cannot be
 /// reached, asking again still finds them all. A second pass catches clients that came in between.
-async fn delete_partitioned(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
-    let partitions = partitions_of(&api, &names.topic).await?;
-    for partition in &partitions {
-        check_unused(&api, partition, force).await?;
+pub async fn delete_partitioned(api: &Api, topic: &TopicName, force: bool) -> Done {
+    let partitions = api.members(topic).await?;
+    if partitions[0] == *topic {
+        return Err(Failure::conflict(format!("{topic} is not partitioned; delete it as a plain topic")));
     }
-    for partition in &partitions {
-        api.ask(partition, Verb::Delete).await?;
-    }
-    topics::remove(&api.store, &names.topic.path()).await?;
-    for partition in &partitions {
-        api.ask(partition, Verb::Delete).await?;
-    }
-    DONE
+    for_each(&partitions, |partition| check_unused(api, partition, force)).await?;
+    api.ask_all(&partitions, &Verb::Delete).await?;
+    topics::remove(&api.store, &topic.path()).await?;
+    api.ask_all(&partitions, &Verb::Delete).await.and(DONE)
 }
 
 async fn check_unused(api: &Api, topic: &TopicName, force: bool) -> Result<(), Failure> {

@@ -73,16 +73,16 @@ function ending({ generation, witnesses, ledgers, entries, ends }) {
   const witness = ({ node, said }) => h("li", h(`span.node.${TESTIMONIES[said][0]}`, node), " ", h("span.faint", TESTIMONIES[said][1]));
   const rows = ends.map(({ topic, entries, recovered }) => [
     topic ? topicLink(topic) : h("span.faint", "The shard's cursors and producers"),
-    h("code", `${generation}:${entries - 1}`),
+    count(entries - 1),
     count(recovered),
   ]);
   const unlisted = ledgers > ends.length ? `${counted(ledgers - ends.length, "more ledger is", "more ledgers are")} not listed. ` : "";
   return panel(
     "ending",
     "Where the log was decided to end",
-    `${counted(entries, "entry", "entries")} in ${counted(ledgers, "ledger")}`,
+    `generation ${generation}: ${counted(entries, "entry", "entries")} in ${counted(ledgers, "ledger")}`,
     h("ul.witnesses", witnesses.map(witness)),
-    table(["Ledger", ">Last message ID", ">Recovered"], rows, `Generation ${generation} had no entries.`),
+    table(["Ledger", ">Last entry", ">Recovered"], rows, `Generation ${generation} had no entries.`),
     h("p.note", `${unlisted}An entry is recovered if a seat had it, and no seat had heard that it was confirmed.`),
   );
 }

@@ -43,18 +43,18 @@ function link({ ledger, closedAt, copies }, survey) {
   };
   return h(
     closedAt ? "li.link" : "li.link.open",
-    h(".heading", h("b", `Ledger ${ledger.generation}`), h("span.aside", closedAt ? `closed ${time(closedAt)}` : "open")),
+    h(".heading", h("b", `Generation ${ledger.generation}`), h("span.aside", closedAt ? `closed ${time(closedAt)}` : "open")),
     h("p", `${counted(ledger.entries, "entry", "entries")}, ${bytes(ledger.bytes)}`),
     h("ul", copies.map(copy)),
   );
 }
 
 function subscriptions({ subscriptions }) {
-  const rows = subscriptions.map(({ name, durable, kind, consumers, acked_through: { ledger, entry }, delayed, backlog }) => [
+  const rows = subscriptions.map(({ name, kind, consumers, ackedThrough, delayed, backlog }) => [
     h("span.name", { title: name }, name),
-    durable ? (kind ?? "–") : "Reader",
-    count(consumers.length),
-    entry < 0 ? "–" : h("code", `${ledger}:${entry}`),
+    kind ?? "–",
+    count(consumers),
+    ackedThrough ? h("code", ackedThrough) : "–",
     count(delayed),
     count(backlog),
   ]);

@@ -11,7 +11,7 @@ use metadata::seats;
 use pulsar_wire::TopicName;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shard::admin::LedgerReport;
+use shard::admin::{LedgerReport, SubscriptionReport};
 use tokio::time::timeout;
 
 use crate::records::Records;
@@ -69,8 +69,20 @@ async fn describe(api: &Api, console: &Console, topic: &TopicName, shard: ShardI
         "chain": report.ledgers.iter().map(link).collect::<Value>(),
         "rates": report.rates,
         "producers": report.producers.len(),
-        "subscriptions": report.subscriptions,
+        "subscriptions": report.subscriptions.iter().map(subscription).collect::<Value>(),
     }))
+}
+
+fn subscription(report: &SubscriptionReport) -> Value {
+    json!({
+        "name": report.name,
+        "kind": if report.durable { report.kind.as_deref() } else { Some("Reader") },
+        "consumers": report.consumers.len(),
+        // As text, because JavaScript would round a ledger's number.
+        "ackedThrough": (report.acked_through.entry >= 0).then(|| report.acked_through.to_string()),
+        "delayed": report.delayed,
+        "backlog": report.backlog,
+    })
 }
 
 fn copies(closed: &ClosedGeneration, records: &Records) -> Vec<Value> {

@@ -61,6 +61,11 @@ pub enum Verb {
         name: SmolStr,
         time: WallTime,
     },
+    /// Acks what was published before this time.
+    Expire {
+        name: SmolStr,
+        before: WallTime,
+    },
     /// Acks this many of the oldest unacked entries.
     Skip {
         name: SmolStr,

@@ -1,5 +1,6 @@
 import java.util.List;
 import java.util.Set;
+import org.apache.pulsar.client.admin.PulsarAdminException;
 import org.apache.pulsar.client.admin.PulsarAdminException.*;
 import org.apache.pulsar.client.api.*;
 import org.apache.pulsar.common.policies.data.*;
@@ -54,6 +55,59 @@ final class Admin extends Administered {
 
         Check.refused(PreconditionFailedException.class, () -> namespaces.setPersistence(namespace, new PersistencePolicies(5, 5, 3, 0)));
         Check.refused(ServerSideErrorException.class, () -> namespaces.setCompactionThreshold(namespace, 1));
+    }
+
+    void aRetentionOfSizeZeroIsNotTakenForNoLimit() throws Exception {
+        String namespace = freshNamespace();
+        Check.refused(PulsarAdminException.class, () -> admin.namespaces().setRetention(namespace, new RetentionPolicies(60, 0)));
+        Check.equal(new RetentionPolicies(-1, -1), admin.namespaces().getRetention(namespace));
+    }
+
+    void aNamespaceComesWithItsPoliciesAndGoesWithItsTopics() throws Exception {
+        admin.tenants().createTenant("dock", TenantInfo.builder().build());
+        var policies = new Policies();
+        policies.retention_policies = new RetentionPolicies(5, 0);
+        Check.refused(PulsarAdminException.class, () -> admin.namespaces().createNamespace("dock/east", policies));
+        policies.retention_policies = new RetentionPolicies(5, 7);
+        admin.namespaces().createNamespace("dock/east", policies);
+        Check.equal(policies.retention_policies, admin.namespaces().getRetention("dock/east"));
+        admin.topics().createPartitionedTopic("dock/east/wide", 40);
+        publish("dock/east/wide", range(0, 40));
+        publish("dock/implied/freight", range(0, 1));
+        admin.tenants().deleteTenant("dock", true);
+        Check.refused(NotFoundException.class, () -> admin.tenants().getTenantInfo("dock"));
+        expectUnacked("dock/implied/freight", List.of());
+
+        String survivor = freshTopic();
+        publish(survivor, range(0, 1));
+        Check.refused(ConflictException.class, () -> admin.tenants().deleteTenant("public", true));
+        expectUnacked(survivor, range(0, 1));
+    }
+
+    void backlogsAreExpiredAndCleared() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        publish(topic, range(0, 3));
+        admin.topics().expireMessages(topic, "billing", 3600);
+        Check.equal(3L, backlog(topic));
+        admin.topics().expireMessagesForAllSubscriptions(topic, 0);
+        Check.equal(0L, backlog(topic));
+        publish(topic, range(3, 5));
+        admin.namespaces().clearNamespaceBacklog(namespace);
+        Check.equal(0L, backlog(topic));
+        admin.namespaces().unsubscribeNamespace(namespace, "billing");
+        Check.equal(List.of(), admin.topics().getSubscriptions(topic));
+    }
+
+    void clientsThatOutliveADeletionMissNothingOfTheNewTopic() throws Exception {
+        String topic = freshTopic();
+        try (var consumer = consumer(topic, SubscriptionType.Exclusive).subscribe(); var producer = producer(topic).create()) {
+            publish(producer, range(0, 5));
+            consumer.acknowledgeCumulative(expect(consumer, range(0, 5)).get(4));
+            admin.topics().delete(topic, true);
+            publish(producer, range(5, 8));
+            expect(consumer, range(5, 8));
+        }
     }
 
     void aBacklogQuotaCanKeepProducersOut() throws Exception {

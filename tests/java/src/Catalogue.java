@@ -1,5 +1,6 @@
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.pulsar.client.admin.PulsarAdminException.ConflictException;
 import org.apache.pulsar.client.api.*;
 import org.apache.pulsar.client.api.PulsarClientException.IncompatibleSchemaException;
 import org.apache.pulsar.client.api.schema.GenericRecord;
@@ -105,6 +106,19 @@ final class Catalogue extends Administered {
         admin.schemas().createSchema(topic, event(SchemaType.AVRO, ID));
         Check.equal(SchemaType.AVRO, admin.schemas().getSchemaInfo(topic, 0).getType());
         Check.refused(IncompatibleSchemaException.class, () -> client.newProducer(Schema.STRING).topic(topic).create());
+    }
+
+    void aSchemaIsDeletedOnlyWhileNoMessageNamesIt() throws Exception {
+        String topic = freshTopic();
+        admin.schemas().createSchema(topic, event(SchemaType.AVRO, ID));
+        Check.equal(0L, admin.schemas().getVersionBySchema(topic, event(SchemaType.AVRO, ID)));
+        Check.that(admin.schemas().testCompatibility(topic, event(SchemaType.AVRO, ID + OPTIONAL)).isCompatibility(), "it may add");
+        Check.that(!admin.schemas().testCompatibility(topic, event(SchemaType.AVRO, ID + REQUIRED)).isCompatibility(), "it may not");
+        admin.schemas().deleteSchema(topic);
+        try (var producer = client.newProducer(Schema.STRING).topic(topic).create()) {
+            producer.send("berth");
+        }
+        Check.refused(ConflictException.class, () -> admin.schemas().deleteSchema(topic));
     }
 
     private static SchemaInfo event(SchemaType type, String fields) {

@@ -18,7 +18,13 @@ pub enum Verb {
     /// Create a namespace.
     Create(Namespace),
     /// Delete a namespace that has no topics.
-    Delete(Namespace),
+    Delete {
+        #[command(flatten)]
+        namespace: Namespace,
+        /// Delete its topics too, with all their messages.
+        #[arg(long)]
+        force: bool,
+    },
     /// Show a namespace's policies.
     Policies(Namespace),
     /// Change the policies that are given. For how long messages are kept, see `ledgerline retention`.
@@ -74,8 +80,8 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             api.put(&format!("namespaces/{name}"), Value::Null)?;
             Shown::done(format!("Created {name}."))
         }
-        Verb::Delete(Namespace { name }) => {
-            api.delete(&format!("namespaces/{name}"))?;
+        Verb::Delete { namespace: Namespace { name }, force } => {
+            api.delete(&format!("namespaces/{name}?force={force}"))?;
             Shown::done(format!("Deleted {name}."))
         }
         Verb::Policies(Namespace { name }) => policies(api, &name)?,

@@ -38,6 +38,13 @@ pub enum Verb {
         #[arg(value_parser = count)]
         entries: u64,
     },
+    /// Ack what is older than some age, without delivering it.
+    Expire {
+        #[command(flatten)]
+        subscription: Subscription,
+        /// Such as 2h.
+        age: humantime::Duration,
+    },
     /// Move a subscription, backwards or forwards.
     Seek {
         #[command(flatten)]
@@ -107,6 +114,10 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
         Verb::Skip { subscription, entries } => {
             let rest = if entries == u64::MAX { "/skip_all".into() } else { format!("/skip/{entries}") };
             api.post(&subscription.path(&rest), Value::Null)?;
+            ("Moved", subscription)
+        }
+        Verb::Expire { subscription, age } => {
+            api.post(&subscription.path(&format!("/expireMessages/{}", age.as_secs())), Value::Null)?;
             ("Moved", subscription)
         }
         Verb::Seek { subscription, to: Place::Id(ledger, entry) } => {

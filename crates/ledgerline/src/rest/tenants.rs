@@ -13,7 +13,12 @@ pub enum Verb {
     /// Create a tenant.
     Create { tenant: String },
     /// Delete a tenant that has no namespaces.
-    Delete { tenant: String },
+    Delete {
+        tenant: String,
+        /// Delete its namespaces and their topics too, with all their messages.
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
@@ -23,8 +28,8 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             api.put(&format!("tenants/{}", escape(&tenant)), Value::Null)?;
             Shown::done(format!("Created {tenant}."))
         }
-        Verb::Delete { tenant } => {
-            api.delete(&format!("tenants/{}", escape(&tenant)))?;
+        Verb::Delete { tenant, force } => {
+            api.delete(&format!("tenants/{}?force={force}", escape(&tenant)))?;
             Shown::done(format!("Deleted {tenant}."))
         }
     })

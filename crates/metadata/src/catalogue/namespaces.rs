@@ -100,21 +100,20 @@ pub async fn create(store: &impl Store, namespace: &str) -> Result<(), Failure> 
         .ok_or_else(|| Refusal::Conflict(format!("the namespace {namespace} already exists")).into())
 }
 
+pub fn check_removable(namespace: &str) -> Result<(), Failure> {
+    let reason = || format!("{DEFAULT} is where short topic names lead, and cannot be deleted");
+    (namespace != DEFAULT).then_some(()).ok_or_else(|| Refusal::Conflict(reason()).into())
+}
+
 pub async fn remove(store: &impl Store, namespace: &str) -> Result<(), Failure> {
+    check_removable(namespace)?;
     policies(store, namespace).await?;
-    let obstacle = match topics::counts(store, namespace).await?.keys().next() {
-        Some(topic) => format!("the namespace {namespace} still has topics, such as {topic}"),
-        None if namespace == DEFAULT => {
-            format!("{DEFAULT} is where short topic names lead, and cannot be deleted")
-        }
-        None => {
-            store
-                .transact(Txn::of([key::namespace(namespace), key::retention(namespace)].map(Op::Delete)))
-                .await?;
-            return Ok(());
-        }
-    };
-    Err(Refusal::Conflict(obstacle).into())
+    if let Some(topic) = topics::counts(store, namespace).await?.keys().next() {
+        let reason = format!("the namespace {namespace} still has topics, such as {topic}");
+        return Err(Refusal::Conflict(reason).into());
+    }
+    store.transact(Txn::of([key::namespace(namespace), key::retention(namespace)].map(Op::Delete))).await?;
+    Ok(())
 }
 
 pub async fn update_policies(

@@ -32,6 +32,31 @@ pub async fn get(
     Ok(found.ok_or_else(|| Refusal::NotFound(format!("the topic {topic} has no such schema")))?)
 }
 
+/// The version that is this schema.
+pub async fn version_of(store: &impl Store, topic: &str, schema: &Schema) -> Result<SchemaVersion, Failure> {
+    let found = history(store, topic).await?.iter().rposition(|known| compatibility::is_same(known, schema));
+    Ok(found.ok_or_else(|| Refusal::NotFound(format!("the topic {topic} has no such schema")))?
+        as SchemaVersion)
+}
+
+/// Whether a producer could bring this schema now.
+pub async fn is_compatible(
+    store: &impl Store,
+    topic: &str,
+    schema: &Schema,
+    rule: Compatibility,
+) -> Result<bool, Failure> {
+    let history = history(store, topic).await?;
+    let is_known = history.iter().any(|known| compatibility::is_same(known, schema));
+    Ok(is_known || compatibility::check(schema, &history, rule).is_ok())
+}
+
+/// Forgets every version. The numbers will be given out again, so no message should still name one.
+pub async fn remove(store: &impl Store, topic: &str) -> Result<(), Failure> {
+    let keys = store.list(key::schemas_of(family(topic))).await?.into_iter().map(|item| item.key);
+    Ok(store.transact(Txn::of(keys.map(Op::Delete))).await.map(drop)?)
+}
+
 /// The version under which a client may use this schema. It is added if it is new and allowed.
 pub async fn admit(
     store: &impl Store,

@@ -60,7 +60,7 @@ impl Chain {
     /// Whether a ledger number has another topic's tag.
     pub fn is_foreign(&self, ledger: i64) -> bool {
         let tag = ledger >> GENERATION_BITS << GENERATION_BITS;
-        tag > 0 && tag != self.tag
+        tag >= 0 && tag != self.tag
     }
 
     /// A generation, as message ids name it.

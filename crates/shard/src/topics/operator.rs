@@ -55,6 +55,7 @@ impl Topics {
             | Verb::PeekUnacked { name, .. }
             | Verb::SeekId { name, .. }
             | Verb::SeekTime { name, .. }
+            | Verb::Expire { name, .. }
             | Verb::Skip { name, .. } => name,
             Verb::Inspect { .. }
             | Verb::Locate
@@ -84,6 +85,11 @@ impl Topics {
             }
             Verb::SeekTime { time, .. } => {
                 subscription.search = Some(Search::new(time, chain, Some(Asker::Operator(id))));
+                self.agenda.wake(&mut self.table[ledger]);
+                return None;
+            }
+            Verb::Expire { before, .. } => {
+                subscription.search = Some(Search::for_expiry(before, chain, id));
                 self.agenda.wake(&mut self.table[ledger]);
                 return None;
             }

@@ -46,11 +46,17 @@ pub struct Search {
     candidates: Range<Offset>,
     /// A reader that starts in the past has none.
     pub asker: Option<Asker>,
+    /// What comes before the entry is acked, and nothing is rewound.
+    is_expiry: bool,
 }
 
 impl Search {
     pub fn new(time: WallTime, chain: &Chain, asker: Option<Asker>) -> Box<Self> {
-        Box::new(Self { time, candidates: chain.start().offset..chain.end(), asker })
+        Box::new(Self { time, candidates: chain.start().offset..chain.end(), asker, is_expiry: false })
+    }
+
+    pub fn for_expiry(before: WallTime, chain: &Chain, id: RequestId) -> Box<Self> {
+        Box::new(Self { is_expiry: true, ..*Self::new(before, chain, Some(Asker::Operator(id))) })
     }
 }
 
@@ -116,8 +122,14 @@ impl Topics {
         cx: &mut Context<impl Log, impl Clients>,
     ) {
         let subscription = self.table.subscription(key).0;
-        match subscription.search.take().and_then(|search| search.asker) {
-            Some(asker) => self.move_cursor(key, offset, &[], asker, cx),
+        match subscription.search.take().and_then(|search| Some((search.asker?, search.is_expiry))) {
+            Some((asker, false)) => self.move_cursor(key, offset, &[], asker, cx),
+            Some((asker, true)) => {
+                subscription.ack_before(offset);
+                self.writer.touch(&mut self.table[key.ledger], cx.now);
+                self.writer.when_durable(asker.success());
+                self.agenda.wake(&mut self.table[key.ledger]);
+            }
             None => {
                 subscription.reset(offset);
                 self.agenda.wake(&mut self.table[key.ledger]);

@@ -1,5 +1,6 @@
 //! One topic's state, and the table of a shard's topics.
 
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
 use ledger::{LedgerId, Time, WallTime};
@@ -125,7 +126,7 @@ pub struct Table {
     topics: Vec<Topic>,
     /// The live ones.
     by_name: FxHashMap<TopicName, LedgerId>,
-    free: Vec<LedgerId>,
+    free: BTreeSet<LedgerId>,
 }
 
 impl Table {
@@ -160,9 +161,13 @@ impl Table {
         (&mut subscriptions[index.expect("nothing refers to a removed subscription")], chain)
     }
 
-    /// Adds a topic, under a deleted one's ledger id if one is free.
+    /// Adds a topic, under a deleted one's ledger id if one is free. But never below a deleted namesake's:
+    /// its consumers may still be there, and would discard messages whose ids had gone down.
     pub fn create(&mut self, name: TopicName) -> LedgerId {
-        let Some(ledger) = self.free.pop() else { return self.add(name) };
+        let is_high_enough =
+            |free: &&LedgerId| self.topics[free.0 as usize..].iter().all(|old| old.name != name);
+        let Some(&ledger) = self.free.last().filter(is_high_enough) else { return self.add(name) };
+        self.free.remove(&ledger);
         self.reuse(ledger, name);
         ledger
     }
@@ -184,7 +189,7 @@ impl Table {
 
     pub fn free(&mut self, ledger: LedgerId) {
         self[ledger].life = Life::Free;
-        self.free.push(ledger);
+        self.free.insert(ledger);
     }
 
     pub fn add(&mut self, name: TopicName) -> LedgerId {

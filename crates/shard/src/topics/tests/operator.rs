@@ -80,6 +80,46 @@ fn a_deleted_topic_starts_afresh_and_its_ledger_is_reused_once_it_is_empty() {
 }
 
 #[test]
+fn a_topic_that_is_made_anew_has_higher_ids_and_takes_no_old_acks() {
+    for has_lower_ledger_free in [false, true] {
+        let mut rig = Rig::new();
+        let other = TopicName::parse("other").unwrap();
+        if has_lower_ledger_free {
+            rig.produce(B, Producer { topic: other.to_string(), ..producer("p") });
+        }
+        let old = rig.fill(2);
+        let request = Request { topic: other, verb: Verb::Delete };
+        rig.with(|topics, cx| topics.administer(RequestId(1), request, cx));
+        (0..3).for_each(|_| rig.wait(5_000));
+        rig.shared.outcomes.clear();
+        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+        rig.heard(FILLER);
+
+        let new = rig.fill(2);
+        assert!(new[0].ledger > old[1].ledger, "{old:?}, and then {new:?}");
+        rig.consume(A, subscribe(SubType::Shared), 0);
+        rig.ask(A, ack(&old));
+        assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 2);
+    }
+}
+
+#[test]
+fn expiring_acks_only_what_is_older_and_never_rewinds() {
+    let mut rig = Rig::new();
+    let ids = rig.fill_with(6, |number, metadata| metadata.publish_time = 100 + number);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.ask(A, ack(&ids[4..5]));
+    for (before, unacked) in [(102, vec![2, 3, 5]), (0, vec![2, 3, 5]), (200, vec![])] {
+        assert_eq!(
+            run(&mut rig, Verb::Expire { name: "billing".into(), before: WallTime(before) }),
+            Outcome::Done
+        );
+        rig.crash();
+        assert_eq!(rig.unacked(), unacked);
+    }
+}
+
+#[test]
 fn a_request_that_meets_a_takeover_is_answered() {
     let mut rig = Rig::new();
     rig.fill(1);

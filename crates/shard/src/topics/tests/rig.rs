@@ -20,7 +20,7 @@ pub const A: ClientId = ClientId(1);
 pub const B: ClientId = ClientId(2);
 pub const C: ClientId = ClientId(3);
 /// The connection of [`Rig::fill`].
-const FILLER: ClientId = ClientId(99);
+pub const FILLER: ClientId = ClientId(99);
 
 #[derive(Default)]
 pub struct Outbox {
