@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"crypto/rand"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -174,4 +175,30 @@ func (f Features) APartitionedTopicSpreadsItsMessages() {
 		numbers[numberOf(got)], partitions[got.Topic()] = true, true
 	}
 	check(len(numbers) == 30 && len(partitions) == 3, "got %v from %v", numbers, partitions)
+}
+
+func (f Features) TheSchemaOfPlainBytesNeedsNoVersion() {
+	topic, got := freshTopic(), []byte{}
+	producer := f.producer(pulsar.ProducerOptions{Topic: topic, Schema: pulsar.NewBytesSchema(nil)})
+	must(producer.Send(background, &pulsar.ProducerMessage{Value: []byte("Ada")}))
+	consumer := subscribe(f.client, pulsar.ConsumerOptions{Topic: topic, Schema: pulsar.NewBytesSchema(nil)})
+	succeed(receive(consumer.Receive).GetSchemaValue(&got))
+	check(string(got) == "Ada", "got %v", got)
+}
+
+func (f Features) EachKeyStaysWithOneConsumer() {
+	topic, inbox := freshTopic(), make(chan pulsar.ConsumerMessage, 60)
+	for range 2 {
+		subscribe(f.client, pulsar.ConsumerOptions{Topic: topic, Type: pulsar.KeyShared, MessageChannel: inbox})
+	}
+	producer := f.producer(pulsar.ProducerOptions{Topic: topic, DisableBatching: true})
+	for number := range 60 {
+		must(producer.Send(background, &pulsar.ProducerMessage{Key: strconv.Itoa(number % 20)}))
+	}
+	pairs, names := map[[2]string]bool{}, map[string]bool{}
+	for range 60 {
+		got := <-inbox
+		pairs[[2]string{got.Key(), got.Consumer.Name()}], names[got.Consumer.Name()] = true, true
+	}
+	check(len(pairs) == 20 && len(names) == 2, "the keys went to %v", pairs)
 }

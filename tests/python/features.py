@@ -1,6 +1,10 @@
 """One scenario for each method. To show that something does not come, each checks what comes next."""
 
 import datetime
+import json
+import logging
+import pathlib
+import queue
 import random
 import re
 import time
@@ -12,6 +16,10 @@ from common import PATIENCE_MS, expect, fresh_topic, publish, subscribe
 
 
 class Ship(schema.Record):
+    name = schema.String(required=True)
+
+
+class Vessel(schema.Record):
     name = schema.String(required=True)
 
 
@@ -117,6 +125,37 @@ class Features:
             other = encoding(ShipWithoutAName)
             refused(pulsar.IncompatibleSchema, lambda: self.client.create_producer(topic, schema=other))
 
+    def a_record_may_be_renamed(self):
+        topic = fresh_topic()
+        self.client.create_producer(topic, schema=schema.AvroSchema(Vessel)).send(Vessel(name="Ada"))
+        consumer = subscribe(self.client, topic, schema=schema.AvroSchema(Ship))
+        assert consumer.receive(PATIENCE_MS).value().name == "Ada"
+
+    def each_key_stays_with_one_consumer(self):
+        topic, keys = fresh_topic(), queue.Queue()
+        note = lambda consumer, message: keys.put((message.partition_key(), consumer.consumer_name()))
+        consumers = [subscribe(self.client, topic, ConsumerType.KeyShared, message_listener=note) for _ in range(2)]
+        producer = self.client.create_producer(topic)
+        for number in range(60):
+            producer.send(b"", partition_key=str(number % 20))
+        pairs = {keys.get(timeout=PATIENCE_MS / 1000) for _ in range(60)}
+        assert len(pairs) == 20 and len({name for _, name in pairs}) == len(consumers), pairs
+
+    def an_ack_timeout_brings_back_the_messages_of_every_topic(self):
+        topics = [fresh_topic() for _ in range(3)]
+        for number, topic in enumerate(topics):
+            publish(self.client.create_producer(topic), [number])
+        consumer = subscribe(self.client, topics, ConsumerType.Shared, unacked_messages_timeout_ms=10_000)
+        assert sorted(int(consumer.receive(PATIENCE_MS).data()) for _ in range(6)) == [0, 0, 1, 1, 2, 2]
+
+    def a_client_may_look_up_over_http(self):
+        ready_url = json.loads(pathlib.Path("cluster.json").read_text())["nodes"][-1]["ready_url"]
+        client = pulsar.Client(ready_url.removesuffix("/ready"), logger=logging.getLogger("pulsar"))
+        topic = fresh_topic()
+        publish(client.create_producer(topic), [7])
+        expect(subscribe(client, topic).receive, [7])
+        client.close()
+
     def a_partitioned_topic_spreads_its_messages(self):
         topic = "three-partitions"
         publish(self.client.create_producer(topic), range(30))
@@ -124,3 +163,4 @@ class Features:
         messages = [consumer.receive(PATIENCE_MS) for _ in range(30)]
         assert sorted(int(message.data()) for message in messages) == list(range(30))
         assert len({message.topic_name() for message in messages}) == 3
+        assert {message.message_id().partition() for message in messages} == {0, 1, 2}

@@ -117,10 +117,15 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 fn describe((version, schema): (SchemaVersion, Schema)) -> Result<Value, Failure> {
     let kind =
         usize::try_from(schema.kind).ok().and_then(|kind| KINDS.get(kind)).copied().unwrap_or("unknown");
-    let data = str::from_utf8(&schema.definition)
-        .ok()
-        .filter(|_| kind != KEY_VALUE)
-        .ok_or_else(|| not_over_http(kind))?;
+    let data = match schemas::halves(&schema).filter(|_| kind == KEY_VALUE) {
+        // Spliced as text, because clients compare definitions byte for byte.
+        Some(halves) => {
+            let [key, value] = halves.map(|half| if half.is_empty() { b"\"\"" } else { half });
+            [b"{\"key\":", key, b",\"value\":", value, b"}"].concat()
+        }
+        None => schema.definition.to_vec(),
+    };
+    let data = String::from_utf8(data).map_err(|_| not_over_http(kind))?;
     let properties: BTreeMap<_, _> = schema.properties.iter().cloned().collect();
     Ok(json!({ "version": version, "type": kind, "timestamp": 0, "data": data, "properties": properties }))
 }

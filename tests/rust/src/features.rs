@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt};
 use pulsar::compression::Compression;
-use pulsar::consumer::DeadLetterPolicy;
+use pulsar::consumer::{DeadLetterPolicy, InitialPosition};
 use pulsar::proto::{Schema, schema};
-use pulsar::{ProducerOptions, SubType};
+use pulsar::{ConsumerOptions, ProducerOptions, SubType};
 
 use crate::common::*;
 
@@ -31,6 +32,9 @@ scenarios! {
     negative_acks_end_in_the_dead_letter_topic,
     a_delayed_message_is_never_early,
     seeking_by_time_undoes_acks,
+    a_reader_starts_at_the_earliest_message,
+    each_key_stays_with_one_consumer,
+    an_exclusive_producer_keeps_others_out,
     a_pattern_finds_its_topics,
     a_partitioned_topic_spreads_its_messages,
     a_schema_is_returned_and_an_incompatible_one_refused,
@@ -95,6 +99,38 @@ async fn seeking_by_time_undoes_acks(client: &Client, topic: &str) -> Result<()>
     consumer.get_last_message_id().await?;
     consumer.seek(None, None, Some(1), client.clone()).await?;
     expect(&mut consumer, [0]).await.map(drop)
+}
+
+async fn a_reader_starts_at_the_earliest_message(client: &Client, topic: &str) -> Result<()> {
+    publish(&mut producer(client, topic, Default::default()).await?, 0..3).await?;
+    let earliest = ConsumerOptions::default().with_initial_position(InitialPosition::Earliest).durable(false);
+    let reader = client.reader().with_topic(topic).with_options(earliest).into_reader::<Vec<u8>>().await?;
+    let messages: Vec<_> = reader.take(3).try_collect().await?;
+    ensure!(messages.iter().map(number_of).collect::<Result<Vec<_>>>()? == [0, 1, 2], "it read others");
+    Ok(())
+}
+
+async fn each_key_stays_with_one_consumer(client: &Client, topic: &str) -> Result<()> {
+    let subscribe = || consumer(client, SubType::KeyShared).with_topic(topic).build::<Vec<u8>>();
+    let (first, second) = (subscribe().await?, subscribe().await?);
+    let mut producer = producer(client, topic, Default::default()).await?;
+    for key in (0..60).map(|number| (number % 20).to_string()) {
+        producer.create_message().with_content("").with_key(key).send_non_blocking().await?.await?;
+    }
+    let both =
+        futures::stream::select(first.map_ok(|got| (got.key(), 0)), second.map_ok(|got| (got.key(), 1)));
+    let pairs: BTreeSet<_> = both.take(60).try_collect().await?;
+    let takers: BTreeSet<_> = pairs.iter().map(|(_, taker)| taker).collect();
+    ensure!(pairs.len() == 20 && takers.len() == 2, "the keys went to {pairs:?}");
+    Ok(())
+}
+
+async fn an_exclusive_producer_keeps_others_out(client: &Client, topic: &str) -> Result<()> {
+    let exclusive = || ProducerOptions { access_mode: Some(1), ..Default::default() };
+    let mut holder = producer(client, topic, exclusive()).await?;
+    let refusal = client.producer().with_topic(topic).with_options(exclusive()).build().await.err();
+    ensure!(format!("{refusal:?}").contains("ProducerFenced"), "the second got {refusal:?}");
+    publish(&mut holder, [0]).await
 }
 
 async fn a_pattern_finds_its_topics(client: &Client, prefix: &str) -> Result<()> {

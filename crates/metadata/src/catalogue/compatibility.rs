@@ -67,7 +67,7 @@ fn avro_can_read(reader: &[u8], writer: &[u8]) -> Result<(), String> {
 }
 
 /// The definitions of a key and of a value, each of which follows its length.
-fn halves(schema: &Schema) -> Option<[&[u8]; 2]> {
+pub fn halves(schema: &Schema) -> Option<[&[u8]; 2]> {
     let mut rest = &schema.definition[..];
     let mut next = || {
         let (length, bytes) = rest.split_first_chunk()?;

@@ -3,6 +3,7 @@
 use ledger::Revision;
 use ledger::catalogue::{Compatibility, Refusal, Schema, SchemaUse, SchemaVersion};
 
+pub use super::compatibility::halves;
 use super::{Failure, compatibility, topics};
 use crate::key;
 use crate::kv::{Item, Op, Store, Txn};

@@ -15,8 +15,9 @@ use super::turns::Step;
 use super::{Attachment, Context, Route, Serial, Topics};
 use crate::port::{ClientId, Clients};
 
-/// Begins every name that a broker makes up. Only such names are ever forgotten.
-pub const GENERATED: &str = "ledgerline-generated-";
+/// Begins every name that a broker makes up. Only such names are ever forgotten. It is short because
+/// every message carries its producer's name, to the disks and to each consumer.
+pub const GENERATED: &str = "ll:";
 const NAMES_MAX: usize = 1 << 20;
 
 #[derive(Debug)]
