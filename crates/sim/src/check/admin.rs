@@ -38,10 +38,10 @@ impl Checker {
                 self.await_answer(CONSOLE, id.0, Asked::Terminate { topic });
             }
             Verb::PeekUnacked { .. } => self.await_answer(CONSOLE, id.0, Asked::Peek { topic }),
-            Verb::Skip { name, entries } => {
+            Verb::Skip { name, .. } | Verb::Expire { name, .. } => {
                 self.subscriptions.get_mut(&(topic, name.to_string())).expect("it was listed").skipped_at =
                     now;
-                if *entries == u64::MAX {
+                if matches!(request.verb, Verb::Skip { entries: u64::MAX, .. }) {
                     self.await_answer(
                         CONSOLE,
                         id.0,

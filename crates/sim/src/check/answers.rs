@@ -18,6 +18,9 @@ impl Checker {
     pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
         self.step();
         let line = Line { broker, socket };
+        if let (Command::Message(message), Some(body)) = (command, body) {
+            self.check_unique(message.message_id, body);
+        }
         let is_forgotten =
             self.topic_in(socket, command).is_some_and(|topic| self.topics[topic].is_forgotten);
         match command {

@@ -24,6 +24,7 @@ use ledger::meta::{BacklogPolicy, Retention};
 use ledger::protocol::Append;
 use ledger::{ClosedGeneration, Epoch, GenerationId, Incarnation, Key, LedgerId, Payload, Position, ShardId};
 use pulsar_wire::{Body, MessageId};
+use rustc_hash::FxHashMap;
 
 use self::attachment::Attachment;
 pub use self::label::{Label, Serial};
@@ -76,6 +77,8 @@ pub struct Checker {
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
     rivals: Rivals,
+    /// The checksum of the message that each id has named, in any topic.
+    named: FxHashMap<(i64, i64), u32>,
     /// The latest epoch in which each generation was fenced.
     fences: BTreeMap<(ShardId, GenerationId), Epoch>,
     /// Each producer name, with the id of the one producer that may have it.
@@ -96,6 +99,7 @@ impl Checker {
             wall_millis: 0,
             has_true_clocks: scenario.has_true_clocks(),
             rivals: Rivals::default(),
+            named: FxHashMap::default(),
             fences: BTreeMap::new(),
             ledgers: Ledgers::new(settings.replication),
             topics: topics.iter().map(|name| Topic::new(name, settings.shards)).collect(),
@@ -186,6 +190,9 @@ impl Checker {
         body: &Body,
         times_forgotten_when_sent: u32,
     ) {
+        if id != MessageId::NONE {
+            self.check_unique(id, body);
+        }
         let topic = &mut self.topics[topic];
         ensure!(
             topic.is_forgotten || topic.log.iter().rev().any(|stored| stored.payload.bytes == body.bytes),
@@ -197,6 +204,12 @@ impl Checker {
         if self.has_forgiven && topic.times_forgotten == times_forgotten_when_sent {
             topic.last_since_loss = topic.last_since_loss.max(position_of(id.ledger, id.entry));
         }
+    }
+
+    /// Clients keep the ids of many topics in one set, and keep them beyond a deletion.
+    fn check_unique(&mut self, id: MessageId, body: &Body) {
+        let first = *self.named.entry((id.ledger, id.entry)).or_insert(body.crc);
+        ensure!(first == body.crc || self.has_forgiven, Order, "{id:?} names two messages");
     }
 
     /// The topic's last entry, unless it has none left.

@@ -1,8 +1,10 @@
 //! An operator who meddles with topics while the faults go on.
 
+use ledger::WallTime;
 use pulsar_wire::TopicName;
 use shard::admin::{Id, Request, Verb};
 
+use crate::clock::START;
 use crate::host::Host;
 use crate::world::World;
 
@@ -15,13 +17,17 @@ impl World {
             ledger: dice.within(1..=end.generation.0) as i64,
             entry: dice.within(0..=end.entry) as i64,
         });
-        let verb = match dice.index(8) {
+        let verb = match dice.index(9) {
             0 => Verb::Unload,
             1 => Verb::Inspect { barrier: dice.chance(0.7) },
             2 => Verb::LimitUnacked(dice.pick(&[None, Some(0), Some(1), Some(5)])),
             3 => Verb::PeekUnacked { name: name?, nth: dice.scale(1..=20) },
             4 => Verb::Skip { name: name?, entries: dice.pick(&[1, 5, u64::MAX, u64::MAX]) },
             5 if dice.chance(0.5) => Verb::Terminate,
+            6 => Verb::Expire {
+                name: name?,
+                before: WallTime(START.0 + dice.within(0..=self.env.agenda.now().0) / 1000),
+            },
             _ => Verb::SeekId { name: name?, id: id? },
         };
         self.administer(broker, topic, verb)
