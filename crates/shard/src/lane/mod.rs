@@ -217,6 +217,7 @@ impl Lane {
         self.raise_alerts();
         self.review_held_attaches(out);
         self.directory.tick(self.env.now.time);
+        self.shared.tick(self.env.now.time);
         self.claim_what_is_due();
         self.next_watch = self.env.now.time;
         self.balance();

@@ -25,6 +25,10 @@ impl Latencies {
         self.total += took;
     }
 
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
     pub fn merged(mut self, other: &Self) -> Self {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
         Self { total: self.total + other.total, ..self }

@@ -10,7 +10,7 @@ use pulsar_wire::{Connect, TopicName};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::backlog_pace::BacklogPace;
+use super::backlog_pace::{BacklogPace, Publishes};
 use super::dialect::Dialect;
 use super::{Latencies, Leaders};
 use crate::admin::{Outcome, RequestId};
@@ -42,8 +42,8 @@ pub struct TopicTuning {
     pub read_budget_bytes: usize,
     /// The size of one read.
     pub read_bytes: u32,
-    /// How fast a lane that takes publishes reads backlogs, counting 512 bytes more for each entry. It goes
-    /// faster if that is under four times the publishes' own rate.
+    /// How fast a lane that takes publishes may read backlogs, counting 512 bytes more for each entry, or four
+    /// times the publishes' own rate if that is more. It slows down while publishes take longer than usual.
     pub backlog_bytes_per_second: u64,
     /// How long an ack without a receipt may wait for others to share its write.
     pub ack_delay_millis: u64,
@@ -158,6 +158,12 @@ impl Shared {
             versions: BTreeMap::new(),
             undeduplicated: BTreeSet::new(),
         }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let (count, bytes) = (self.latencies.count(), self.stats.published_bytes);
+        let publishes = Publishes { count, bytes, took: self.latencies.total };
+        self.backlog_pace.observe(now, publishes, self.tuning.backlog_bytes_per_second);
     }
 
     /// `namespace` is `tenant/namespace`.

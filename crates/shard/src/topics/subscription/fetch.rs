@@ -12,7 +12,7 @@ use ledger::{Payload, Time};
 
 use super::{Round, SubscriptionId};
 use crate::port::Clients;
-use crate::topics::backlog_pace::weight;
+use crate::topics::backlog_pace::{Place, weight};
 use crate::topics::chain::Offset;
 use crate::topics::reads::{Reader, Reads};
 use crate::topics::window::{Stored, Window};
@@ -30,8 +30,8 @@ pub struct Fetcher {
     pub window: Window,
     /// The read in flight, and the bytes that are reserved for it.
     read: Option<(ReadId, u32)>,
-    /// When the next read of a backlog may start, once that has been booked.
-    turn: Option<Time>,
+    /// Of the next read of a backlog, once that has been booked.
+    place: Option<Place>,
 }
 
 impl Fetcher {
@@ -75,7 +75,7 @@ impl Fetcher {
             round.alarm = round.alarm.min(cx.now.time + BUDGET_RETRY);
             return;
         }
-        self.turn = None;
+        self.place = None;
         let reserved = span.bytes_max;
         cx.shared.stats.read_bytes += reserved as usize;
         let reader = Reader::Subscription(SubscriptionKey { ledger: round.ledger, id });
@@ -83,8 +83,9 @@ impl Fetcher {
     }
 
     fn turn_for(&mut self, weight: u64, cx: &mut Context<impl Log, impl Clients>) -> Time {
-        let (rate, shared) = (cx.shared.tuning.backlog_bytes_per_second, &mut *cx.shared);
-        *self.turn.get_or_insert_with(|| shared.backlog_pace.book(cx.now.time, weight, rate, &shared.stats))
+        let (now, pace) = (cx.now.time, &mut cx.shared.backlog_pace);
+        let place = *self.place.get_or_insert_with(|| pace.book(now, weight));
+        pace.turn(now, place)
     }
 
     pub fn on_read(&mut self, first: Offset, payloads: Vec<Payload>, total: &mut usize) {
