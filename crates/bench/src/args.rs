@@ -125,9 +125,12 @@ pub struct Workload {
     /// Sockets that the producers share; each thread opens at least one to each broker
     #[arg(long, default_value_t = 192, help_heading = "Clients")]
     pub producer_sockets: usize,
-    /// Sockets for all the consumers; subscriptions share none [default: a third of the producers']
+    /// Sockets for all the consumers; each subscription has its own [default: a third of the producers']
     #[arg(long, help_heading = "Clients")]
     pub consumer_sockets: Option<usize>,
+    /// Let the subscriptions that never stop reading share their sockets
+    #[arg(long, help_heading = "Clients")]
+    pub mix_subscriptions: bool,
     /// Unanswered messages to allow. Further ones wait, and are still timed from when they were due
     #[arg(long, default_value = "2000000", help_heading = "Clients")]
     pub max_pending: NonZeroUsize,

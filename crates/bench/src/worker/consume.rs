@@ -13,6 +13,7 @@ use crate::check::{Entry, Id, Kind, Settled};
 use crate::client::{Handle, Pool, Request};
 use crate::clock::{MILLISECOND, Nanos};
 use crate::payload::{Payloads, Stamp};
+use crate::subscription::Subscription;
 
 const ACKS_PER_COMMAND: usize = 1000;
 /// Keeps the request ids of acks apart from the client's own.
@@ -56,7 +57,11 @@ impl Worker<'_> {
         let (index, spec) = (self.groups.len(), &subscriptions[self.groups.len()]);
         let sockets = workload.consumer_sockets.unwrap_or(workload.producer_sockets / 3);
         let durable = subscriptions.iter().filter(|subscription| subscription.durable).count();
-        let pool = self.client.add_pool(self.shared.per_thread(sockets / durable.max(1)));
+        let mixes = |other: &Subscription| workload.mix_subscriptions && other.absence.is_none();
+        let pool = match subscriptions[..index].iter().position(mixes).filter(|_| mixes(spec)) {
+            Some(earlier) => self.groups[earlier].pool,
+            None => self.client.add_pool(self.shared.per_thread(sockets / durable.max(1))),
+        };
         let reading = spec.absence.is_none_or(|absence| absence.from.is_some());
         self.groups.push(Group { pool, reading, ack_requests: 0 });
         for (topic, state) in self.topics.iter().enumerate() {
