@@ -38,8 +38,10 @@ fn what_the_commands_do_outlives_the_brokers() {
     cluster.produce("harbor/east/gone", &["a"]);
     expect(&cluster, &format!("subscriptions skip {topic} billing 1"), true, &[]);
     expect(&cluster, "topics delete harbor/east/gone", true, &[]);
+    expect(&cluster, &format!("topics retention {topic} --age 2h"), true, &[]);
 
     cluster.restart("broker");
+    expect(&cluster, &format!("topics retention {topic}"), true, &["120 min", "no limit"]);
     expect(&cluster, "topics list harbor/east", true, &["freight", "wide-partition-1"]);
     expect(&cluster, "topics stats harbor/east/wide", true, &["STORED"]);
     expect(&cluster, "topics stats harbor/east/gone", false, &["does not exist"]);

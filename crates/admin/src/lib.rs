@@ -12,6 +12,7 @@ mod owner;
 mod path;
 mod peek;
 mod policies;
+mod retention;
 mod schemas;
 mod stats;
 mod subscriptions;
@@ -33,6 +34,7 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
         cluster::routes(),
         namespaces::routes(),
         policies::routes(),
+        retention::routes(),
         topics::routes(),
         subscriptions::routes(),
         peek::routes(),

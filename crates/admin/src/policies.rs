@@ -16,9 +16,7 @@ use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
 use crate::cluster::CLUSTER;
 use crate::failure::Failure;
 use crate::path::{NAMESPACE, Names};
-
-const MINUTE: u64 = 60;
-const MEGABYTE: u64 = 1 << 20;
+use crate::retention::{Kept, in_units, time_to_live};
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{NAMESPACE}{rest}");
@@ -64,7 +62,6 @@ pub async fn describe(api: Api, names: Names) -> Answer {
     let policies = namespaces::policies(&api.store, names.namespace()).await?;
     let limits = metadata::cluster::retention(&api.store, names.namespace()).await?.unwrap_or_default();
     let replication = api.store.settings().replication;
-    let in_units = |limit: Option<u64>, unit| limit.map_or(json!(-1), |limit| json!(limit.div_ceil(unit)));
     let quota = |bytes| json!({ "destination_storage": { "limitSize": bytes, "limitTime": -1, "policy": limits.backlog_policy } });
     Ok(Json(json!({
         "replication_clusters": [CLUSTER],
@@ -74,10 +71,7 @@ pub async fn describe(api: Api, names: Names) -> Answer {
             "bookkeeperAckQuorum": replication.ack_quorum(),
             "managedLedgerMaxMarkDeleteRate": 0.0,
         },
-        "retention_policies": {
-            "retentionTimeInMinutes": in_units(limits.age_seconds, MINUTE),
-            "retentionSizeInMB": in_units(limits.bytes, MEGABYTE),
-        },
+        "retention_policies": Kept::of(limits),
         "message_ttl_in_seconds": limits.ttl_seconds,
         "backlog_quota_map": limits.backlog_bytes.map_or(json!({}), quota),
         "deduplicationEnabled": policies.deduplication,
@@ -129,11 +123,6 @@ async fn limit(api: Api, names: Names, change: impl Fn(&mut Retention)) -> Done 
     DONE
 }
 
-/// Pulsar writes "no limit" as -1, or as the largest number.
-fn in_units(limit: i64, unit: u64) -> Option<u64> {
-    u64::try_from(limit).ok().filter(|_| limit < i64::MAX)?.checked_mul(unit)
-}
-
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Persistence {
@@ -155,29 +144,14 @@ async fn check_persistence(api: Api, names: Names, Body(wanted): Body<Persistenc
     DONE
 }
 
-#[derive(Deserialize)]
-struct RetentionPolicies {
-    #[serde(rename = "retentionTimeInMinutes")]
-    minutes: i64,
-    #[serde(rename = "retentionSizeInMB")]
-    megabytes: i64,
-}
-
-/// Whoever writes "a day, and size 0" means no limit on size, and would lose every acked message at once.
-async fn set_retention(api: Api, names: Names, Body(wanted): Body<RetentionPolicies>) -> Done {
-    if (wanted.minutes == 0) != (wanted.megabytes == 0) || wanted.minutes.min(wanted.megabytes) < -1 {
-        return Err(Failure::malformed(
-            "write -1 for no limit on time or size, or 0 for both to keep nothing",
-        ));
-    }
-    let wanted = (in_units(wanted.minutes, MINUTE), in_units(wanted.megabytes, MEGABYTE));
-    limit(api, names, |limits| (limits.age_seconds, limits.bytes) = wanted).await
+async fn set_retention(api: Api, names: Names, Body(kept): Body<Kept>) -> Done {
+    let kept = kept.seconds_and_bytes()?;
+    limit(api, names, |limits| (limits.age_seconds, limits.bytes) = kept).await
 }
 
 async fn set_ttl(api: Api, names: Names, Body(seconds): Body<i64>) -> Done {
-    let seconds =
-        u64::try_from(seconds).map_err(|_| Failure::refused("a time to live cannot be negative"))?;
-    limit(api, names, |limits| limits.ttl_seconds = (seconds > 0).then_some(seconds)).await
+    let ttl = time_to_live(seconds)?;
+    limit(api, names, |limits| limits.ttl_seconds = ttl).await
 }
 
 #[derive(Deserialize)]

@@ -98,7 +98,7 @@ pub struct Move {
     pub to: NodeName,
 }
 
-/// How long a namespace's messages are kept. The default keeps everything.
+/// How long a namespace's or a topic's messages are kept. The default keeps everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// Messages that every subscription has acked may go at this age...
@@ -111,6 +111,22 @@ pub struct Retention {
     /// Messages count as acked by every subscription at this age.
     #[serde(default)]
     pub ttl_seconds: Option<u64>,
+}
+
+impl Retention {
+    /// In a topic's own record, `None` defers to the namespace, and this is no limit whatever that says.
+    pub const LIFTED: Option<u64> = Some(u64::MAX);
+
+    /// What is in force for a topic that has this record.
+    pub fn over(self, namespace: Self) -> Self {
+        let limit = |own: Option<u64>, inherited| if own == Self::LIFTED { None } else { own.or(inherited) };
+        Self {
+            age_seconds: limit(self.age_seconds, namespace.age_seconds),
+            bytes: limit(self.bytes, namespace.bytes),
+            ttl_seconds: limit(self.ttl_seconds, namespace.ttl_seconds),
+            ..namespace
+        }
+    }
 }
 
 /// What a backlog beyond its limit does. The names are Pulsar's.
@@ -135,7 +151,7 @@ pub enum Change {
     Broker(NodeName, Option<BrokerRecord>),
     Storage(NodeName, Option<StorageRecord>),
     Moves(Vec<Move>),
-    /// Keyed by `tenant/namespace`.
+    /// Keyed by `tenant/namespace`, or by the path of a topic that has limits of its own.
     Retention(SmolStr, Option<Retention>),
     Policies(SmolStr, Option<Policies>),
     /// A partitioned topic's number of partitions.

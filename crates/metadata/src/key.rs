@@ -60,8 +60,9 @@ pub fn presence(name: &str) -> String {
     format!("{PRESENCE}{name}")
 }
 
-pub fn retention(namespace: &str) -> String {
-    format!("{RETENTION}{namespace}")
+/// Of a namespace, or of a topic.
+pub fn retention(scope: &str) -> String {
+    format!("{RETENTION}{scope}")
 }
 
 pub fn tenant(name: &str) -> String {

@@ -63,6 +63,25 @@ final class Admin extends Administered {
         Check.equal(new RetentionPolicies(-1, -1), admin.namespaces().getRetention(namespace));
     }
 
+    void aTopicMayHaveLimitsOfItsOwn() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/wide";
+        var policies = admin.topicPolicies();
+        var forEver = new RetentionPolicies(-1, -1);
+        admin.topics().createPartitionedTopic(topic, 2);
+        admin.namespaces().setRetention(namespace, new RetentionPolicies(60, 7));
+        Check.equal(new RetentionPolicies(60, 7), policies.getRetention(topic, true));
+        policies.setRetention(topic, forEver);
+        Check.equal(List.of(forEver, forEver), List.of(policies.getRetention(topic), policies.getRetention(topic, true)));
+
+        admin.topics().createSubscription(topic, "billing", MessageId.earliest);
+        publish(topic, range(0, 4));
+        policies.setMessageTTL(topic, 1);
+        Check.eventually("they expire", () -> admin.topics().getPartitionedStats(topic, false).getBacklogSize() == 0);
+        admin.topics().deletePartitionedTopic(topic);
+        admin.topics().createNonPartitionedTopic(topic);
+        Check.that(policies.getMessageTTL(topic) == null, "the limit outlived its topic");
+    }
+
     void aNamespaceComesWithItsPoliciesAndGoesWithItsTopics() throws Exception {
         admin.tenants().createTenant("dock", TenantInfo.builder().build());
         var policies = new Policies();

@@ -5,7 +5,7 @@ use anyhow::Result;
 use pulsar_wire::TopicName;
 use serde_json::{Value, json};
 
-use super::output::{self, size, text};
+use super::output::{self, limit, size, text};
 use super::{Client, Shown};
 
 #[derive(clap::Subcommand)]
@@ -118,9 +118,6 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
 fn policies(api: &Client, namespace: &str) -> Result<Shown> {
     let json = api.get(&format!("namespaces/{namespace}"))?;
     let (retention, creation) = (&json["retention_policies"], &json["autoTopicCreationOverride"]);
-    let limit = |limit: &Value, unit: &str| {
-        limit.as_u64().map_or("no limit".into(), |limit| format!("{limit} {unit}"))
-    };
     let backlog = &json["backlog_quota_map"]["destination_storage"]["limitSize"];
     let rows = [
         ("deduplication", text(&json["deduplicationEnabled"])),

@@ -49,6 +49,10 @@ pub fn text(json: &Value) -> String {
     }
 }
 
+pub fn limit(json: &Value, unit: &str) -> String {
+    json.as_u64().map_or("no limit".into(), |limit| format!("{limit} {unit}"))
+}
+
 pub fn size(json: &Value) -> String {
     ByteSize(json.as_f64().unwrap_or_default() as u64).to_string()
 }

@@ -1,10 +1,11 @@
 //! `ledgerline topics`.
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use pulsar_wire::TopicName;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::output::{self, items, size, table, text};
+use super::output::{self, items, limit, size, table, text};
 use super::{Client, Shown, namespaces, path_of, subscriptions};
 
 #[derive(clap::Subcommand)]
@@ -36,6 +37,22 @@ pub enum Verb {
     Stats { topic: TopicName },
     /// Show the chain of ledgers of a topic, or of one partition.
     Ledgers { topic: TopicName },
+    /// Show a topic's retention, or give it one that replaces its namespace's.
+    Retention {
+        topic: TopicName,
+        /// Acked messages may go at this age, such as 46h.
+        #[arg(long, group = "limits")]
+        age: Option<humantime::Duration>,
+        /// They may also go when the topic, or one partition, holds more than this.
+        #[arg(long, conflicts_with_all = ["for_ever", "inherit"])]
+        size: Option<ByteSize>,
+        /// Keep everything.
+        #[arg(long, group = "limits")]
+        for_ever: bool,
+        /// Go back to the namespace's.
+        #[arg(long, group = "limits")]
+        inherit: bool,
+    },
     /// Show the versions of a topic's schema.
     Schemas { topic: TopicName },
     /// Make a topic's clients attach again.
@@ -67,6 +84,23 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             let rows = items(&json["ledgers"])
                 .map(|ledger| [text(&ledger["ledgerId"]), text(&ledger["entries"]), size(&ledger["size"])]);
             Shown { text: table(["LEDGER", "ENTRIES", "SIZE"], rows), json }
+        }
+        Verb::Retention { topic, age, size, for_ever, inherit } => {
+            let path = at(&topic, "/retention");
+            if inherit {
+                api.delete(&path)?;
+            } else if for_ever || age.is_some() || size.is_some() {
+                let minutes = age.map_or(json!(-1), |age| json!(age.as_secs().div_ceil(60)));
+                let megabytes = size.map_or(json!(-1), |size| json!(size.as_u64().div_ceil(1 << 20)));
+                api.post(
+                    &path,
+                    json!({ "retentionTimeInMinutes": minutes, "retentionSizeInMB": megabytes }),
+                )?;
+            }
+            let json = api.get(&format!("{path}?applied=true"))?;
+            let row =
+                [limit(&json["retentionTimeInMinutes"], "min"), limit(&json["retentionSizeInMB"], "MiB")];
+            Shown { text: table(["AGE", "SIZE"], [row]), json }
         }
         Verb::Schemas { topic } => {
             let json = api.get(&format!("schemas/{}/schemas", path_of(&topic)))?;

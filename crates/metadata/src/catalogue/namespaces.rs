@@ -141,7 +141,7 @@ async fn put_new(store: &impl Store, key: String, record: &impl Serialize) -> Re
         .guards_held)
 }
 
-async fn update<T: Default + Serialize + DeserializeOwned>(
+pub(super) async fn update<T: Default + Serialize + DeserializeOwned>(
     store: &impl Store,
     key: String,
     change: impl Fn(&mut T),

@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::catalogue::{Admission, Policies, Refusal, TopicPath};
+use ledger::meta::Retention;
 use ledger::{Revision, Versioned};
 use smol_str::format_smolstr;
 
-use super::Failure;
+use super::{Failure, namespaces};
 use crate::key;
 use crate::kv::{Op, Store, Txn};
 
@@ -130,11 +131,24 @@ pub async fn grow(store: &impl Store, topic: &str, partitions: u32) -> Result<()
     }
 }
 
-/// Forgets a topic and its schemas. Its messages are for its owner to delete.
+pub async fn update_retention(
+    store: &impl Store,
+    topic: &str,
+    change: impl Fn(&mut Retention),
+) -> Result<(), Failure> {
+    partitions(store, topic, false).await?;
+    namespaces::update(store, key::retention(topic), change).await
+}
+
+/// Forgets a topic, its schemas and its limits. Its messages are for its owner to delete.
 pub async fn remove(store: &impl Store, topic: &str) -> Result<(), Failure> {
     let schemas = store.list(key::schemas_of(topic)).await?.into_iter().map(|item| item.key);
     store
-        .transact(Txn::of(schemas.chain([key::topic(topic), key::partitioned(topic)]).map(Op::Delete)))
+        .transact(Txn::of(
+            schemas
+                .chain([key::topic(topic), key::partitioned(topic), key::retention(topic)])
+                .map(Op::Delete),
+        ))
         .await?;
     Ok(())
 }

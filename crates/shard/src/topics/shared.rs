@@ -166,18 +166,20 @@ impl Shared {
         self.backlog_pace.observe(now, publishes, self.tuning.backlog_bytes_per_second);
     }
 
-    /// `namespace` is `tenant/namespace`.
-    pub fn set_retention(&mut self, namespace: SmolStr, retention: Option<Retention>) {
+    /// `scope` is `tenant/namespace`, or a topic's path.
+    pub fn set_retention(&mut self, scope: SmolStr, retention: Option<Retention>) {
         match retention {
-            Some(retention) => self.retention.insert(namespace, retention),
-            None => self.retention.remove(&namespace),
+            Some(retention) => self.retention.insert(scope, retention),
+            None => self.retention.remove(&scope),
         };
     }
 
     /// A non-persistent topic is stored like any other, but only for as long as a slow consumer may need.
     pub(super) fn retention_of(&self, topic: &TopicName) -> Option<Retention> {
         if topic.is_persistent() {
-            self.retention.get(topic.namespace()).copied()
+            let inherited = self.retention.get(topic.namespace()).copied();
+            let own = self.retention.get(&*topic.parent().as_ref().unwrap_or(topic).path());
+            own.map(|own| own.over(inherited.unwrap_or_default())).or(inherited)
         } else {
             let limit = Some(64 << 20);
             Some(Retention {

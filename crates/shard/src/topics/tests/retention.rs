@@ -1,5 +1,5 @@
 use ledger::meta::{BacklogPolicy, Retention};
-use pulsar_wire::{Command, MessageId, ServerError, SubType};
+use pulsar_wire::{Command, MessageId, ServerError, SubType, TopicName};
 
 use super::rig::*;
 
@@ -33,6 +33,19 @@ fn only_what_is_old_and_durably_acked_is_deleted() {
     assert_eq!(rig.stored(), [2, 3, 4, 5]);
     rig.crash();
     assert_eq!(rig.unacked(), [3, 4, 5]);
+}
+
+#[test]
+fn a_topics_own_limits_replace_its_namespaces() {
+    let mut rig = retaining(Retention { age_seconds: Some(0), ttl_seconds: Some(1), ..Retention::default() });
+    let (path, lifted) = (TopicName::parse(TOPIC).unwrap().path().into_owned(), Retention::LIFTED);
+    let own = Retention { age_seconds: lifted, bytes: Some(60), ttl_seconds: lifted, ..Retention::default() };
+    rig.shared.set_retention(path.as_str().into(), Some(own));
+    let ids = fill_three_generations(&mut rig);
+    rig.ask(A, ack(&ids[..5]));
+    rig.wait(5_000);
+    rig.crash();
+    assert_eq!((rig.stored(), rig.unacked()), (vec![2, 3, 4, 5], vec![5]));
 }
 
 #[test]
