@@ -57,6 +57,8 @@ pub fn spawn(binary: &Path, config: &Config, start: &Start) -> Result<Child, Err
         format!("--initial-advertise-peer-urls={}", config.advertised(config.peer_listen)),
     ]);
     if let Some(credentials) = credentials::installed() {
+        // Any certificate of the cluster's authority is a node's. Its caller may have several addresses, or NAT.
+        command.arg("--experimental-peer-skip-client-san-verification");
         for side in ["", "peer-"] {
             command.arg(format!("--{side}client-cert-auth"));
             for (flag, file) in [("trusted-ca", AUTHORITY), ("cert", CERTIFICATE), ("key", PRIVATE_KEY)] {
@@ -75,6 +77,8 @@ pub fn spawn(binary: &Path, config: &Config, start: &Start) -> Result<Child, Err
         Start::Resume => command.arg("--initial-cluster-state=existing"),
         Start::Alone => command.args(["--initial-cluster-state=existing", "--force-new-cluster"]),
     };
+    // A machine's web proxy is not the way to the other members.
+    command.env("NO_PROXY", "*");
     die_with_parent(&mut command);
     command
         .stdin(Stdio::null())

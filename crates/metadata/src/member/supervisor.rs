@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -212,10 +213,10 @@ async fn reads(local: &Endpoints) -> bool {
 }
 
 fn local_url(config: &Config) -> String {
-    // A certificate names the host and loopback, but no other address that the member may listen on.
+    // A certificate names the host and 127.0.0.1, but no other address that the member may listen on.
     match config.listen.ip() {
         ip if ip.is_unspecified() => format!("http://127.0.0.1:{}", config.listen.port()),
-        ip if ip.is_loopback() => format!("http://{}", config.listen),
+        ip if ip == Ipv4Addr::LOCALHOST => format!("http://{}", config.listen),
         _ => config.advertised(config.listen),
     }
 }
