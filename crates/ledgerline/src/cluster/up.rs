@@ -37,6 +37,10 @@ pub fn run(selection: &Selection) -> Result<()> {
 fn await_ready(daemon: &Daemon, mut child: Option<Child>, deadline: Instant) -> Result<()> {
     let name = &daemon.node.name;
     loop {
+        // One that seemed to run may have been dying of a kill.
+        if child.is_none() && daemon.pid().is_none() {
+            child = Some(daemon.start()?);
+        }
         let ready = daemon.node.is_ready();
         // Looked at second, because whatever answered may be a stranger that holds the node's port.
         if let Some(status) = child.as_mut().map(Child::try_wait).transpose()?.flatten() {

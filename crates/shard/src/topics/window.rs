@@ -25,7 +25,8 @@ impl Summary {
             batch_size: metadata.batch_size,
             is_chunk: metadata.chunk.is_some(),
             published: WallTime(metadata.publish_time),
-            deliver_at: WallTime(metadata.deliver_at.map_or(0, |time| time.max(0) as u64)),
+            // Clients round the time down, so the moment that they mean may lie late in that millisecond.
+            deliver_at: WallTime(metadata.deliver_at.map_or(0, |time| time.max(0) as u64 + 1)),
         }
     }
 

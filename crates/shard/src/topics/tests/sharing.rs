@@ -106,6 +106,8 @@ fn a_delay_survives_a_takeover_and_holds_up_nothing_else() {
         assert_eq!(rig.received(A), [1]);
     }
     rig.wait(2);
+    assert_eq!(rig.received(A), []);
+    rig.wait(1);
     assert_eq!(rig.received(A), [0]);
 }
 

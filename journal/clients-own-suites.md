@@ -1,0 +1,43 @@
+# Running the clients' own test suites
+
+**Problem.** Our client tests were written by the people who wrote the broker, from the same reading of the protocol. They
+all passed. They could not show what we had not thought of.
+
+**What we did.** We ran the suites that ship with the Go, Python, Rust, C++ and Node clients against `ledgerline standalone`,
+about 1,270 tests. [The counts are in the guide](../docs/compatibility.md#the-clients-own-test-suites). None of their code is
+here; each fault got a small test of our own.
+
+**What they found.**
+
+| Found | By |
+|---|---|
+| Equal message ids in two topics hid messages from ack timeouts ([bug](bugs/equal-ids-in-two-topics.md)) | C++ |
+| Any `http://` service URL crashed Python: its parser needs a TLS URL in the answer, even an empty one | Python, C++ |
+| Message ids lacked their partition | Python, C++ |
+| A renamed Avro record was refused. We had followed the specification; Avro's own decoders ignore the name | Python |
+| Go could not decode the schema of plain bytes, since it asks what the empty version means | Go |
+| A delayed message came 12 µs early: clients round the time down to a millisecond | Go |
+| A producer that took a topic by force left the queued ones waiting | C++ |
+| A consumer of several topics got different keys of each, since our hash took in its id as well as its name | C++ |
+| Partition counts come in quotes | Rust |
+| No non-persistent topics, termination, peeking, holding quotas, or clients' labels in the stats | all |
+
+## Choices
+
+**Non-persistent topics are ordinary topics that forget.** Their subscriptions are readers that start at the end, and their
+retention is a minute or 64 MiB. That took about 40 lines. A true path that skips storage would be faster, but it needs its own
+ids, barriers and failover, for a feature that our users' main job does not use. Rejected by reasoning.
+
+**Two Key_Shared consumers take a half of the hash range each.** With three or more, each slot goes to the highest hash of slot and
+name, which moves the fewest keys. That rule put three keys on one of two consumers in a quarter of all runs, and two of three Go
+tests failed in our first run. Halving costs one larger reshuffle between two and three consumers: two thirds of the keys move
+instead of one third. Cutting ranges by order of arrival would be even for any number, but keys would move at every failover.
+
+**A namespace still need not exist.** Five tests expect a refusal. But a team that changes only its service URL has created no
+namespaces here, and would be refused everything. Tokens already catch a misspelt name.
+
+**We did not slow standalone down.** Three C++ tests assume that two synchronous sends never share a millisecond. Ours do, and those
+tests failed 6 of 30 runs. Spacing the syncs 1.5 ms apart changed nothing (7 of 30), since a lone append never waits, and we
+stopped there.
+
+**A wrong guess.** Our notes said that ledger ids need not be unique across topics. No line of the protocol needs it. The clients' maps do.
