@@ -30,6 +30,7 @@ broker's count at each reconnection, and so gives new messages the numbers of th
 in its source, and the simulator then lost messages within 100 seeds. After a reconnection only the checksum counts now.
 
 Java's whole messages keep the old rule. Its numbers do rise, and connectors that use offsets as IDs count on it.
+The exception is a reconnection under [a name that a second producer has used](bugs/replaced-producer-called-duplicate.md).
 
 **What it costs.** A resend that ends in a doubtful send waits 100 ms and a round trip. A message is stored twice if its client
 pauses that long in mid-resend while it answers pings, or if a lane holds more than 64 MiB of doubtful sends.

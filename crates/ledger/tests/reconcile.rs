@@ -102,6 +102,20 @@ fn only_a_complete_target_on_the_planned_disk_takes_the_seat() {
 }
 
 #[test]
+fn a_seat_does_not_move_onto_the_only_other_copy() {
+    let mut closed = ClosedGeneration {
+        extra_holders: vec![holder("x")],
+        vouched: seats(&[0]),
+        ..closed(&["a", "b", "c"], 1)
+    };
+    let mut roster = roster(&["a", "b", "c", "x"]);
+    silence(&mut roster, "a");
+    assert_eq!(plan_by("b", &closed, &roster, 0), None);
+    closed.vouched = seats(&[0, 1]);
+    assert_eq!(plan_by("b", &closed, &roster, 0).unwrap().repairs, [Repair { seat: 0, target: holder("x") }]);
+}
+
+#[test]
 fn extra_holders_go_only_when_every_seat_has_vouched() {
     let plain = closed(&["a", "b", "c"], 1);
     let mut closed = ClosedGeneration { extra_holders: vec![holder("x")], ..plain.clone() };

@@ -1,6 +1,8 @@
 //! The checks on repair, and the budget of bad disks. They read the disks themselves, and believe
 //! no node's account of what it holds.
 
+use std::collections::BTreeSet;
+
 use ledger::{ClosedGeneration, Holder, Key, Position, SeatSet, ShardId, StorageState};
 use store::Disk;
 
@@ -66,6 +68,7 @@ impl World {
 
     /// Repair has changed a record. Whoever it took out was released on the word of these seats.
     pub fn check_release(&mut self, key: Key, before: &ClosedGeneration, after: &ClosedGeneration) {
+        self.check_copies(key, before, after);
         let releases_extras = after.extra_holders.len() < before.extra_holders.len();
         for (seat, holder) in after.seats.iter().enumerate() {
             let has_moved = *holder != before.seats[seat];
@@ -91,6 +94,31 @@ impl World {
                         lack.unwrap_or_default()
                     );
                 }
+            }
+        }
+    }
+
+    /// No change of a record that has extra holders may leave an entry on fewer disks than an ack quorum.
+    fn check_copies(&mut self, key: Key, before: &ClosedGeneration, after: &ClosedGeneration) {
+        let nodes_of = |closed: &ClosedGeneration| -> BTreeSet<_> {
+            closed.holders().map(|holder| Host::named(&holder.node).number()).collect()
+        };
+        let (old, new) = (nodes_of(before), nodes_of(after));
+        if before.extra_holders.is_empty()
+            || old.is_subset(&new)
+            || old.union(&new).any(|&node| self.nemesis.has_spoiled(node))
+        {
+            return;
+        }
+        let mut disks: Vec<_> = new.into_iter().map(|node| self.inspect(node)).collect();
+        for (&ledger, extent) in &after.ledgers {
+            for entry in 0..extent.entries {
+                let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop()).count();
+                ensure!(
+                    copies >= self.scenario.settings.replication.ack_quorum(),
+                    Durable,
+                    "repair leaves entry {entry} of ledger {ledger} of {key} with {copies} copies"
+                );
             }
         }
     }

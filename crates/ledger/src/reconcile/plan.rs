@@ -68,10 +68,30 @@ fn choose_target(
             .filter(|&rack| Some(rack) == roster.rack(&node.node))
             .count()
     };
-    let mut targets: Vec<_> = roster.targets().filter(|(target, _)| !has_other_seat(target)).collect();
+    let may_merge = may_go_to_an_extra_holder(closed, seat, roster, replication);
+    let is_extra = |node: &Holder| closed.extra_holders.iter().any(|extra| extra.node == node.node);
+    let is_fit = |node: &Holder| !has_other_seat(node) && (may_merge || !is_extra(node));
+    let mut targets: Vec<_> = roster.targets().filter(|(target, _)| is_fit(target)).collect();
     let fewest = targets.iter().map(|(target, _)| rack_clashes(target)).min()?;
     targets.retain(|(target, _)| rack_clashes(target) == fewest);
     Some(targets.choose_weighted(rng, |&(_, free_bytes)| free_bytes as f64).ok()?.0.clone())
+}
+
+/// A seat's holder and an extra holder may be two of a recovered entry's Qa copies, which such a move would
+/// make one. So the holder must be lost already, or the other seats must have vouched for enough copies.
+fn may_go_to_an_extra_holder(
+    closed: &ClosedGeneration,
+    seat: usize,
+    roster: &Roster,
+    replication: Replication,
+) -> bool {
+    let is_lost =
+        |holder: &Holder| roster.record(&holder.node).is_some_and(|node| node.has_lost(holder.disk));
+    let others = closed.vouched.without(SeatSet::from_iter([seat]));
+    let mut write_sets =
+        replication.for_seats(closed.seats.len()).write_sets().filter(|set| set.contains(seat));
+    closed.seats[seat].as_ref().is_none_or(is_lost)
+        || write_sets.all(|set| set.and(others).len() + 1 >= replication.ack_quorum())
 }
 
 /// Records that `me` holds every entry of the seats in `complete`, synced. A seat under repair becomes its

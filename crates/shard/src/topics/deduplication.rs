@@ -45,7 +45,8 @@ pub enum Numbering {
     Rising,
     /// They come in any order, but only a repeat of a message has its number.
     Unique,
-    /// Nothing: on reconnecting, the C++ client may give new messages numbers that it has just used.
+    /// Nothing: on reconnecting, the C++ client may give new messages numbers that it has just used. And
+    /// any producer may find that a namesake has used its numbers meanwhile.
     Reused,
 }
 
@@ -146,6 +147,8 @@ pub struct Name {
     pub accepted: Mark,
     pub stored: Mark,
     pub holder: Option<Route>,
+    /// More than one producer has asked for it.
+    pub has_namesakes: bool,
     /// When it last had a holder, or when this broker first heard of it.
     pub seen: Time,
     changed: bool,
@@ -189,7 +192,16 @@ impl Names {
         self.next = NameId(id.0.saturating_add(1));
         self.by_text.insert(self.rank_of(&text).expect_err("names are unique"), id);
         reserve_sparingly(&mut self.all);
-        self.all.push(Name { id, text, accepted, stored, holder: None, seen, changed: false });
+        self.all.push(Name {
+            id,
+            text,
+            accepted,
+            stored,
+            holder: None,
+            has_namesakes: false,
+            seen,
+            changed: false,
+        });
     }
 
     pub fn remove(&mut self, id: NameId) -> Option<Name> {

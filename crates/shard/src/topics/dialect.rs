@@ -36,8 +36,9 @@ impl Dialect {
         }
     }
 
-    pub fn numbering(self, reconnections: u64) -> Numbering {
+    pub fn numbering(self, reconnections: u64, has_namesakes: bool) -> Numbering {
         match self {
+            Self::Java if reconnections > 0 && has_namesakes => Numbering::Reused,
             Self::Java => Numbering::Rising,
             Self::Official if reconnections > 0 => Numbering::Reused,
             _ => Numbering::Unique,

@@ -68,7 +68,12 @@ impl Topics {
         let serial = self.next_serial();
         let text = match request.producer_name.as_deref() {
             None | Some("") => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
-            Some(text) => Some(self.check_name(ledger, text, request.epoch, cx)?),
+            Some(text) => {
+                if request.epoch == 0 {
+                    self.note_namesake(ledger, text, cx);
+                }
+                Some(self.check_name(ledger, text, request.epoch, cx)?)
+            }
         };
         // A shard has one owner in each epoch, so no name is ever made twice.
         let text = text.unwrap_or_else(|| {
@@ -85,7 +90,9 @@ impl Topics {
             self.writer.record(ledger, &Record::Named(id, text), cx.now);
             id
         });
-        names.get_mut(name).expect("just found or added").holder = Some(route);
+        let known = names.get_mut(name).expect("just found or added");
+        known.holder = Some(route);
+        let numbering = cx.shared.dialect(client).numbering(request.epoch, known.has_namesakes);
         let (reconnections, labels) = (request.epoch, Labels::of(&request.properties));
         let producer = Producer {
             ledger,
@@ -93,7 +100,7 @@ impl Topics {
             welcomed: false,
             has_sent: false,
             deduplicated,
-            numbering: cx.shared.dialect(client).numbering(reconnections),
+            numbering,
             is_resending: true,
             labels,
             serial,
@@ -118,6 +125,15 @@ impl Topics {
 
     fn generated_prefix(&self, ledger: LedgerId) -> String {
         format!("{GENERATED}{}-{ledger}-", self.shard)
+    }
+
+    /// A new producer asks for a name. If that is in use already, its earlier owner may yet come back.
+    fn note_namesake(&mut self, ledger: LedgerId, text: &str, cx: &mut Context<impl Log, impl Clients>) {
+        let names = &mut self.table[ledger].names;
+        if let Some(id) = names.find(text).filter(|name| !name.has_namesakes).map(|name| name.id) {
+            names.get_mut(id).expect("just found").has_namesakes = true;
+            self.writer.record(ledger, &Record::Namesakes(id), cx.now);
+        }
     }
 
     /// Checks that a name which the client brings is free, and that its mark has not been forgotten.

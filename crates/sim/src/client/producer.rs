@@ -59,6 +59,10 @@ pub struct Producer {
     plan: ProducerPlan,
     name: Option<String>,
     attachments: u64,
+    has_had_receipt: bool,
+    /// The next sequence id and the attachments of an earlier instance, which was only paused.
+    predecessor: Option<(u64, u64)>,
+    got_in_at_once: bool,
     /// It has not been told yet where to count from.
     is_new: bool,
     has_asked_for_exclusive: bool,
@@ -81,6 +85,9 @@ impl Producer {
             name: plan.name.clone(),
             plan,
             attachments: 0,
+            has_had_receipt: false,
+            predecessor: None,
+            got_in_at_once: false,
             is_new: true,
             has_asked_for_exclusive: false,
             is_turned_away: false,
@@ -104,7 +111,19 @@ impl Producer {
         }
     }
 
+    /// The instance that this one replaced wakes up, and goes on from its own count.
+    fn give_way(&mut self, session: &mut Session, (next_sequence_id, attachments): (u64, u64)) {
+        probe::reached("client: a replaced producer comes back under the same name");
+        self.start_again();
+        (self.next_sequence_id, self.attachments, self.is_new) = (next_sequence_id, attachments, false);
+        let name = self.name.as_ref().expect("only a chosen name is shared");
+        session.env.checker.on_abandon(self.plan.topic, name, self.next_serial);
+    }
+
     fn start_again(&mut self) {
+        let may_return = std::mem::take(&mut self.has_had_receipt) && self.plan.name.is_some();
+        self.predecessor = may_return.then_some((self.next_sequence_id, self.attachments));
+        (self.attachments, self.got_in_at_once) = (0, false);
         (self.name, self.is_new, self.topic_epoch) = (self.plan.name.clone(), true, None);
         self.pending.clear();
         self.overtaken_ids.clear();
@@ -171,6 +190,7 @@ impl Producer {
         self.is_turned_away = false;
         self.expired_ids.clear();
         if std::mem::take(&mut self.is_new) {
+            self.got_in_at_once = self.attachments == 1;
             self.next_sequence_id = (success.last_sequence_id + 1) as u64;
             session.env.checker.on_abandon(self.plan.topic, name, self.next_serial);
             if self.next_sequence_id > 0 {
@@ -188,6 +208,13 @@ impl Producer {
         let holds_too_much = self.topic_epoch.is_some() && self.plan.access == AccessMode::Shared;
         if self.is_new || holds_too_much || session.dice.chance(self.plan.amnesia) {
             self.start_again();
+            return Wish::Reattach;
+        }
+        // A broker knows of a second instance only if that one's first request has reached it.
+        if let Some(predecessor) =
+            self.predecessor.filter(|_| self.got_in_at_once && session.dice.chance(self.plan.amnesia))
+        {
+            self.give_way(session, predecessor);
             return Wish::Reattach;
         }
         if session.dice.chance(self.plan.eagerness) {
@@ -297,6 +324,7 @@ impl Producer {
                     "{receipt:?} comes while {} has no receipt",
                     oldest.sequence_id
                 );
+                self.has_had_receipt = true;
                 let sent = self.pending.pop_front().expect("it is the oldest");
                 session.env.checker.on_receipt_heard(
                     self.plan.topic,

@@ -39,6 +39,7 @@ pub enum Record {
     Vacant,
     Terminated,
     UnackedMax(Option<u32>),
+    Namesakes(NameId),
 }
 
 impl Record {
@@ -76,6 +77,9 @@ impl Record {
         }
         for name in topic.names.all() {
             write(Self::Named(name.id, name.text.clone()));
+            if name.has_namesakes {
+                write(Self::Namesakes(name.id));
+            }
         }
         let marks = topic.names.all().iter().map(|name| (name.id, name.stored.clone())).collect();
         write(Self::Checkpoint { end: topic.chain.end(), last_batch_size: topic.last_batch_size, marks });
@@ -116,6 +120,7 @@ impl Record {
             {
                 topic.names.add(id, text, now)
             }
+            Self::Namesakes(id) => topic.names.get_mut(id)?.has_namesakes = true,
             Self::Forgotten(id) => drop(topic.names.remove(id)?),
             Self::Checkpoint { end, last_batch_size, marks } => {
                 (topic.checkpoint, topic.last_batch_size) = (end, last_batch_size);

@@ -248,3 +248,19 @@ fn no_two_topics_share_a_message_id_and_neither_takes_the_others_acks() {
     rig.consume(B, pulsar_wire::Subscribe { topic: "other".into(), ..reader(MessageId::EARLIEST) }, 1);
     assert_eq!(rig.messages(B)[0].1.message_id, theirs[0]);
 }
+
+#[test]
+fn a_producer_that_comes_back_after_its_replacement_has_its_new_messages_stored() {
+    let mut rig = Rig::new();
+    let run = |rig: &mut Rig, request, sends: &[(u64, u64)]| {
+        rig.produce(A, request);
+        sends.iter().for_each(|&(sequence, number)| rig.tell(A, send_with(&metadata("p", sequence), number)));
+        rig.take_over(|_| true);
+    };
+    run(&mut rig, producer("p"), &[(0, 0), (1, 1)]);
+    // While the name has had one producer, a repeated number is a duplicate whatever it holds.
+    run(&mut rig, reconnected(), &[(1, 99)]);
+    run(&mut rig, producer("p"), &[(2, 20), (3, 21)]);
+    run(&mut rig, reconnected(), &[(2, 2), (3, 3), (4, 4)]);
+    assert_eq!(rig.stored(), [0, 1, 20, 21, 2, 3, 4]);
+}

@@ -1,0 +1,14 @@
+# Repair moved a seat onto the only other copy
+
+**Symptom.** A recovered entry was on none of its holders, although only one disk had gone bad. Its shard stopped.
+
+**Found by** the simulator, in 1 of 200,000 seeds, once its drains were made to run to the end.
+
+**Cause.** A recovery had put the entry on one seat and on a substitute, which the record named as an extra holder. The
+other seat's node stayed down. Then the first seat's node was drained, and the planner chose the extra holder as its target.
+The target did have everything, so the old holder was released: two copies had become one. That one disk was then emptied.
+
+**Fix.** A seat goes to an extra holder only if its own holder is lost already, or if other seats have vouched for enough
+copies. The simulator now counts the copies after every move, so it needs no bad disk to see this.
+
+**Test.** `a_seat_does_not_move_onto_the_only_other_copy` in `crates/ledger/tests/reconcile.rs`.
