@@ -1,0 +1,36 @@
+# The admin API: forward, and refuse what would not be honoured
+
+**Problem.** Tools and test suites call Pulsar's admin API, which has hundreds of endpoints. Most set things that we do not have.
+
+**Reaching a topic's owner.** Pulsar answers 307. We forward from broker to broker instead, with the node's certificate. A request
+about a partitioned topic needs many owners anyway, and a caller then needs to reach only one broker. The owner passes nothing on, so
+stale views cannot make a loop. The first version asked partitions one after another; now 16 at a time. With 1,000 partitions on two
+brokers, stats took 0.17 s and a new subscription 0.26 s, or 2.0 s when the shards had to be claimed first (one run, busy machine).
+A question waits 3 s for a frozen owner and is then asked again. A change is never sent twice: it ends in 503, "may or may not".
+
+**Settings that we lack.** Storing them and reading them back would pass many more tests, and an operator would believe in a rate
+limit that does not exist. They answer 501. Not 404, which tools report as a missing topic. The exceptions are requests that are
+already true: a persistence of no more copies than we keep, the one cluster under any name, a grant on a cluster without security.
+
+**How we checked it.**
+
+| Against | First | Now |
+|---|---|---|
+| Pulsar 4.2.4, the same 129 requests (`scripts/compare-admin`) | 84 alike | 116 alike |
+| The 86 tests of Go's `pulsaradmin` | 24 pass | 34 pass |
+| The OpenMessaging benchmark's Pulsar driver, unchanged | runs | |
+
+The benchmark ran for a minute: 10 topics of 16 partitions, two subscriptions, 10,000 messages a second, no errors and no backlog.
+
+Of the 13 answers that differ, five are the type of a subscription without consumers. The others are in `docs/admin.md`, or are
+Pulsar's quirks, such as an open ledger that always has 0 entries. Of the 52 Go tests that fail, 40 meet a 501, nearly all for offloading,
+rate limits, quotas or dynamic configuration. The other 12 want more such policies, timestamps and addresses in stats, `null` for
+an unset policy, a subscription made by peeking, or Pulsar's own wording. About 13 of those that pass need no server.
+
+**What we guessed wrong.** That the official Java client's tests were enough. They passed while "keep for an hour, size 0" deleted
+everything (`bugs/retention-of-size-zero.md`), lifting a quota by age lifted the one by size, and a new namespace ignored the backlog
+quota that it came with. A test checks what its author thought of. Pulsar's refusals showed what its users had got wrong.
+
+**A topic's own retention** is a record beside its namespace's, in what every broker watches. Keeping it in the state ledger would
+spare the watch, but a partitioned topic would then need every owner to be up, and a copy for each new partition. The price: each lane
+holds an entry for every topic that has one.
