@@ -22,6 +22,10 @@ here; each fault got a small test of our own.
 | Partition counts come in quotes | Rust |
 | No non-persistent topics, termination, peeking, holding quotas, or clients' labels in the stats | all |
 
+Java's suite needs Pulsar's own broker in its process, so we did not run it. Instead 42 scenarios of our own printed what they saw
+on Pulsar 4.2.4 and here, and we compared the two. Two differences were faults: a reader's key ranges were ignored, and so was
+Key_Shared's permission to deliver out of order. The rest are listed in the guide.
+
 ## Choices
 
 **Non-persistent topics are ordinary topics that forget.** Their subscriptions are readers that start at the end, and their

@@ -215,17 +215,17 @@ fn admit(subscription: &Subscription, request: &Subscribe, durable: bool) -> Res
         return Err(Obstacle::refused(ServerError::NotAllowed, message));
     }
     let clashes = *kind == SubType::Exclusive || *kind != request.sub_type();
-    let ranges = sticky_ranges(request).unwrap_or_default();
-    let rivals = consumers.iter().filter(|consumer| clashes || !consumer.tolerates(ranges));
+    let rivals = consumers.iter().filter(|consumer| clashes || !consumer.tolerates(request));
     let rivals: Vec<ClientId> = rivals.map(|consumer| consumer.route.client).collect();
     let (error, message) = match (rivals.is_empty(), clashes) {
         (true, _) => return Ok(()),
         (false, true) => {
             (ServerError::ConsumerBusy, format!("{name} already has a consumer of type {kind:?}"))
         }
-        (false, false) => {
-            (ServerError::ConsumerAssign, format!("another consumer of {name} has some of these keys"))
-        }
+        (false, false) => (
+            ServerError::ConsumerAssign,
+            format!("another consumer of {name} has some of these keys, or another Key_Shared policy"),
+        ),
     };
     Err(Obstacle::Rivals(rivals, error, message))
 }

@@ -35,6 +35,8 @@ pub struct Consumer {
     pub labels: Labels,
     /// The key slots that it has asked for. Empty leaves the choice to the broker.
     pub ranges: Box<[HashRange]>,
+    /// Whether it takes a key at once, while the key's former consumer still holds older messages.
+    pub allows_disorder: bool,
     seed: u64,
 }
 
@@ -61,6 +63,7 @@ impl Consumer {
             knows_the_end: false,
             labels: Labels::of(&request.properties),
             ranges: sticky_ranges(request).unwrap_or_default().into(),
+            allows_disorder: allows_disorder(request),
             seed: hash(&request.consumer_name),
         }
     }
@@ -89,10 +92,13 @@ impl Consumer {
         }
     }
 
-    /// Whether it can share a Key_Shared subscription with a consumer that asks for these ranges.
-    pub fn tolerates(&self, ranges: &[HashRange]) -> bool {
+    /// Whether it can share a Key_Shared subscription with the consumer that asks to join.
+    pub fn tolerates(&self, request: &Subscribe) -> bool {
+        let ranges = sticky_ranges(request).unwrap_or_default();
         let overlap = |a: &HashRange| ranges.iter().any(|b| a.start <= b.end && b.start <= a.end);
-        self.ranges.is_empty() == ranges.is_empty() && !self.ranges.iter().any(overlap)
+        self.allows_disorder == allows_disorder(request)
+            && self.ranges.is_empty() == ranges.is_empty()
+            && !self.ranges.iter().any(overlap)
     }
 }
 
@@ -100,10 +106,17 @@ fn hash(value: impl Hash) -> u64 {
     FxBuildHasher.hash_one(value)
 }
 
-/// The key slots that a request asks for, if it chooses its own.
+/// The key slots that a request asks for, if it chooses its own. A reader may, to see only those.
 pub fn sticky_ranges(request: &Subscribe) -> Option<&[HashRange]> {
-    let meta = request.key_shared.as_ref().filter(|_| request.sub_type() == SubType::KeyShared)?;
+    let is_reader = request.sub_type() == SubType::Exclusive && !request.durable();
+    let meta =
+        request.key_shared.as_ref().filter(|_| is_reader || request.sub_type() == SubType::KeyShared)?;
     (meta.mode() == KeySharedMode::Sticky).then_some(&meta.hash_ranges)
+}
+
+fn allows_disorder(request: &Subscribe) -> bool {
+    request.sub_type() == SubType::KeyShared
+        && request.key_shared.as_ref().is_some_and(|meta| meta.allow_out_of_order)
 }
 
 pub fn are_valid(ranges: &[HashRange]) -> bool {

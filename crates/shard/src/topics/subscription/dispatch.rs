@@ -94,7 +94,7 @@ impl Subscription {
                 return self.fetcher.request(self.id, offset..offset + self.appetite(), round);
             };
             self.next = offset + 1;
-            if self.expire(offset, &entry, round) {
+            if self.expire(offset, &entry, round) || self.is_filtered_out(&entry) {
                 continue;
             }
             let slot = self.slot_of(&entry);
@@ -130,11 +130,16 @@ impl Subscription {
             || self.sharing.delayed() >= tuning.delayed_entries_max.max(1)
     }
 
+    /// Whether this is a reader of some key slots, and the entry is in another.
+    fn is_filtered_out(&self, entry: &Stored) -> bool {
+        let is_choosy =
+            |reader: &Consumer| !reader.ranges.is_empty() && reader.claim_on(key_slot_of(entry), 1).is_none();
+        !self.durable && !self.is_shared() && self.consumers.iter().any(is_choosy)
+    }
+
     fn slot_of(&self, entry: &Stored) -> Slot {
-        // Clients that declare ranges expect messages without a key in the slot of this one.
-        const NO_KEY: &[u8] = b"NONE_KEY";
         match self.kind {
-            SubType::KeyShared => Some(key_slot(metadata_of(&entry.body).routing_key().unwrap_or(NO_KEY))),
+            SubType::KeyShared => Some(key_slot_of(entry)),
             SubType::Shared if entry.summary.is_chunk => {
                 metadata_of(&entry.body).chunk.map(|chunk| key_slot(chunk.uuid))
             }
@@ -169,7 +174,8 @@ impl Subscription {
             (.., None) => return self.next_in_turn(round),
         };
         let consumer = self.consumers.get_mut(taker)?;
-        (holder.is_none_or(|holder| holder == consumer.serial) && can_take(consumer, round)).then_some(taker)
+        let is_free = consumer.allows_disorder || holder.is_none_or(|holder| holder == consumer.serial);
+        (is_free && can_take(consumer, round)).then_some(taker)
     }
 
     /// The next in turn among the consumers of the best priority that are ready.
@@ -245,6 +251,12 @@ impl Subscription {
             round.turns.after(turn, round.cx.log, Step::Wake(round.ledger));
         }
     }
+}
+
+fn key_slot_of(entry: &Stored) -> u16 {
+    // Clients that declare ranges expect messages without a key in the slot of this one.
+    const NO_KEY: &[u8] = b"NONE_KEY";
+    key_slot(metadata_of(&entry.body).routing_key().unwrap_or(NO_KEY))
 }
 
 fn can_take(consumer: &mut Consumer, round: &mut Round<impl Log, impl Clients>) -> bool {

@@ -1,5 +1,6 @@
 use pulsar_wire::{
-    Chunk, HashRange, KeySharedMeta, KeySharedMode, Metadata, ServerError, SubType, Subscribe, key_slot,
+    Chunk, HashRange, KeySharedMeta, KeySharedMode, MessageId, Metadata, ServerError, SubType, Subscribe,
+    key_slot,
 };
 
 use super::rig::*;
@@ -84,6 +85,32 @@ fn a_slow_consumer_holds_up_other_keys_only_at_the_limit_and_keeps_its_order() {
     (0..2).for_each(|_| rig.wait(1_000));
     rig.flow(A, 100);
     assert_eq!((rig.received(A), rig.received(B)), (vec![0, 2, 4, 6, 8], vec![5, 7, 9]));
+}
+
+#[test]
+fn a_reader_may_ask_for_some_keys_only() {
+    let mut rig = Rig::new();
+    rig.fill_with(5, alternate_keys);
+    rig.consume(A, Subscribe { key_shared: sticky(KEYS[1]).key_shared, ..reader(MessageId::EARLIEST) }, 10);
+    assert_eq!(rig.received(A), [1, 3]);
+}
+
+#[test]
+fn consumers_that_allow_disorder_take_a_key_without_waiting_for_acks() {
+    let many_keys = |number: u64, metadata: &mut Metadata| {
+        metadata.partition_key = Some(&b"abcdefghijklmnop"[number as usize % 16..]);
+    };
+    let key_shared = Some(KeySharedMeta { allow_out_of_order: true, ..KeySharedMeta::default() });
+    let hasty = Subscribe { key_shared, ..subscribe(SubType::KeyShared) };
+    let mut rig = Rig::new();
+    rig.consume(A, hasty.clone(), 100);
+    rig.fill_with(16, many_keys);
+    let strict = Subscribe { consumer_id: 1, ..subscribe(SubType::KeyShared) };
+    rig.heard(A);
+    assert_eq!(error_in(&rig.ask(A, strict)), Some(ServerError::ConsumerAssign));
+    rig.consume(B, hasty, 100);
+    rig.fill_with(16, many_keys);
+    assert_ne!(rig.received(B), []);
 }
 
 #[test]
