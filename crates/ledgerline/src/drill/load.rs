@@ -1,6 +1,6 @@
 //! `ledgerline bench` in a process of its own, and the clock of its run.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -22,7 +22,10 @@ pub const MESSAGE_BYTES: u64 = 256;
 
 /// What a scene asks of the load. Its times are seconds of the run.
 pub struct Traffic {
+    /// What its topics' names begin with. The same in every run, and so are the shards and the busiest broker.
+    pub prefix: &'static str,
     pub topics: u64,
+    pub rate: u64,
     /// When the event begins.
     pub event: u64,
     /// When the run ends.
@@ -33,7 +36,14 @@ pub struct Traffic {
 impl Traffic {
     pub fn lasting(stage: &Stage<'_>, seconds_after_event: u64) -> Self {
         let event = WARMUP + stage.args.settle + QUIET;
-        Self { topics: TOPICS, event, end: event + seconds_after_event, options: String::new() }
+        Self {
+            prefix: "drill",
+            topics: TOPICS,
+            rate: stage.args.rate,
+            event,
+            end: event + seconds_after_event,
+            options: String::new(),
+        }
     }
 
     pub fn quiet(&self) -> Range<u64> {
@@ -57,17 +67,17 @@ impl Load {
     /// Returns once the run has begun.
     pub fn start(stage: &Stage<'_>, cluster: &Cluster, traffic: &Traffic) -> Result<Self> {
         let (dir, warmup) = (stage.dir.clone(), traffic.quiet().start);
+        fs::create_dir_all(&dir)?;
         let options = format!(
             "--rate {} --topics {} --message-bytes {MESSAGE_BYTES} --warmup {warmup} --duration {} {}",
-            stage.args.rate,
+            traffic.rate,
             traffic.topics,
             traffic.end - warmup,
             traffic.options
         );
         let mut bench = Command::new(std::env::current_exe()?);
         bench.arg("bench").arg("--manifest").arg(&cluster.dir).arg("--json").arg(dir.join("report.json"));
-        // The same names every time, so that every run has the same shards and the same busiest broker.
-        bench.args(["--topic-prefix", "drill", "--threads", "4"]).args(options.split_whitespace());
+        bench.args(["--topic-prefix", traffic.prefix, "--threads", "4"]).args(options.split_whitespace());
         bench.stdout(File::create(dir.join("summary.txt"))?).stderr(Stdio::piped());
         let mut load = Self { bench: bench.spawn()?, dir, event: Instant::now() };
         load.await_run()?;

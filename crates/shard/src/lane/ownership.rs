@@ -166,7 +166,9 @@ impl Lane {
         let Phase::Loading(open) = holding.phase else { unreachable!("it has just loaded") };
         let took = self.env.now.time - holding.claimed_at;
         let (epoch, generation) = (open.log.record().value.epoch, open.log.open().id);
-        tracing::info!(%shard, %epoch, %generation, reason = ?holding.reason, ?took, "serving a shard");
+        let [claimed, opened] =
+            [holding.account.claimed, holding.account.opened].map(|at| at - holding.claimed_at);
+        tracing::info!(%shard, %epoch, %generation, reason = ?holding.reason, ?claimed, ?opened, ?took, "serving a shard");
         self.counters.takeovers += 1;
         self.counters.takeover_time += took;
         self.counters.last_takeover = self.env.now.wall;

@@ -35,7 +35,9 @@ pub fn rolling_restart(stage: &Stage<'_>) -> Result<Vec<Figure>> {
 
 pub fn growth(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let (new_broker, new_storage) = ("broker-3", "storage-5");
-    let (mut cluster, traffic) = (Cluster::lay_out(stage, 4, 6)?, Traffic::lasting(stage, 60));
+    let mut cluster = Cluster::lay_out(stage, 4, 6)?;
+    // The busiest topic has a ninth of the traffic.
+    let traffic = Traffic { options: "--zipf 1.0".into(), ..Traffic::lasting(stage, 60) };
     cluster.start_all_but(&[new_broker, new_storage])?;
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(0.0);

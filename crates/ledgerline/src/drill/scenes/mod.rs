@@ -42,6 +42,8 @@ pub enum Scene {
     Growth,
     /// A subscription reads a backlog far larger than memory
     CatchUp,
+    /// A subscription reads the backlog of a few slow topics, which lies among that of busy ones
+    SlowBacklog,
     /// A storage node is lost for good, and after the repair another
     Repair,
     /// For 30 s the load is over twice what the cluster can take
@@ -64,6 +66,7 @@ impl Scene {
             Self::RollingRestart => maintenance::rolling_restart(stage),
             Self::Growth => maintenance::growth(stage),
             Self::CatchUp => storage::catch_up(stage),
+            Self::SlowBacklog => storage::slow_backlog(stage),
             Self::Repair => storage::repair(stage),
             Self::Overload => clients::overload(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),

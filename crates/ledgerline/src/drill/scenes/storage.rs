@@ -10,6 +10,7 @@ use crate::cluster::manifest::Role;
 use crate::drill::Stage;
 use crate::drill::cluster::Cluster;
 use crate::drill::load::{Load, MESSAGE_BYTES, Traffic};
+use crate::drill::metrics::{Metrics, unevenness};
 use crate::drill::score::Figure;
 
 const VICTIM: &str = "storage-1";
@@ -99,6 +100,30 @@ pub fn catch_up(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     Ok(with_basics(&mut cluster, &report, &traffic, figures))
 }
 
+/// The slow topics have a three-hundredth of the traffic, and only their subscription reads from storage.
+pub fn slow_backlog(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    let mut cluster = Cluster::up(stage)?;
+    let traffic = Traffic { event: 35, end: 38, ..Traffic::lasting(stage, 0) };
+    let options = format!("--subscription late:exclusive:start={}", traffic.event);
+    let slow = Traffic { prefix: "slow", topics: 36, rate: traffic.rate / 300, options, ..traffic };
+    let load = Load::start(stage, &cluster, &traffic)?;
+    let slow_load = Load::start(&Stage { dir: stage.dir.join("slow"), ..*stage }, &cluster, &slow)?;
+    slow_load.await_event(-0.3);
+    let before = cluster.metrics(Role::Storage);
+    let (report, slow_report) = (load.finish()?, slow_load.finish()?);
+    slow_report.verify()?;
+
+    let own = slow_report.catch_ups.get("late").context("nothing was read")?.payload_bytes as f64;
+    let read = cluster.metrics(Role::Storage).growth(&before, "ledgerline_storage_disk_read_bytes_total");
+    let figures = [
+        Figure::shown("backlog read, MB", own / 1e6),
+        // The youngest entries are still in memory.
+        Figure::at_least("bytes read from disk for each of its own", read.map(|read| read / own), 0.5),
+        Figure::at_most("the same", read.map(|read| read / own), 2.0),
+    ];
+    Ok(with_basics(&mut cluster, &report, &traffic, figures))
+}
+
 /// The run ends with a second node and every broker killed, and then reads everything back from disk.
 pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     const WATCHED_SECONDS: u64 = 110;
@@ -109,7 +134,9 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(0.0);
     cluster.kill(VICTIM)?;
-    let repair = watch_repair(&cluster, &load, WATCHED_SECONDS);
+    let before = cluster.metrics(Role::Storage);
+    let repair = watch_repair(&cluster, &before, &load, WATCHED_SECONDS);
+    let pulled = cluster.metrics(Role::Storage).growth_by_node(&before, REPAIRED_BYTES[0]);
     let whole = cluster.has_all_copies()?;
     cluster.kill("storage-2")?;
     for broker in cluster.names(Role::Broker) {
@@ -126,6 +153,7 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
         Figure::shown("repair began after, s", from as f64),
         Figure::shown("and copied, MB", bytes / 1e6),
         Figure::at_least("at MB/s for each survivor", bytes / 1e6 / (until - from) as f64 / survivors, 21.0),
+        Figure::shown("most that one copied, over the mean", unevenness(&pulled)),
         Figure::near_quiet("publish p99 meanwhile, ms", meanwhile, quiet, 1.5),
         Figure::at_least("three intact copies of all afterwards", whole.map(f64::from), 1.0),
     ];
@@ -133,12 +161,11 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
 }
 
 /// The seconds after the event in which all but the first and last hundredth was copied, and how many bytes that is.
-fn watch_repair(cluster: &Cluster, load: &Load, seconds: u64) -> Option<(u64, u64, f64)> {
-    let before = cluster.metrics(Role::Storage);
+fn watch_repair(cluster: &Cluster, before: &Metrics, load: &Load, seconds: u64) -> Option<(u64, u64, f64)> {
     let copied_by = |second| {
         load.await_event(second as f64);
         let now = cluster.metrics(Role::Storage);
-        REPAIRED_BYTES.iter().find_map(|series| now.growth(&before, series)).unwrap_or(0.0)
+        REPAIRED_BYTES.iter().find_map(|series| now.growth(before, series)).unwrap_or(0.0)
     };
     let copied: Vec<f64> = (0..=seconds).map(copied_by).collect();
     let total = copied.iter().copied().reduce(f64::max).filter(|&total| total > 0.0)?;
