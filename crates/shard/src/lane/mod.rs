@@ -28,8 +28,8 @@ use std::time::Duration;
 use ledger::log::LogEvent;
 use ledger::meta::{Change, MetaId, MetaReply};
 use ledger::owner::Env;
-use ledger::protocol::Reply;
-use ledger::{Now, ShardId, Time};
+use ledger::protocol::{ReadResult, Reply};
+use ledger::{NodeName, Now, ShardId, Time};
 use rustc_hash::FxHashMap;
 
 use self::balancer::Balancer;
@@ -54,6 +54,8 @@ const TICK: Duration = Duration::from_millis(250);
 const TICKS_PER_FLUSH: usize = 24;
 /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
 const WATCH_DELAY: Duration = Duration::from_millis(40);
+/// If a dead broker's shards all loaded at once, the lane's own would wait for tens of milliseconds.
+const LOADS_PER_FLUSH: usize = 32;
 /// How long a lookup or an attach waits for a takeover: within the clients' default operation timeout.
 const HOLD_FOR: Duration = Duration::from_secs(20);
 /// Beyond this many waiting lookups, or attaches to one shard, more are refused.
@@ -67,6 +69,8 @@ pub struct Lane {
     next_watch: Time,
     /// The shards that have yet to hear of the last tick.
     unticked: Vec<ShardId>,
+    /// What storage has answered to the shards that are loading. They bound their reads, and so this.
+    loads: VecDeque<(NodeName, ReadResult)>,
     env: Env,
     links: Links,
     directory: Directory,
@@ -106,6 +110,7 @@ impl Lane {
             next_tick: now.time + TICK,
             next_watch: Time::NEVER,
             unticked: Vec::new(),
+            loads: VecDeque::new(),
             env: Env::new(now, settings.replication, config.tuning.log, config.seed),
             links: Links::new(settings.id),
             directory: Directory::new(config.me.clone(), settings.shards),
@@ -161,6 +166,10 @@ impl Lane {
             self.next_watch = Time::NEVER;
             self.failover.update_watches(&self.directory, self.config.lane, &mut self.links, out);
         }
+        for _ in 0..LOADS_PER_FLUSH {
+            let Some((node, result)) = self.loads.pop_front() else { break };
+            self.on_read(&node, result, out);
+        }
         if self.env.nodes.take_changed() {
             self.check_room();
             self.for_each_holding(|holding, env| holding.on_health_changed(env));
@@ -189,7 +198,7 @@ impl Lane {
 
     /// When [`Lane::flush`] must next be called, even without input.
     pub fn deadline(&self) -> Time {
-        if !self.unticked.is_empty() {
+        if !self.unticked.is_empty() || !self.loads.is_empty() {
             return self.clock.to_driver(self.env.now.time);
         }
         let timer = self.timers.first().map_or(Time::NEVER, |&(due, _)| due);
@@ -243,10 +252,11 @@ impl Lane {
             }
             Reply::Read(results) => {
                 for result in results {
-                    self.with_log(result.shard, out, |log, _, events| {
-                        log.on_read(&node, result, events);
-                        Ok(())
-                    });
+                    if self.holding(result.shard).is_some_and(|holding| !holding.is_ready()) {
+                        self.loads.push_back((node.clone(), result));
+                    } else {
+                        self.on_read(&node, result, out);
+                    }
                 }
             }
             Reply::Fenced(reply) => {
@@ -262,6 +272,13 @@ impl Lane {
             Reply::Suspicions(suspicions) => self.on_suspicions(node, suspicions),
             _ => tracing::warn!(%node, "a storage node sent a reply that nothing asked for"),
         }
+    }
+
+    fn on_read(&mut self, node: &NodeName, result: ReadResult, out: &mut impl Clients) {
+        self.with_log(result.shard, out, |log, _, events| {
+            log.on_read(node, result, events);
+            Ok(())
+        });
     }
 
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, out: &mut impl Clients) {

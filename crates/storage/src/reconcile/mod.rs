@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use ledger::protocol::Read;
+use ledger::reconcile::News;
 use ledger::reconcile::Question;
 use ledger::{Incarnation, NodeName, Presence};
 use net::Clock;
@@ -22,7 +23,10 @@ use crate::hub::Hub;
 use crate::{Chores, Config, Error, Server};
 
 const REPORT_EVERY: Duration = Duration::from_millis(250);
-/// A takeover brings news of many generations, and none of it is urgent. Asked together, they share transactions.
+/// A takeover closes many generations, and none of them is urgent. Their news waits until it is over, so
+/// that reconciling takes neither etcd's time nor this node's while topics are stalled.
+const GATHER_NEWS: Duration = Duration::from_millis(400);
+/// Questions that are asked together share transactions.
 const GATHER_QUESTIONS: Duration = Duration::from_millis(50);
 /// The first census reads every shard's record, and after a power cut every node starts at once.
 const CENSUS_SPREAD_PER_SHARD: Duration = Duration::from_millis(1);
@@ -63,9 +67,9 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         report: Mutex::new(Report { progress: Progress::default(), last_chore: Instant::now() }),
     });
     let (inputs, inbox) = mpsc::unbounded_channel();
-    let watcher = inputs.clone();
+    let (watcher, news) = mpsc::unbounded_channel();
     etcd.watch_seats(seat.node.clone(), move |news| {
-        news.into_iter().for_each(|news| drop(watcher.send(Input::News(news))));
+        news.into_iter().for_each(|news| drop(watcher.send(news)))
     });
     let driver = Driver {
         reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconcile),
@@ -78,11 +82,22 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     let path = config.data_dir.clone();
     server.spawn("reconcile", move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.spawn(gather(news, driver.inputs.clone()));
         let Err(source) = runtime.block_on(driver.run(inbox));
         runtime.shutdown_background();
         Err(Error::Backwards { path, source })
     })?;
     Ok(shared)
+}
+
+async fn gather(mut news: mpsc::UnboundedReceiver<News>, inputs: mpsc::UnboundedSender<Input>) {
+    while let Some(first) = news.recv().await {
+        if matches!(first, News::Generation(..)) {
+            tokio::time::sleep(GATHER_NEWS).await;
+        }
+        let gathered = std::iter::once(first).chain(std::iter::from_fn(|| news.try_recv().ok()));
+        gathered.for_each(|news| drop(inputs.send(Input::News(news))));
+    }
 }
 
 impl Driver {
