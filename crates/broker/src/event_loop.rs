@@ -198,6 +198,7 @@ impl EventLoop {
             Ports { network, outside: &mut self.outside }.send(ClientId(id.0), &Command::Pong, None);
             self.feed(network, Input::Client(ClientId(id.0), Command::Pong.into()));
         }
+        self.lane.set_behind(network.has_unread() || self.throttle.held() > 0);
         loop {
             self.lane.flush(self.now, &mut Ports { network, outside: &mut self.outside });
             let Some(closed) = self.outside.broken_links.pop_front() else { break };

@@ -88,6 +88,8 @@ pub struct ShardLoad {
     pub shard: ShardId,
     /// Publishes and deliveries a second.
     pub rate: u32,
+    /// Its lane could not keep up, so more was asked of it than that.
+    pub is_overloaded: bool,
 }
 
 /// The balancer's wish that `to` claim a shard. The epoch makes it apply at most once.

@@ -208,6 +208,11 @@ impl<T> Network<T> {
         !(self.events.is_empty() && self.readable.is_empty() && self.dirty.is_empty())
     }
 
+    /// Whether some connection has had its read for this turn, and has more.
+    pub fn has_unread(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
     fn shorten(&self, timeout: Option<Duration>) -> Option<Duration> {
         if self.has_work() {
             return Some(Duration::ZERO);

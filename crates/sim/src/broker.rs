@@ -191,6 +191,7 @@ impl Broker {
             thread.wiring.congested.remove(&socket);
             thread.handle(env, now, Input::ClientDrained(ClientId(socket.0 as u64)));
         }
+        thread.lane.set_behind(!thread.throttled.is_empty());
         thread.lane.flush(now, &mut Port { wiring: &mut thread.wiring, env });
         env.checker.on_flushed();
         for (id, outcome) in thread.lane.admin_outcomes() {

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// A control group that limits its processes' memory, page cache included.
 pub struct MemoryLimit {
@@ -45,14 +44,4 @@ impl Drop for MemoryLimit {
             eprintln!("cannot remove {}: {error}", self.dir.display());
         }
     }
-}
-
-/// The processes that `spawn` starts get only the last `count` of this thread's cores.
-pub fn on_cores<T>(count: usize, spawn: impl FnOnce() -> Result<T>) -> Result<T> {
-    let (all, mut few) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU).rev().filter(|&core| all.is_set(core)).take(count).for_each(|core| few.set(core));
-    sched_setaffinity(None, &few)?;
-    let spawned = spawn();
-    sched_setaffinity(None, &all)?;
-    spawned
 }

@@ -4,16 +4,16 @@
 //! wishes, which their targets carry out as ordinary claims; so two balancers at once, or none, do no
 //! harm, and failover never waits for one.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move, ShardLoad};
 use ledger::owner::Env;
-use ledger::{Now, ShardId, Time};
+use ledger::{Now, Time};
 
 use super::Lane;
 use super::directory::Directory;
 use super::plan::{Burdens, plan};
+use super::rates::Rates;
 
 /// Every lane measures the same stretches of the wall clock. Otherwise a load that rises everywhere would
 /// look like an imbalance, between the lanes that have reported it and those that have not.
@@ -25,18 +25,19 @@ const PLAN_EVERY: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(12);
 /// A plan that has not been carried out in this time is replaced.
 const PLAN_LASTS: Duration = Duration::from_secs(15);
-/// How much of a shard's smoothed rate comes from its newest measurement.
-const SMOOTHING: f64 = 0.4;
+/// A lane counts as overloaded if it was behind with its input at this many of a period's twenty ticks.
+const OVERLOADED_TICKS: u32 = 3;
 
 #[derive(Debug)]
 pub struct Balancer {
+    pub is_behind: bool,
+    ticks_behind: u32,
     measured_at: Time,
     measured_period: u64,
     published_any: bool,
     read_period: Option<u64>,
-    /// Smoothed here rather than by the owner, so that a shard's history survives its move. `None` until
-    /// the first answer: a balancer that is new to its office must not go by the number of shards.
-    rates: Option<BTreeMap<ShardId, f64>>,
+    /// `None` until the first answer: a balancer that is new to its office must not go by the number of shards.
+    rates: Option<Rates>,
     next_plan: Time,
     plan_expires: Time,
     uneven_since: Option<Time>,
@@ -45,6 +46,8 @@ pub struct Balancer {
 impl Balancer {
     pub fn new(now: Now) -> Self {
         Self {
+            is_behind: false,
+            ticks_behind: 0,
             measured_at: now.time,
             measured_period: now.wall.0 / PERIOD_MILLIS,
             published_any: false,
@@ -56,12 +59,9 @@ impl Balancer {
         }
     }
 
-    pub fn on_reply(&mut self, reply: MetaReply) {
-        let MetaReply::Loads(loads) = reply else { return };
-        let rates = self.rates.get_or_insert_default();
-        for ShardLoad { shard, rate } in loads {
-            let smoothed = rates.entry(shard).or_insert(rate.into());
-            *smoothed += SMOOTHING * (f64::from(rate) - *smoothed);
+    pub fn on_reply(&mut self, reply: MetaReply, now: Time) {
+        if let MetaReply::Loads(loads) = reply {
+            self.rates.get_or_insert_default().update(loads, now);
         }
     }
 
@@ -101,14 +101,14 @@ impl Balancer {
     }
 }
 
-fn burdens(rates: &BTreeMap<ShardId, f64>, directory: &Directory) -> Burdens {
+fn burdens(rates: &Rates, directory: &Directory) -> Burdens {
     // Even an idle shard costs memory and heartbeats, and may wake up.
-    let base = (rates.values().sum::<f64>() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
+    let base = (rates.total() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
     let mut burdens: Burdens = directory.available().map(|(name, _)| (name.clone(), Vec::new())).collect();
     for (shard, known) in directory.shards() {
         let owner = &known.record.value.owner;
         if let Some(shards) = burdens.get_mut(&owner.name).filter(|_| directory.member(owner).is_some()) {
-            shards.push((shard, base + rates.get(&shard).copied().unwrap_or(0.0)));
+            shards.push((shard, base + rates.of(shard)));
         }
     }
     burdens
@@ -121,6 +121,7 @@ impl Lane {
         }
         let is_first =
             self.directory.available().next().is_some_and(|(name, _)| *name == self.config.me.name);
+        self.balancer.ticks_behind += u32::from(self.balancer.is_behind);
         let period = self.env.now.wall.0 / PERIOD_MILLIS;
         if std::mem::replace(&mut self.balancer.measured_period, period) != period {
             self.publish_loads();
@@ -136,12 +137,17 @@ impl Lane {
     fn publish_loads(&mut self) {
         let since = std::mem::replace(&mut self.balancer.measured_at, self.env.now.time);
         let seconds = (self.env.now.time - since).as_secs_f64();
+        let is_overloaded = std::mem::take(&mut self.balancer.ticks_behind) >= OVERLOADED_TICKS;
         let mut loads = Vec::new();
         for holding in self.holdings.iter_mut().flatten() {
             let count = holding.open_mut().map_or(0, |open| open.topics.take_load());
             // A shard that arrived during the interval would look lighter than it is.
             if holding.claimed_at <= since {
-                loads.push(ShardLoad { shard: holding.shard, rate: (count as f64 / seconds) as u32 });
+                loads.push(ShardLoad {
+                    shard: holding.shard,
+                    rate: (count as f64 / seconds) as u32,
+                    is_overloaded,
+                });
             }
         }
         if std::mem::replace(&mut self.balancer.published_any, !loads.is_empty()) || !loads.is_empty() {

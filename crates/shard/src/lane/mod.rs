@@ -18,6 +18,7 @@ mod lookup;
 mod marooned;
 mod ownership;
 mod plan;
+mod rates;
 mod session;
 mod stats;
 mod timeline;
@@ -210,6 +211,11 @@ impl Lane {
         self.unconfirmed_bytes < self.unconfirmed_bytes_max
     }
 
+    /// Whether the driver has had to leave input unread in this turn. The balancer wants to know.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.balancer.is_behind = is_behind;
+    }
+
     /// A reason to stop the broker.
     pub fn fatal(&self) -> Option<&Fatal> {
         self.fatal.as_ref()
@@ -285,7 +291,7 @@ impl Lane {
         match self.meta_waiters.remove(&id) {
             Some(Some(shard)) => self.on_shard_meta(shard, id, reply, out),
             Some(None) if self.catalogue.awaits(id) => self.on_catalogue(id, reply, out),
-            Some(None) => self.balancer.on_reply(reply),
+            Some(None) => self.balancer.on_reply(reply, self.env.now.time),
             None => {}
         }
     }

@@ -7,28 +7,23 @@ use super::{SHARDS_LOST, broker_memory, with_basics};
 use crate::cluster::manifest::Role;
 use crate::drill::Stage;
 use crate::drill::cluster::Cluster;
-use crate::drill::confine::on_cores;
 use crate::drill::load::{Load, Traffic};
 use crate::drill::score::Figure;
 
 /// Latency is looked at for five seconds, this long after the trouble has ended.
 const RECOVERY_SECONDS: u64 = 10;
 
-/// The brokers share one core, so that this machine's generator and disk can overwhelm them.
+/// Clients hold 500,000 messages, which is twice the Java client's 64 MiB, and drop what falls due beyond that.
 pub fn overload(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     const SECONDS: u64 = 30;
-    const RATE: u64 = 800_000;
-    let mut cluster = Cluster::lay_out(stage, 3, 5)?;
-    cluster.start_role(Role::Meta, &[])?;
-    cluster.start_role(Role::Storage, &[])?;
-    on_cores(1, || cluster.start_role(Role::Broker, &[]))?;
+    const RATE: u64 = 1_200_000;
     let options = |event| {
         let (end, usual) = (event + SECONDS, stage.args.rate);
         format!("--step {event}:{RATE} --step {end}:{usual} --max-pending 500000 --shed")
     };
-    let (mut figures, report, traffic) = endure(stage, cluster, SECONDS, options)?;
+    let (mut figures, report, traffic) = endure(stage, Cluster::up(stage)?, SECONDS, options)?;
     let taken = report.receipts_per_second(traffic.after(0..SECONDS));
-    figures.push(Figure::at_most("messages/s taken, of 800,000 offered", taken, RATE as f64 / 2.0));
+    figures.push(Figure::at_most("messages/s taken, of 1,200,000 offered", taken, RATE as f64 / 2.0));
     figures.push(Figure::shown("worst stall, s", report.worst_stall_seconds()));
     Ok(figures)
 }

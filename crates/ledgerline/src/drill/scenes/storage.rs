@@ -19,8 +19,8 @@ const TROUBLE_SECONDS: f64 = 10.0;
 const BACKLOG_MESSAGE_BYTES: u64 = 4000;
 
 const REPAIR_BACKLOG_MB: u64 = 2000;
-/// Ledgerline's counter, and BookKeeper's.
-const REPAIRED_BYTES: [&str; 2] = ["ledgerline_storage_pulled_bytes_total", "NUM_BYTES_WRITTEN_sum"];
+/// What Ledgerline's targets pull, and what BookKeeper's sources read.
+const REPAIRED_BYTES: [&str; 2] = ["ledgerline_storage_pulled_bytes_total", "bookie_READ_BYTES"];
 
 pub fn trouble(stage: &Stage<'_>, cause: fn(&mut Cluster, &Load) -> Result<()>) -> Result<Vec<Figure>> {
     let (mut cluster, traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, 20));
