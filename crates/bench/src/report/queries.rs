@@ -21,6 +21,11 @@ impl Report {
         self.latencies(seconds, |tally| &tally.undisturbed_publish).percentile_ms(99.0)
     }
 
+    /// Of the first deliveries that came in these seconds.
+    pub fn delivery_p99_ms(&self, seconds: Range<u64>) -> f64 {
+        self.latencies(seconds, |tally| &tally.delivery).percentile_ms(99.0)
+    }
+
     pub fn receipts_per_second(&self, seconds: Range<u64>) -> f64 {
         self.latencies(seconds.clone(), |tally| &tally.publish).count() as f64 / seconds.count() as f64
     }

@@ -8,13 +8,16 @@ use super::Env;
 use crate::meta::{MetaId, MetaReply, MetaRequest, Trim};
 use crate::{ClosedGeneration, Epoch, GenerationId, LedgerId, ShardId};
 
-const IN_FLIGHT_MAX: usize = 8;
+const IN_FLIGHT_MAX: usize = 32;
+/// All of a lane's shards trim at the same moments, and so share their transactions.
+const PERIOD_MICROS: u64 = 1_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Trimmer {
     /// For each chain with ledgers still to go, its first generation that stays.
     keep_from: BTreeMap<LedgerId, GenerationId>,
     in_flight: Vec<(MetaId, Trim)>,
+    period: u64,
 }
 
 impl Trimmer {
@@ -24,7 +27,11 @@ impl Trimmer {
     }
 
     pub fn tick(&mut self, shard: ShardId, epoch: Epoch, closed: &[ClosedGeneration], env: &mut Env) {
-        if self.keep_from.is_empty() || !self.in_flight.is_empty() {
+        let period = env.now.time.0 / PERIOD_MICROS;
+        if std::mem::replace(&mut self.period, period) == period
+            || self.keep_from.is_empty()
+            || !self.in_flight.is_empty()
+        {
             return;
         }
         for generation in closed {

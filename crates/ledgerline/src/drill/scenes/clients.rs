@@ -65,11 +65,12 @@ fn endure(
     let before = cluster.metrics(Role::Broker);
     let report = load.finish()?;
     let (afterwards, quiet) =
-        (report.publish_p99_ms(traffic.after(recovered)), report.publish_p99_ms(traffic.quiet()));
+        (report.publish_p99_ms(traffic.after(recovered.clone())), report.publish_p99_ms(traffic.quiet()));
     let figures = [
         broker_memory(&report),
         Figure::at_most("shards moved", cluster.metrics(Role::Broker).growth(&before, SHARDS_LOST), 0.0),
         Figure::near_quiet("publish p99 10 s afterwards, ms", afterwards, quiet, 1.2),
+        Figure::shown("delivery p99 then, ms", report.delivery_p99_ms(traffic.after(recovered))),
     ];
     Ok((with_basics(&mut cluster, &report, &traffic, figures), report, traffic))
 }
