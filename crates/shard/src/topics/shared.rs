@@ -76,7 +76,7 @@ impl Default for TopicTuning {
             unacked_entries_max: 50_000,
             parked_entries_max: 10_000,
             delayed_entries_max: 1_000_000,
-            snapshot_gap_bytes: 32 << 10,
+            snapshot_gap_bytes: 8 << 10,
             state_entry_bytes: 512 << 10,
             probe_millis: 3_000,
             producer_memory_seconds: 6 * 3600,
