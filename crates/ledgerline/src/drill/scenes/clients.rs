@@ -42,9 +42,14 @@ pub fn stuck_consumer(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     Ok(figures)
 }
 
-/// Every producer has a socket of its own, as at Harbormesh.
+/// Every producer has a socket of its own, as at Harbormesh, and the stock keep-alive. With one of a second,
+/// ten thousand pings at the same moment of every second would be all that the p99 showed.
 pub fn reconnect_storm(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    let options = |event| format!("--reconnect-at {event} --producer-sockets 10000 --consumer-sockets 600");
+    let options = |event| {
+        format!(
+            "--reconnect-at {event} --producer-sockets 10000 --consumer-sockets 600 --keep-alive-ms 30000"
+        )
+    };
     let (mut figures, report, _) = endure(stage, Cluster::up(stage)?, 0, options)?;
     figures.push(Figure::shown("worst stall, s", report.worst_stall_seconds()));
     Ok(figures)

@@ -11,7 +11,7 @@ use crate::drill::metrics::unevenness;
 use crate::drill::score::Figure;
 
 pub fn rolling_restart(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    const SECONDS: u64 = 45;
+    const SECONDS: u64 = 35;
     let (mut cluster, traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, SECONDS));
     let load = Load::start(stage, &cluster, &traffic)?;
     load.await_event(0.0);
