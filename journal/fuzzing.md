@@ -26,6 +26,9 @@ return only what was written.
 Fresh seeds ran for 30 to 50 s a target: from 53,000 runs (state-ledger) to 685,000 (storage-frames). We expected
 guidance to find more. It did not: seeds run three to five times as fast, and found all four of these; guidance, one.
 
+A later run on the finished broker found nothing new: 90 s a target from fresh seeds (91,000 runs of client-commands, 1.8 million
+of storage-frames), and 60 s of guided client-commands.
+
 **Found.**
 
 1. A forged state ledger could start a topic in a generation that was never opened: `bugs/topic-starts-in-the-future.md`.

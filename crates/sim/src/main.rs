@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use probe::Bug;
-use sim::{Run, Soak};
+use sim::{Fault, Run, Soak};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +35,15 @@ struct Args {
     /// Plant a bug, such as ack-before-fsync, to see it caught.
     #[arg(long)]
     bug: Option<Bug>,
+    /// Only these faults, such as drain-storage,kill-broker, in place of the ones that each seed would draw.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+}
+
+impl Args {
+    fn faults(&self) -> Option<&'static [Fault]> {
+        (!self.faults.is_empty()).then(|| &*self.faults.clone().leak())
+    }
 }
 
 fn main() -> ExitCode {
@@ -44,14 +53,14 @@ fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     let passed = match args.replay {
-        Some(seed) => replay(seed, args.bug, usize::MAX),
+        Some(seed) => replay(seed, &args, usize::MAX),
         None => soak(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, bug: Option<Bug>, last_lines: usize) -> bool {
-    let report = Run { bug, traced: true, ..Run::new(seed) }.execute();
+fn replay(seed: u64, args: &Args, last_lines: usize) -> bool {
+    let report = Run { bug: args.bug, faults: args.faults(), traced: true, ..Run::new(seed) }.execute();
     let lines: Vec<_> = report.trace.lines().collect();
     println!("{}", lines[lines.len().saturating_sub(last_lines)..].join("\n"));
     match &report.violation {
@@ -66,9 +75,14 @@ fn soak(args: &Args) -> bool {
     let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     println!("running {} seeds from {first} on {threads} threads", args.seeds);
     let started = Instant::now();
-    let tally =
-        Soak { seeds: first..first + args.seeds, bug: args.bug, threads, failures_max: args.failures }
-            .execute();
+    let tally = Soak {
+        seeds: first..first + args.seeds,
+        bug: args.bug,
+        faults: args.faults(),
+        threads,
+        failures_max: args.failures,
+    }
+    .execute();
     println!(
         "{tally}\n{} seeds, {} failed, in {:.1?}: {} events, {} entries, {} simulated hours",
         tally.seeds,
@@ -88,6 +102,6 @@ fn soak(args: &Args) -> bool {
         return true;
     };
     println!("\nthe end of the shortest; `make replay SEED={shortest}` prints all of it:");
-    replay(shortest, args.bug, TRACE_LINES);
+    replay(shortest, args, TRACE_LINES);
     false
 }

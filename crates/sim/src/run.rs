@@ -50,6 +50,8 @@ impl Run {
         let mut dice = Dice::new(self.seed);
         let mut scenario = Scenario::draw(&mut dice.fork());
         if let Some(faults) = self.faults {
+            // A time to live can be checked only by true clocks.
+            scenario.retention.take_if(|_| faults.contains(&Fault::JumpClock));
             scenario = Scenario { faults: faults.into(), drill: None, is_doomed: false, ..scenario };
         }
         let mut world = World::new(scenario, &mut dice, self.traced);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use probe::Bug;
 
-use crate::{Report, Run, Violation};
+use crate::{Fault, Report, Run, Violation};
 
 /// Thousands of times what a seed takes.
 const HUNG_AFTER: Duration = Duration::from_secs(120);
@@ -17,6 +17,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(120);
 pub struct Soak {
     pub seeds: Range<u64>,
     pub bug: Option<Bug>,
+    pub faults: Option<&'static [Fault]>,
     pub threads: usize,
     /// No more seeds are begun once this many have failed.
     pub failures_max: usize,
@@ -44,7 +45,10 @@ impl Soak {
                 scope.spawn(move || {
                     let seeds = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
                     for seed in seeds.take_while(|seed| self.seeds.contains(seed)) {
-                        let _ = sender.send((seed, Run { bug: self.bug, ..Run::new(seed) }.execute()));
+                        let _ = sender.send((
+                            seed,
+                            Run { bug: self.bug, faults: self.faults, ..Run::new(seed) }.execute(),
+                        ));
                     }
                 });
             }

@@ -10,7 +10,8 @@ fn threads() -> usize {
 
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
-    let tally = Soak { seeds: 0..1_000, bug: None, threads: threads(), failures_max: 1 }.execute();
+    let tally =
+        Soak { seeds: 0..1_000, bug: None, faults: None, threads: threads(), failures_max: 1 }.execute();
     if let Some((seed, (violation, _))) = tally.failures.first_key_value() {
         panic!("seed {seed} failed: {violation}\n`make replay SEED={seed}` prints its trace");
     }
@@ -44,7 +45,8 @@ fn first_wrong_answer(bug: Bug) -> Option<(u64, Violation)> {
     let mut seeds = 0..50_000;
     loop {
         let tally =
-            Soak { seeds: seeds.clone(), bug: Some(bug), threads: threads(), failures_max: 1 }.execute();
+            Soak { seeds: seeds.clone(), bug: Some(bug), faults: None, threads: threads(), failures_max: 1 }
+                .execute();
         match tally.failures.into_iter().next()? {
             (seed, (Violation { promise: Promise::Progress, .. }, _)) => seeds.start = seed + 1,
             (seed, (violation, _)) => return Some((seed, violation)),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move};
 use ledger::{GenerationId, Incarnation, ShardId, StorageState, Time};
-use strum::{EnumIter, IntoEnumIterator, IntoStaticStr};
+use strum::{EnumIter, EnumString, IntoEnumIterator, IntoStaticStr};
 
 use crate::dice::Dice;
 
@@ -23,7 +23,7 @@ use crate::network::{Cut, Packet};
 use crate::trace::note;
 use crate::world::World;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter, IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter, EnumString, IntoStaticStr)]
 #[strum(prefix = "fault: ", serialize_all = "kebab-case")]
 pub enum Fault {
     KillBroker,
