@@ -25,7 +25,7 @@ The benchmark ran for a minute: 10 topics of 16 partitions, two subscriptions, 1
 Of the 13 answers that differ, five are the type of a subscription without consumers. The others are in `docs/admin.md`, or are
 Pulsar's quirks, such as an open ledger that always has 0 entries. Of the 52 Go tests that fail, 40 meet a 501, nearly all for offloading,
 rate limits, quotas or dynamic configuration. The other 12 want more such policies, timestamps and addresses in stats, `null` for
-an unset policy, a subscription made by peeking, or Pulsar's own wording. About 13 of those that pass need no server.
+an unset policy, a subscription made by peeking, or Pulsar's own wording. By their names, about 15 of those that pass need no server.
 
 **What we guessed wrong.** That the official Java client's tests were enough. They passed while "keep for an hour, size 0" deleted
 everything (`bugs/retention-of-size-zero.md`), lifting a quota by age lifted the one by size, and a new namespace ignored the backlog

@@ -47,7 +47,7 @@ One gap remains. Every generation is "behind" for a moment when it closes, so a 
 
 ## The page
 
-Plain modules and one style sheet, about 600 lines, included in the binary. A framework would need a build step or a vendored
+Plain modules and one style sheet, 660 lines, included in the binary. A framework would need a build step or a vendored
 bundle, to save the 15 lines that patch the DOM. Clients choose topics' names, so text never becomes markup, and the content security
 policy allows only our own files. The tests drive Debian's Chromium through its DevTools pipe, which needs no driver and no crate, and
 fail on any uncaught exception.

@@ -71,6 +71,10 @@ fn it_shows_where_the_log_ended_and_which_node_a_shard_waits_for() {
     page.sees("#verdict li", &["Shard 0", "without storage-2", "Bring it back", "ledgerline storage forget"]);
     cluster.start("storage-2");
     page.sees("#verdict", SAFE);
+
+    cluster.kill("meta");
+    page.sees("#verdict", &["Not everything could be checked", "cannot reach etcd"]);
+    page.sees("#storage", &["3 of 3 running"]);
 }
 
 #[test]
