@@ -7,11 +7,9 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use ledger::catalogue::{Schema, SchemaUse, SchemaVersion};
-use metadata::catalogue::{namespaces, schemas, topics};
-use pulsar_wire::TopicName;
+use metadata::catalogue::{namespaces, schemas};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use shard::admin::TopicReport;
 
 use crate::api::{Answer, Api, Body, Routes};
 use crate::failure::Failure;
@@ -47,7 +45,7 @@ async fn by_version(api: Api, names: Names) -> Answer {
 }
 
 async fn history(api: Api, names: Names) -> Answer {
-    let all = (0..).zip(schemas::history(&api.store, &names.topic.path()).await?).map(describe);
+    let all = schemas::versions(&api.store, &names.topic.path()).await?.into_iter().map(describe);
     Ok(Json(json!({ "getSchemaResponses": all.collect::<Result<Value, _>>()? })))
 }
 
@@ -94,23 +92,15 @@ async fn check(
     Ok((StatusCode::ACCEPTED, Json(json!({ "compatibility": verdict, "schemaCompatibilityStrategy": rule }))))
 }
 
-/// Messages name their schema by version, so while there are any, or producers to make some, it takes force.
+/// Messages name their schema by version, so only with force are the numbers given out again.
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Answer {
     let path = names.topic.path();
     let (version, _) = schemas::get(&api.store, &path, None).await?;
-    let family = topics::partition_of(&path).map_or(&*path, |(parent, _)| parent);
-    let family = TopicName::from_path(family).map_err(Failure::refused)?;
-    let members = match api.members(&family).await {
-        Err(failure) if failure.status == StatusCode::NOT_FOUND => vec![family.clone()],
-        members => members?,
-    };
-    let is_in_use = |report: &TopicReport| !(report.ledgers.is_empty() && report.producers.is_empty());
-    if !force && api.inspect_all(&members, true).await?.iter().any(is_in_use) {
-        return Err(Failure::conflict(format!(
-            "{family} has messages or producers that use its schemas; force it"
-        )));
+    if force {
+        schemas::remove(&api.store, &path).await?;
+    } else {
+        schemas::retire(&api.store, &path).await?;
     }
-    schemas::remove(&api.store, &path).await?;
     Ok(Json(json!({ "version": version })))
 }
 

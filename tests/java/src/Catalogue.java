@@ -1,6 +1,7 @@
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.pulsar.client.admin.PulsarAdminException.ConflictException;
+import org.apache.pulsar.client.admin.PulsarAdminException.NotFoundException;
 import org.apache.pulsar.client.api.*;
 import org.apache.pulsar.client.api.PulsarClientException.IncompatibleSchemaException;
 import org.apache.pulsar.client.api.schema.GenericRecord;
@@ -108,7 +109,7 @@ final class Catalogue extends Administered {
         Check.refused(IncompatibleSchemaException.class, () -> client.newProducer(Schema.STRING).topic(topic).create());
     }
 
-    void aSchemaIsDeletedOnlyWhileNoMessageNamesIt() throws Exception {
+    void aDeletedSchemaMakesWayButKeepsItsVersion() throws Exception {
         String topic = freshTopic();
         admin.schemas().createSchema(topic, event(SchemaType.AVRO, ID));
         Check.equal(0L, admin.schemas().getVersionBySchema(topic, event(SchemaType.AVRO, ID)));
@@ -118,7 +119,9 @@ final class Catalogue extends Administered {
         try (var producer = client.newProducer(Schema.STRING).topic(topic).create()) {
             producer.send("berth");
         }
-        Check.refused(ConflictException.class, () -> admin.schemas().deleteSchema(topic));
+        Check.equal(1L, admin.schemas().getSchemaInfoWithVersion(topic).getVersion());
+        Check.equal(1, admin.schemas().getAllSchemas(topic).size());
+        Check.refused(NotFoundException.class, () -> admin.schemas().getSchemaInfo(topic, 0));
     }
 
     private static SchemaInfo event(SchemaType type, String fields) {

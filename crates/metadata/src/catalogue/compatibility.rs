@@ -12,6 +12,13 @@ const AVRO: i32 = 4;
 const KEY_VALUE: i32 = 15;
 const PROTOBUF_NATIVE: i32 = 20;
 
+/// No client can bring this type. It keeps the number of a deleted version from being given out again.
+pub const RETIRED: i32 = -1;
+
+pub fn is_retired(schema: &Schema) -> bool {
+    schema.kind == RETIRED
+}
+
 /// Whether two schemas differ only in name, properties or the layout of their JSON.
 pub fn is_same(a: &Schema, b: &Schema) -> bool {
     let json = |schema: &Schema| serde_json::from_slice::<Value>(&schema.definition).ok();
@@ -25,7 +32,8 @@ pub fn check(new: &Schema, history: &[Schema], rule: Compatibility) -> Result<()
     use Compatibility::*;
     can_read(new, new)?;
     let transitive = matches!(rule, BackwardTransitive | ForwardTransitive | FullTransitive);
-    for (version, old) in history.iter().enumerate().rev().take(if transitive { usize::MAX } else { 1 }) {
+    let live = history.iter().enumerate().filter(|(_, old)| !is_retired(old));
+    for (version, old) in live.rev().take(if transitive { usize::MAX } else { 1 }) {
         if rule == AlwaysIncompatible {
             return Err("its namespace allows no change of schema".into());
         }

@@ -4,6 +4,7 @@ use ledger::Revision;
 use ledger::catalogue::{Compatibility, Refusal, Schema, SchemaUse, SchemaVersion};
 
 pub use super::compatibility::halves;
+use super::compatibility::{RETIRED, is_retired};
 use super::{Failure, compatibility, topics};
 use crate::key;
 use crate::kv::{Item, Op, Store, Txn};
@@ -12,8 +13,13 @@ use crate::kv::{Item, Op, Store, Txn};
 const VERSIONS_MAX: usize = 120;
 const BYTES_MAX: usize = 256 << 10;
 
-/// Every version, in order.
-pub async fn history(store: &impl Store, topic: &str) -> Result<Vec<Schema>, Failure> {
+/// The versions that have not been retired, in order.
+pub async fn versions(store: &impl Store, topic: &str) -> Result<Vec<(SchemaVersion, Schema)>, Failure> {
+    Ok((0..).zip(history(store, topic).await?).filter(|(_, schema)| !is_retired(schema)).collect())
+}
+
+/// Every version, in order. The retired ones come first.
+async fn history(store: &impl Store, topic: &str) -> Result<Vec<Schema>, Failure> {
     let items = store.list(key::schemas_of(family(topic))).await?;
     Ok(items.iter().map(Item::decode).collect::<Result<_, _>>()?)
 }
@@ -30,6 +36,7 @@ pub async fn get(
         }
         None => (0..).zip(history(store, topic).await?).last(),
     };
+    let found = found.filter(|(_, schema)| !is_retired(schema));
     Ok(found.ok_or_else(|| Refusal::NotFound(format!("the topic {topic} has no such schema")))?)
 }
 
@@ -50,6 +57,20 @@ pub async fn is_compatible(
     let history = history(store, topic).await?;
     let is_known = history.iter().any(|known| compatibility::is_same(known, schema));
     Ok(is_known || compatibility::check(schema, &history, rule).is_ok())
+}
+
+/// Forgets what every version was, but not its number. Messages that name one can no longer be decoded by it.
+pub async fn retire(store: &impl Store, topic: &str) -> Result<(), Failure> {
+    let blank =
+        Schema { kind: RETIRED, definition: Default::default(), name: String::new(), properties: Vec::new() };
+    loop {
+        let items = store.list(key::schemas_of(family(topic))).await?;
+        let Some(last) = items.last() else { return Ok(()) };
+        let txn = Txn::of(items.iter().map(|item| Op::put(item.key.clone(), &blank)));
+        if store.transact(txn.guarded(last.key.clone(), last.revision)).await?.guards_held {
+            return Ok(());
+        }
+    }
 }
 
 /// Forgets every version. The numbers will be given out again, so no message should still name one.
@@ -79,7 +100,7 @@ pub async fn admit(
         }
         compatibility::check(schema, &history, rule).map_err(refuse)?;
         let next = history.len() as SchemaVersion;
-        if usage == SchemaUse::Read && next > 0 {
+        if usage == SchemaUse::Read && history.last().is_some_and(|last| !is_retired(last)) {
             return Ok(next - 1);
         }
         if history.len() >= VERSIONS_MAX {
