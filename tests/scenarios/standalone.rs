@@ -1,6 +1,6 @@
 //! `ledgerline standalone` keeps the promises with its one copy.
 
-use crate::harness::{Client, Cluster, Load, assert_mentions, eventually};
+use crate::harness::{Client, Cluster, Load, assert_mentions, eventually, ledgerline};
 
 #[test]
 fn it_keeps_every_message_through_a_kill_and_a_stop() {
@@ -30,4 +30,15 @@ fn it_refuses_a_directory_that_is_in_use_or_has_lost_its_metadata() {
     cluster.kill("standalone");
     std::fs::remove_file(cluster.data_dir("standalone").join("metadata")).unwrap();
     assert_mentions(&cluster.refusal_of("standalone", &[]), &["belongs to"]);
+}
+
+#[test]
+fn it_is_not_ready_on_ports_that_another_holds() {
+    let cluster = Cluster::standalone();
+    let mut second = cluster.node("standalone").command;
+    second.retain(|word| !word.starts_with("--dir"));
+    let output =
+        ledgerline().args(&second[1..]).arg("--dir").arg(cluster.dir.join("second")).output().unwrap();
+    assert_mentions(&String::from_utf8_lossy(&output.stderr), &["another --port"]);
+    assert_eq!(output.stdout, b"");
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use ledger::{ClusterId, ClusterSettings, Replication};
 use metadata::{Embedded, Location};
 use serde::de::DeserializeOwned;
@@ -19,6 +19,7 @@ use crate::settings::interpret;
 
 /// Few, because one broker owns them all, and must recover each at every start.
 const SHARDS: u32 = 8;
+const LOOPBACK: &str = "127.0.0.1";
 const JOURNAL_BYTES: u32 = 64 << 20;
 const POLL: Duration = Duration::from_millis(5);
 
@@ -27,12 +28,18 @@ pub struct Args {
     /// Where all data is kept, from one run to the next.
     #[arg(long)]
     dir: PathBuf,
-    /// Where to serve Pulsar clients, on the loopback address.
-    #[arg(long, default_value_t = 6650)]
+    /// Where to serve Pulsar clients.
+    #[arg(long, default_value_t = 6650, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
     /// Where to serve HTTP.
-    #[arg(long, value_name = "PORT", default_value_t = 8080)]
+    #[arg(long, value_name = "PORT", default_value_t = 8080, value_parser = clap::value_parser!(u16).range(1..))]
     http_port: u16,
+    /// Serve every address of this machine, as a container must, and let anyone in. By default only loopback is served.
+    #[arg(long)]
+    insecure: bool,
+    /// The host name by which clients reach this process.
+    #[arg(long, value_name = "HOST", default_value = LOOPBACK)]
+    advertise: String,
     /// Sets a key of the broker or the storage node. Repeatable.
     #[arg(long, value_name = "ROLE:KEY=VALUE")]
     set: Vec<RoleSetting>,
@@ -45,6 +52,12 @@ pub fn run(args: &Args) -> Result<()> {
     let settings = ClusterSettings { id: ClusterId(rand::random()), shards: SHARDS, replication };
     let metadata = Location::Embedded(Embedded::open(&args.dir.join("metadata"), settings)?);
     (broker.etcd, storage.etcd) = (metadata.clone(), metadata);
+    // Tried now, or whoever holds the HTTP port could be taken for us, and called ready.
+    for (flag, address) in [("--port", broker.listen), ("--http-port", broker.http)] {
+        net::bind(address).map_err(|error| {
+            anyhow!("cannot listen on {address}: {error}; free it, or choose another {flag}")
+        })?;
+    }
 
     let ready_url = format!("http://{}/ready", broker.http);
     let greeting = format!(
@@ -71,12 +84,16 @@ pub fn run(args: &Args) -> Result<()> {
 
 impl Args {
     fn broker(&self) -> Result<broker::Config> {
-        let (listen, http) = (format!("127.0.0.1:{}", self.port), format!("127.0.0.1:{}", self.http_port));
+        let (insecure, advertise) = (self.insecure, self.advertise.as_str());
+        let interface = if insecure { "0.0.0.0" } else { LOOPBACK };
+        let [listen, http] = [self.port, self.http_port].map(|port| format!("{interface}:{port}"));
         self.config(
             Role::Broker,
             toml! {
                 listen = listen
                 http = http
+                advertise = advertise
+                insecure = insecure
                 threads = 1
             },
         )
@@ -89,6 +106,7 @@ impl Args {
             toml! {
                 listen = "127.0.0.1:0"
                 http = "127.0.0.1:0"
+                advertise = LOOPBACK
                 data_dir = data_dir
                 tuning.journal_bytes = JOURNAL_BYTES
             },
@@ -98,7 +116,6 @@ impl Args {
     fn config<Config: DeserializeOwned>(&self, role: Role, mut table: Table) -> Result<Config> {
         table.extend(toml! {
             name = "standalone"
-            advertise = "127.0.0.1"
             etcd = []
         });
         self.set.iter().for_each(|set| set.apply(role, &mut table));

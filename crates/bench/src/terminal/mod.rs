@@ -12,6 +12,8 @@ use crate::clock::{Clock, MILLISECOND, Nanos, SECOND};
 use crate::manifest::Target;
 
 const TICK: Nanos = 5 * MILLISECOND;
+/// A longer wait is explained.
+const SHORT_WAIT: Nanos = 2 * SECOND;
 
 #[derive(clap::Args)]
 struct Connection {
@@ -33,6 +35,7 @@ struct Session {
     clock: Clock,
     patience: Nanos,
     last_attached: Nanos,
+    has_explained: bool,
 }
 
 impl Session {
@@ -41,7 +44,14 @@ impl Session {
         let mut client = Client::new(&connection.target.resolve()?.service_url, connection.settings, clock)?;
         let pool = client.add_pool(1);
         let handle = client.add(pool, request);
-        Ok(Self { client, handle, clock, patience: connection.patience * SECOND, last_attached: 0 })
+        Ok(Self {
+            client,
+            handle,
+            clock,
+            patience: connection.patience * SECOND,
+            last_attached: 0,
+            has_explained: false,
+        })
     }
 
     /// Sends what is queued, and waits briefly for news.
@@ -55,9 +65,12 @@ impl Session {
         if let Some(Notice::Fatal(why)) = notices.iter().find(|notice| matches!(notice, Notice::Fatal(_))) {
             bail!("{why}");
         }
-        let patient =
-            self.client.is_attached(self.handle) || self.clock.now() - self.last_attached <= self.patience;
-        ensure!(patient, "cannot attach: {}", self.client.trouble());
+        let waited =
+            if self.client.is_attached(self.handle) { 0 } else { self.clock.now() - self.last_attached };
+        ensure!(waited <= self.patience, "cannot attach: {}", self.client.trouble());
+        if waited > SHORT_WAIT && !std::mem::replace(&mut self.has_explained, true) {
+            eprintln!("waiting for a broker: {}", self.client.trouble());
+        }
         Ok(notices)
     }
 }
