@@ -178,12 +178,11 @@ impl Chain {
 
     /// The size of the entries from `offset` on, taking those of one ledger to be alike.
     pub fn bytes_from(&self, offset: Offset) -> u64 {
-        let later = self.links.iter().enumerate().filter(|(_, link)| link.end > offset);
-        let share = |(index, link): (usize, &Link)| {
-            let entries = link.end - self.first_of(index);
-            (u128::from(link.bytes) * u128::from(entries.min(link.end - offset)) / u128::from(entries)) as u64
-        };
-        later.map(share).sum()
+        let index = self.links.partition_point(|link| link.end <= offset);
+        let Some((link, later)) = self.links[index..].split_first() else { return 0 };
+        let entries = link.end - self.first_of(index);
+        let share = u128::from(link.bytes) * u128::from(entries.min(link.end - offset)) / u128::from(entries);
+        share as u64 + later.iter().map(|link| link.bytes).sum::<u64>()
     }
 
     fn index_of(&self, offset: Offset) -> usize {
