@@ -7,8 +7,8 @@ would never have come back after their ack timeout. Python and Node use the same
 topics in one map, ordered without the partition. In Pulsar no two topics share a ledger. An application that stores ids to spot
 repeats would likewise have dropped good messages.
 
-**Fix.** The ledger number is now `tag << 36 | generation`. The tag is made of the topic's shard and its ledger id there, so every
-owner computes the same one and nothing more is stored (`topics/chain.rs`). An ack with another topic's tag is refused.
+**Fix.** The ledger number is now `tag << 36 | generation`. The tag is made of the topic's shard and its ordinal there, so every
+owner computes the same one (`topics/chain.rs`). An ack with another topic's tag is refused.
 
 - *The tag in the low bits* would give smaller numbers. But Java's helper that packs an id into 64 bits keeps 36 bits of the
   ledger number, and the generation must be in those.

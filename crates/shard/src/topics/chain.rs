@@ -5,6 +5,7 @@
 //!
 //! The ledger number in a message id is the generation, under a tag that no other topic of the cluster has.
 //! Clients keep the ids of many topics in one set, and lose track of a message whose id is there already.
+//! A shard's tags rise from topic to topic, so ids rise even when a topic is deleted and made anew.
 
 use std::ops::Range;
 
@@ -46,15 +47,20 @@ pub struct Link {
 #[derive(Debug, Default)]
 pub struct Chain {
     tag: i64,
+    /// The tag of its shard's first topic.
+    first_tag: i64,
     start: Start,
     links: Vec<Link>,
 }
 
 impl Chain {
     /// Call it before any id is given out. Every owner comes to the same tag.
-    pub fn set_tag(&mut self, ledger: LedgerId, shard: ShardId, shards: u32) {
-        let number = u64::from(ledger.0 - 1) * u64::from(shards) + u64::from(shard.0);
-        self.tag = ((number % TAGS) << GENERATION_BITS).cast_signed();
+    pub fn set_tag(&mut self, ordinal: u32, shard: ShardId, shards: u32) {
+        let tag = |earlier: u32| {
+            let number = u64::from(earlier) * u64::from(shards) + u64::from(shard.0);
+            ((number % TAGS) << GENERATION_BITS).cast_signed()
+        };
+        (self.tag, self.first_tag) = (tag(ordinal.saturating_sub(1)), tag(0));
     }
 
     /// Whether a ledger number has another topic's tag.
@@ -150,8 +156,12 @@ impl Chain {
         }
     }
 
-    /// Like [`Self::find`], for a client that names a place rather than an entry.
+    /// Like [`Self::find`], for a client that names a place rather than an entry. An id that may be a deleted
+    /// namesake's comes before all of ours. Any other tag is ignored, since Java's helper drops it.
     pub fn offset_from(&self, ledger: i64, entry: i64) -> Offset {
+        if (self.first_tag..self.tag).contains(&ledger) {
+            return self.start.offset;
+        }
         self.find(ledger, entry).unwrap_or_else(|next| next)
     }
 

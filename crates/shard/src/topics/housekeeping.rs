@@ -107,19 +107,19 @@ impl Topics {
         }
     }
 
-    /// Acks the ledgers that have expired whole. Dispatch sees to single entries.
+    /// Acks the ledgers that have expired whole. Dispatch sees to single entries. Readers are spared: they may
+    /// see whatever the retention keeps, acked or not.
     fn apply_ttl(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
         let topic = &mut self.table[ledger];
-        let expiry = topic.expiry(cx.now.wall);
-        let Some(&Link { end, .. }) =
-            topic.chain.links().iter().take_while(|link| link.newest < expiry).last()
-        else {
-            return;
-        };
-        if topic.subscriptions.iter().any(|subscription| subscription.cursor.floor() < end) {
-            for subscription in &mut topic.subscriptions {
-                subscription.ack_before(end);
-            }
+        let end = topic.expired_end(cx.now.wall);
+        let mut has_expired_any = false;
+        for subscription in
+            topic.subscriptions.iter_mut().filter(|each| each.durable && each.cursor.floor() < end)
+        {
+            subscription.ack_before(end);
+            has_expired_any = true;
+        }
+        if has_expired_any {
             self.writer.touch(topic, cx.now);
             self.agenda.wake(topic);
         }
@@ -149,7 +149,7 @@ impl Topics {
         probe::reached("retention: a chain is trimmed");
         let topic = &mut self.table[ledger];
         for subscription in &mut topic.subscriptions {
-            // Only the planted bug trims what is not acked.
+            // A reader may be behind, if its entries have outlived their time to live.
             subscription.ack_before(start.offset);
             subscription.fetcher.cancel_before(start.offset, &mut self.reads, cx);
         }
@@ -172,7 +172,8 @@ fn acked(topic: &Topic) -> Offset {
 /// subscription has not even reached would stay anyway.
 fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Duration) -> u64 {
     let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
-    let is_reached = || acked(topic) > topic.chain.offset_from(open.0 as i64, 0);
+    let first = || topic.chain.offset_from(topic.chain.ledger_number(open), 0);
+    let is_reached = || acked(topic) > first();
     match topic.chain.links().last() {
         Some(link)
             if link.generation == open && retention.age_seconds.is_some_and(is_late) && is_reached() =>
@@ -185,7 +186,7 @@ fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Du
 
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
-    let acked = acked(topic);
+    let acked = acked(topic).max(topic.expired_end(now));
     let mut left = topic.chain.bytes_from(0);
     let may_go = |link: &&Link| {
         left -= link.bytes;

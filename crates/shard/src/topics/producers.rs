@@ -124,7 +124,7 @@ impl Topics {
     }
 
     fn generated_prefix(&self, ledger: LedgerId) -> String {
-        format!("{GENERATED}{}-{ledger}-", self.shard)
+        format!("{GENERATED}{}-{}-", self.shard, self.table[ledger].ordinal)
     }
 
     /// A new producer asks for a name. If that is in use already, its earlier owner may yet come back.

@@ -285,8 +285,12 @@ impl Topics {
     ) -> LedgerId {
         self.table.find(&name).unwrap_or_else(|| {
             let ledger = self.table.create(name.clone());
-            self.table[ledger].chain.set_tag(ledger, self.shard, cx.shared.shards);
+            let topic = &mut self.table[ledger];
+            topic.chain.set_tag(topic.ordinal, self.shard, cx.shared.shards);
             self.writer.record(ledger, &Record::Created(name), cx.now);
+            if let Some(record) = Record::ordinal_of(topic) {
+                self.writer.record(ledger, &record, cx.now);
+            }
             cx.shared.stats.topics += 1;
             ledger
         })

@@ -114,7 +114,8 @@ impl Topics {
         cx.shared.stats.topics += table.live();
         (self.table, self.writer, self.phase) = (table, writer, Phase::Replaying);
         for ledger in self.table.ledgers() {
-            self.table[ledger].chain.set_tag(ledger, self.shard, cx.shared.shards);
+            let topic = &mut self.table[ledger];
+            topic.chain.set_tag(topic.ordinal, self.shard, cx.shared.shards);
             self.replay_from(ledger, self.table[ledger].checkpoint, cx);
         }
     }

@@ -29,6 +29,8 @@ pub enum Life {
 #[derive(Debug)]
 pub struct Topic {
     pub ledger: LedgerId,
+    /// Counts the topics that the shard has ever had, from 1. It is the ledger id until one of those is reused.
+    pub ordinal: u32,
     pub name: TopicName,
     pub life: Life,
     pub intake: Intake,
@@ -66,6 +68,12 @@ impl Topic {
     /// What was published before this has outlived the time to live.
     pub fn expiry(&self, now: WallTime) -> WallTime {
         WallTime(self.ttl_seconds.map_or(0, |ttl| now.0.saturating_sub(ttl.saturating_mul(1000))))
+    }
+
+    /// The end of the ledgers that have outlived it whole.
+    pub fn expired_end(&self, now: WallTime) -> Offset {
+        let expired = self.chain.links().iter().take_while(|link| link.newest < self.expiry(now));
+        expired.last().map_or(0, |link| link.end)
     }
 
     /// How many entries a Shared or Key_Shared consumer may hold. Those of a non-persistent topic need not ack.
@@ -161,14 +169,13 @@ impl Table {
         (&mut subscriptions[index.expect("nothing refers to a removed subscription")], chain)
     }
 
-    /// Adds a topic, under a deleted one's ledger id if one is free. But never below a deleted namesake's:
-    /// its consumers may still be there, and would discard messages whose ids had gone down.
+    /// Adds a topic, under a deleted one's ledger id if one is free. Only a higher ordinal ever replaces
+    /// another, so the highest that was given out is always still here.
     pub fn create(&mut self, name: TopicName) -> LedgerId {
-        let is_high_enough =
-            |free: &&LedgerId| self.topics[free.0 as usize..].iter().all(|old| old.name != name);
-        let Some(&ledger) = self.free.last().filter(is_high_enough) else { return self.add(name) };
-        self.free.remove(&ledger);
+        let highest = self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0);
+        let ledger = self.free.pop_last().unwrap_or_else(|| self.add_vacant());
         self.reuse(ledger, name);
+        self[ledger].ordinal = highest.saturating_add(1);
         ledger
     }
 
@@ -184,7 +191,7 @@ impl Table {
         self.by_name.remove(&name);
         let topic = &mut self[ledger];
         (topic.life, topic.names, topic.exclusive_epoch) = (Life::Dying, Names::default(), None);
-        (topic.intake, topic.own_unacked_max) = (Intake::Open, None);
+        (topic.intake, topic.own_unacked_max, topic.ttl_seconds) = (Intake::Open, None, None);
     }
 
     pub fn free(&mut self, ledger: LedgerId) {
@@ -204,6 +211,7 @@ impl Table {
         let name = TopicName::parse("deleted").expect("the name is well formed");
         self.topics.push(Topic {
             ledger,
+            ordinal: ledger.0,
             name,
             life: Life::Deleted,
             intake: Intake::Open,

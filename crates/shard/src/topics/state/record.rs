@@ -40,11 +40,17 @@ pub enum Record {
     Terminated,
     UnackedMax(Option<u32>),
     Namesakes(NameId),
+    /// Follows `Created` or `Vacant`, unless the ordinal is the ledger id.
+    Ordinal(u32),
 }
 
 impl Record {
     pub fn write(&self, ledger: LedgerId, out: &mut Vec<u8>) {
         postcard::to_io(&(ledger, self), out).expect("writing to memory cannot fail");
+    }
+
+    pub fn ordinal_of(topic: &Topic) -> Option<Self> {
+        (topic.ordinal != topic.ledger.0).then_some(Self::Ordinal(topic.ordinal))
     }
 
     /// Writes what has changed in a topic's marks and cursors since the last call.
@@ -65,6 +71,7 @@ impl Record {
     pub fn write_all(topic: &Topic, out: &mut Vec<u8>) {
         let mut write = |record: Self| record.write(topic.ledger, out);
         write(if topic.life == Life::Live { Self::Created(topic.name.clone()) } else { Self::Vacant });
+        Self::ordinal_of(topic).into_iter().for_each(&mut write);
         write(Self::Trimmed(topic.chain.start()));
         if let Some(epoch) = topic.exclusive_epoch {
             write(Self::ExclusiveEpoch(epoch));
@@ -110,6 +117,7 @@ impl Record {
             return (added == ledger).then_some(());
         };
         match self {
+            Self::Ordinal(ordinal) => topic.ordinal = ordinal,
             Self::Trimmed(start) => topic.chain.trim(start),
             Self::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
             Self::Terminated => topic.intake = Intake::Closed,

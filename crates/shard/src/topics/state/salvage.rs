@@ -18,6 +18,7 @@ use crate::topics::topic::{Table, Topic};
 #[derive(Default)]
 struct Remains {
     name: Option<TopicName>,
+    ordinal: Option<u32>,
     exclusive_epoch: Option<u64>,
     producers: BTreeSet<SmolStr>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
@@ -56,6 +57,7 @@ pub fn gather<'a>(entries: impl Iterator<Item = &'a Payload>, foundlings: Foundl
                 Record::Created(name) => *topic = Remains { name: Some(name), ..Remains::default() },
                 // A later use of the ledger may be among what is lost, so its entries are kept.
                 Record::Deleted | Record::Vacant => *topic = Remains::default(),
+                Record::Ordinal(ordinal) => topic.ordinal = Some(ordinal),
                 Record::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
                 Record::Named(_, name) => drop(topic.producers.insert(name)),
                 Record::Subscribed(id, name) => drop(topic.subscriptions.insert(id, name)),
@@ -93,6 +95,7 @@ fn beginnings_of_commits<'a>(entries: impl Iterator<Item = &'a Payload>) -> Vec<
 
 impl Remains {
     fn restore(&self, topic: &mut Topic, now: Time) {
+        topic.ordinal = self.ordinal.unwrap_or(topic.ordinal);
         topic.exclusive_epoch = self.exclusive_epoch;
         for name in &self.producers {
             topic.names.add(topic.names.next_id(), name.clone(), now);

@@ -116,7 +116,7 @@ impl Subscription {
 
     /// Acks an entry instead of sending it, if it is too old or is lost.
     fn expire(&mut self, offset: Offset, entry: &Stored, round: &mut Round<impl Log, impl Clients>) -> bool {
-        let expired = entry.summary.published < round.expiry || entry.is_lost();
+        let expired = (self.durable && entry.summary.published < round.expiry) || entry.is_lost();
         if expired {
             self.ack(offset, &[]);
             round.has_expired_any = true;

@@ -145,6 +145,9 @@ impl Subscription {
     }
 
     pub fn ack_before(&mut self, end: Offset) {
+        if end > self.cursor.floor() {
+            self.sharing.forget_delays_before(end);
+        }
         self.cursor.ack_before(end);
         while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
             self.settle(offset);

@@ -99,6 +99,10 @@ impl Sharing {
         self.delayed.insert((until, offset, slot));
     }
 
+    pub fn forget_delays_before(&mut self, end: Offset) {
+        self.delayed.retain(|&(_, offset, _)| offset >= end);
+    }
+
     pub fn next_due(&self) -> Option<WallTime> {
         self.delayed.first().map(|&(due, ..)| due)
     }

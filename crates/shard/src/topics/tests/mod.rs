@@ -2,6 +2,7 @@
 
 mod attaching;
 mod consuming;
+mod deletion;
 mod failures;
 mod forged;
 mod log;

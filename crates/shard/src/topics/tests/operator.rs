@@ -1,5 +1,5 @@
-use ledger::{LedgerId, WallTime};
-use pulsar_wire::{Command, Producer, ServerError, SubType, TopicName};
+use ledger::WallTime;
+use pulsar_wire::{Command, ServerError, SubType, TopicName};
 
 use super::rig::*;
 use crate::admin::{Id, Outcome, Request, RequestId, TopicReport, Verb};
@@ -9,14 +9,14 @@ fn begin(rig: &mut Rig, verb: Verb) {
     rig.with(|topics, cx| topics.administer(RequestId(0), request, cx));
 }
 
-fn run(rig: &mut Rig, verb: Verb) -> Outcome {
+pub fn run(rig: &mut Rig, verb: Verb) -> Outcome {
     begin(rig, verb);
     assert_eq!(rig.shared.outcomes, [], "it waits for the log");
     rig.settle();
     rig.shared.outcomes.pop().unwrap().1
 }
 
-fn report(rig: &mut Rig) -> Option<TopicReport> {
+pub fn report(rig: &mut Rig) -> Option<TopicReport> {
     if let Outcome::Report(report) = run(rig, Verb::Inspect { barrier: true }) { Some(*report) } else { None }
 }
 
@@ -45,61 +45,6 @@ fn an_operator_moves_cursors_durably() {
         assert_eq!(run(&mut rig, verb), Outcome::Done);
         rig.crash();
         assert_eq!(rig.unacked(), unacked);
-    }
-}
-
-#[test]
-fn a_deleted_topic_starts_afresh_and_its_ledger_is_reused_once_it_is_empty() {
-    for takeover in [false, true] {
-        let mut rig = Rig::new();
-        rig.produce(A, producer("p"));
-        rig.consume(B, subscribe(SubType::Shared), 0);
-        rig.tell(A, send("p", 0));
-        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
-        assert!(matches!(rig.heard(B)[..], [Command::CloseConsumer(_)]));
-        rig.heard(A);
-        if takeover {
-            rig.crash();
-        }
-        assert_eq!(report(&mut rig), None);
-        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, -1);
-        assert_eq!(rig.unacked(), []);
-
-        rig.wait(5_000);
-        if rig.log.wants_roll {
-            rig.roll();
-        }
-        (0..2).for_each(|_| rig.wait(5_000));
-        assert_eq!(rig.stored(), []);
-        rig.produce(B, Producer { topic: "another".into(), ..producer("p") });
-        rig.ask(B, send("p", 7));
-        rig.crash();
-        assert_eq!((rig.stored(), rig.log.entries(LedgerId(3)).count()), (vec![7], 0));
-        assert_eq!((rig.unacked(), rig.shared.stats().topics), (vec![], 2));
-    }
-}
-
-#[test]
-fn a_topic_that_is_made_anew_has_higher_ids_and_takes_no_old_acks() {
-    for has_lower_ledger_free in [false, true] {
-        let mut rig = Rig::new();
-        let other = TopicName::parse("other").unwrap();
-        if has_lower_ledger_free {
-            rig.produce(B, Producer { topic: other.to_string(), ..producer("p") });
-        }
-        let old = rig.fill(2);
-        let request = Request { topic: other, verb: Verb::Delete };
-        rig.with(|topics, cx| topics.administer(RequestId(1), request, cx));
-        (0..3).for_each(|_| rig.wait(5_000));
-        rig.shared.outcomes.clear();
-        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
-        rig.heard(FILLER);
-
-        let new = rig.fill(2);
-        assert!(new[0].ledger > old[1].ledger, "{old:?}, and then {new:?}");
-        rig.consume(A, subscribe(SubType::Shared), 0);
-        rig.ask(A, ack(&old));
-        assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 2);
     }
 }
 
@@ -166,4 +111,14 @@ fn a_topics_own_limit_on_unacked_entries_outlives_its_owner() {
     assert_eq!(rig.received(A), [0]);
     run(&mut rig, Verb::LimitUnacked(None));
     assert_eq!(rig.received(A), [1, 2]);
+}
+
+#[test]
+fn clearing_a_backlog_makes_room_that_its_delayed_messages_took() {
+    let mut rig = Rig::tuned(|tuning| tuning.delayed_entries_max = 2);
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    rig.fill_with(2, |_, metadata| metadata.deliver_at = Some(i64::MAX));
+    run(&mut rig, Verb::Skip { name: "billing".into(), entries: u64::MAX });
+    rig.fill(1);
+    assert_eq!(rig.received(A), [2]);
 }

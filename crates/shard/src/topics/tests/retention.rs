@@ -158,3 +158,21 @@ fn a_holding_backlog_limit_keeps_producers_out_until_the_subscription_catches_up
     rig.ask(A, ack(&ids));
     rig.produce(B, producer("p"));
 }
+
+#[test]
+fn a_time_to_live_hides_nothing_from_a_reader_that_the_retention_keeps() {
+    let mut rig =
+        retaining(Retention { age_seconds: Some(60), ttl_seconds: Some(1), ..Retention::default() });
+    fill_three_generations(&mut rig);
+    rig.wait(5_000);
+    rig.consume(B, reader(MessageId::EARLIEST), 2);
+    rig.wait(5_000);
+    rig.flow(B, 2);
+    assert_eq!((rig.received(B), rig.stored().len()), (vec![0, 1, 2, 3], 6));
+
+    // Nor does a reader that has stopped keep them any longer.
+    rig.wait(60_000);
+    rig.fill(1);
+    rig.flow(B, 10);
+    assert_eq!((rig.received(B), rig.stored()), (vec![6], vec![6]));
+}
