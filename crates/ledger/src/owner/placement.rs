@@ -112,7 +112,8 @@ impl Env {
         (crowding(&emptiest) < seats / width / 2.0).then(|| name.clone())
     }
 
-    /// Every node that can take entries: the copyset and then the others, each the least crowded first.
+    /// Every node that can take entries: the copyset, least crowded first; then the substitutes that the
+    /// lane already uses; then the rest.
     fn candidates(&mut self) -> Vec<Candidate> {
         let (shares, roomiest) = (self.shares(), self.roomiest());
         let mut candidates = Vec::new();
@@ -122,12 +123,19 @@ impl Env {
                 let share = shares.get(name).copied();
                 // The random part breaks ties, which would otherwise send every broker to the same substitute.
                 let seats = f64::from(node.seats) + self.rng.random::<f64>();
+                let crowding = match share {
+                    Some(share) => seats / share,
+                    // Each further node costs the lane a frame in every turn. If the nodes only seem slow
+                    // because the lane's own link is full, more frames would keep it so.
+                    None if node.seats > 0 => -seats,
+                    None => seats / room(node, roomiest),
+                };
                 candidates.push(Candidate {
                     seat: seat.clone(),
                     rack: node.record.rack.clone(),
                     health,
                     is_substitute: share.is_none(),
-                    crowding: seats / share.unwrap_or(room(node, roomiest)),
+                    crowding,
                 });
             }
         }
@@ -136,7 +144,7 @@ impl Env {
         candidates
     }
 
-    /// A dead node keeps its place on the ring. Its load then spreads over many substitutes, where closing
+    /// A dead node keeps its place on the ring. Its load then spreads over a substitute for each lane, where closing
     /// the ring would put it all on its neighbours.
     fn shares(&self) -> BTreeMap<NodeName, f64> {
         let roomiest = self.roomiest();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledger::StorageState;
+use ledger::owner::Rank;
 use ledger::protocol::{Room, Status};
 
 use crate::cluster::{Cluster, Name};
@@ -59,6 +60,19 @@ fn a_node_that_is_short_of_room_gets_fewer_seats_and_a_full_one_none() {
     let seatings = seatings(&mut cluster);
     assert_eq!(share(&seatings, "full"), 0);
     assert!((1..share(&seatings, "a") / 2).contains(&share(&seatings, "short")), "{seatings:?}");
+}
+
+#[test]
+fn a_lane_takes_one_substitute_for_a_failed_node_and_not_one_for_each_generation() {
+    let nodes = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+    let mut cluster = claimed(3, &nodes);
+    let env = &mut cluster.broker("old").env;
+    env.rank = Rank { index: 0, lanes: nodes.len() };
+    env.nodes.iter_mut().for_each(|(_, node)| node.seats = 0);
+    let used = |cluster: &mut Cluster| seatings(cluster).into_iter().flatten().collect::<BTreeSet<_>>();
+    let copyset = used(&mut cluster);
+    cluster.kill(nodes.iter().find(|&&node| copyset.contains(node)).unwrap());
+    assert_eq!(used(&mut cluster).difference(&copyset).count(), 1);
 }
 
 #[test]
