@@ -147,6 +147,9 @@ pub struct Workload {
     /// Run only the INDEX-th of COUNT equal parts of the workload, from 0
     #[arg(long, default_value = "0/1", value_name = "INDEX/COUNT", value_parser = slice, help_heading = "Processes")]
     pub slice: (usize, usize),
+    /// Choose topic names that, at the start, only this many of the service URL's machines serve for each slice
+    #[arg(long, value_name = "MACHINES", help_heading = "Processes")]
+    pub neighbours: Option<NonZeroUsize>,
     /// Start the run at this time, so that several processes run in step
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = "Processes")]
     pub start_at: Option<u64>,

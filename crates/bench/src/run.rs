@@ -6,6 +6,7 @@ use std::thread::{self, ScopedJoinHandle};
 use anyhow::{Result, ensure};
 
 use crate::args::{Args, Merge};
+use crate::client::neighbours;
 use crate::clock::{Clock, MILLISECOND, Nanos, SECOND};
 use crate::measure::{Second, Servers};
 use crate::plan::Plan;
@@ -31,7 +32,12 @@ fn merge(reports: impl Iterator<Item = Result<Report>>) -> Result<Report> {
 }
 
 fn measure(args: &Args) -> Result<Report> {
-    let (manifest, plan) = (args.target.resolve()?, Plan::new(&args.workload)?);
+    let (manifest, mut plan) = (args.target.resolve()?, Plan::new(&args.workload)?);
+    if let Some(count) = args.workload.neighbours {
+        let topics = plan.parts.iter_mut().flat_map(|part| &mut part.topics);
+        let mut names: Vec<_> = topics.map(|topic| &mut topic.name).collect();
+        neighbours::move_near(&mut names, &manifest.service_url, args.workload.slice, count.get())?;
+    }
     let shared = Shared::new(&manifest.service_url, args, &plan);
     let mut servers = Servers::new(&manifest, &args.workload.server_pids);
     let mut report = thread::scope(|scope| {

@@ -40,6 +40,10 @@ impl Hosts {
         &self.hosts[self.turn].0
     }
 
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.hosts.iter().map(|(address, _)| address.as_str())
+    }
+
     pub fn avoid(&mut self, address: &str, now: Nanos) {
         for (_, until) in self.hosts.iter_mut().filter(|(host, _)| host == address) {
             *until = now + QUARANTINE;

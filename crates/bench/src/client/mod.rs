@@ -8,6 +8,7 @@
 mod attach;
 mod hosts;
 mod links;
+pub mod neighbours;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
