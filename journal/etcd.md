@@ -42,14 +42,16 @@ holds data was opened.
 
 ## Failover
 
-One member is used at a time, with `require-leader` and a 750 ms timeout that doubles while nobody answers. A write is never sent twice
+One member is used at a time, with `require-leader` and a 750 ms timeout that doubles while nobody answers, or while the
+member answers slowly. A write is never sent twice
 by the client: a swap that applied and was then overtaken would come back as "lost". Measured from the fault to a write that is seen on
 the watch: **0.77 to 0.80 s**, for a killed and for a frozen member, in six runs. A broker that only watches probes its member every second.
 
 ## Watches
 
-A broken watch starts from a fresh snapshot, always. Resuming from a revision (not built) saves little, since brokers watch about 1,200
-small records, and needs this same path anyway for a compacted history. etcd compacts every minute.
+At first a broken watch always started from a fresh snapshot. Resuming seemed to save little, since brokers watch about 1,200 small
+records, and the snapshot is needed anyway for a compacted history. That was wrong at 1,000 nodes ([growth.md](growth.md)). A watch now
+resumes from its last revision, after a read has shown that the store has not gone backwards. etcd compacts every minute.
 
 ## The client crate
 

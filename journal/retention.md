@@ -1,0 +1,43 @@
+# Giving space back
+
+## The problem
+
+Space and etcd records must come back within a minute, and one stuck subscription must not pin the other topics of its shard. But
+fifty topics share each generation's file, and only closed ledgers can go. We wrote a test on real processes for each sentence of
+that, and two of them showed what the design had missed.
+
+## A busy topic never expired
+
+A ledger goes when its *newest* message has expired. Housekeeping asked for a roll when that was true of an open ledger, which never
+happens while messages keep coming. So with a limit of one minute, a busy shard kept an hour or 1 GiB, and a cluster up to a terabyte.
+
+| Option | Verdict |
+|---|---|
+| Tell operators to lower `roll_age_seconds` | One setting for all namespaces, and nobody would know to. |
+| Trim inside a ledger | Not built. Files are freed whole, so it would hide the messages and free nothing. |
+| Roll when the oldest message expires | Not built. Space would come back one whole age limit late. |
+| **Roll after a quarter of the age limit, but no sooner than 30 s** | Chosen. Data overstays by a quarter at most, and a shard has about five records. |
+
+A roll is a write that every broker hears of. So it is asked for only when it would let go of 1 MiB that subscriptions have begun to
+ack, and each shard counts its time a little differently, so that they do not roll in step. The floor of 30 s is 34 rolls a second with
+1,024 busy shards. With 8,192 shards and 330 brokers it would be 90,000 watch events a second; such a cluster should keep ten minutes or more.
+
+## When to rewrite a file
+
+| Rewrite when this much is dead | Neighbours' bytes that a stuck topic can pin | Most that is ever rewritten |
+|---|---|---|
+| A half, as first built | As many as its own | Once the file's size |
+| **A third** | Half as many | Twice |
+| An eighth | A seventh | Seven times |
+
+These figures are arithmetic. With a half, two equal topics in a shard and one of them stuck gave nothing back, which is the plainest
+case there is. Under an age limit alone a generation's ledgers expire together and nothing is rewritten; the cost falls on size limits.
+
+Punching holes where dead runs lie (not built) would pin nothing and rewrite nothing. But a hole reads as zeros, and zeros are damage
+to the scrub, to the survey and to the rebuilding of an index. We did not want a second kind of absence in the code that tells damage
+from absence.
+
+## Open generations were not verified
+
+`cluster verify` counted only closed generations, so it said nothing of the last hour. It now takes the furthest entry that any seat has as
+the open generation's end, and looks again after a second if a copy is short, since that entry may still be on its way.
