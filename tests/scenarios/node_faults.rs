@@ -1,6 +1,6 @@
 //! Nodes are killed and paused in mid-write. No fault may lose, repeat or reorder a message.
 
-use crate::harness::{Cluster, Load, eventually};
+use crate::harness::{Cluster, Load, assert_mentions, eventually};
 
 fn await_share(cluster: &Cluster, load: &mut Load, broker: &str) {
     eventually(&format!("{broker} serves a topic"), || load.topics_on(cluster, broker) > 0);
@@ -56,6 +56,16 @@ fn storage_nodes_are_killed_and_paused_in_turn() {
     load.advance();
     cluster.resume("storage-2");
     load.finish(&mut cluster);
+}
+
+#[test]
+fn a_storage_node_whose_name_is_taken_stops_and_says_so() {
+    let mut cluster = Cluster::up("--meta 1 --storage 4 --brokers 1");
+    cluster.kill("storage-3");
+    cluster.wipe("storage-3");
+    cluster.configure("storage-3", "name=storage-0");
+    cluster.start("storage-3");
+    assert_mentions(&cluster.await_refusal("storage-0")[0], &["another process has registered as storage-0"]);
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use ledger::NodeName;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("the data directory {} is in use; stop the node that has it, or choose another `data_dir`", path.display())]
@@ -16,6 +18,8 @@ pub enum Error {
     Metadata { path: PathBuf, source: metadata::Fatal },
     #[error("the node with the data directory {} cannot go on", path.display())]
     Backwards { path: PathBuf, source: store::reconciler::Backwards },
+    #[error("another process has registered as {name}, at {address}; give each storage node its own `name`")]
+    Displaced { name: NodeName, address: String },
     #[error("cannot listen on {address}; free that port, or choose another")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

@@ -195,25 +195,26 @@ impl Directory {
 
     /// Every broker can work out a shard's order of succession by itself: it is by a hash of the shard
     /// and the broker's name, so that a dead broker's shards spread over all the others.
-    fn successors(&self, shard: ShardId) -> impl Iterator<Item = (u64, &Member)> {
+    fn successors(&self, shard: ShardId, above: u64) -> impl Iterator<Item = (u64, &Member)> {
         let owner = self.shard(shard).map(|known| &known.record.value.owner);
         self.available()
+            .filter(move |(_, member)| member.precedence(shard) > above)
             .filter(move |(name, member)| {
                 owner.is_none_or(|owner| {
-                    owner.name != **name || owner.incarnation != member.record.incarnation
+                    owner.incarnation != member.record.incarnation || owner.name != **name
                 })
             })
             .map(move |(_, member)| (member.precedence(shard), member))
     }
 
     pub fn first_successor(&self, shard: ShardId) -> Option<&Member> {
-        self.successors(shard).max_by_key(|&(precedence, _)| precedence).map(|(_, member)| member)
+        self.successors(shard, 0).max_by_key(|&(precedence, _)| precedence).map(|(_, member)| member)
     }
 
     /// How many successors come before this broker, counting no further than `limit`.
     pub fn rank(&self, shard: ShardId, limit: usize) -> usize {
         let mine = self.member(&self.me).map_or(0, |me| me.precedence(shard));
-        self.successors(shard).filter(|&(precedence, _)| precedence > mine).take(limit).count()
+        self.successors(shard, mine).take(limit).count()
     }
 }
 

@@ -14,12 +14,15 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::directory::{Directory, Known};
 use super::links::Links;
+use super::slowness::Slowness;
 use crate::port::Peers;
 
 /// Each successor waits this much longer than the one before it.
 const TURN: Duration = Duration::from_secs(1);
 /// Silence proves less than a closed connection, so it must last eight heartbeats.
 const SILENCE: Duration = Duration::from_secs(2);
+/// Without seats there are no witnesses, but a first generation takes only a moment to open.
+const FIRST_OPENING: Duration = Duration::from_secs(4);
 /// Witnesses repeat themselves, so an older report has been withdrawn or cut off.
 const REPORT_LASTS: Duration = Duration::from_millis(500);
 /// A broker whose lease has run out may only have lost the metadata store for a moment.
@@ -33,6 +36,7 @@ const PLANNED_TURN: Duration = Duration::from_secs(5);
 pub struct Failover {
     /// What each node last said, sorted by shard, and when.
     reports: BTreeMap<NodeName, (Time, Vec<Suspicion>)>,
+    pub slowness: Slowness,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,13 +72,15 @@ impl Failover {
         replication: Replication,
         now: Time,
     ) -> bool {
+        let allowance = self.slowness.allowance(now);
         let Some(open) = &known.record.value.open else {
-            // Without seats there are no witnesses, but a first generation takes only a moment to open.
-            return now - known.since >= 2 * SILENCE + wait;
+            return now - known.since >= FIRST_OPENING + allowance + wait;
         };
         let accuses = |seat: &usize| {
             let report = open.seats[*seat].as_ref().and_then(|seat| self.report(&seat.node, shard, now));
-            report.and_then(|report| failed_for(report, known, now)).is_some_and(|failed| failed >= wait)
+            report
+                .and_then(|report| failed_for(report, known, allowance, now))
+                .is_some_and(|failed| failed >= wait)
         };
         let replication = replication.for_seats(open.seats.len());
         replication.write_sets().any(|set| set.iter().filter(accuses).count() >= replication.veto_quorum())
@@ -89,13 +95,14 @@ impl Failover {
 /// For how long one witness has considered the present owner failed.
 ///
 /// A node may be speaking of an earlier owner, or of a time before it got its seat. So only what has
-/// happened since the record was written counts against the owner.
-fn failed_for(report: Suspicion, known: &Known, now: Time) -> Option<Duration> {
+/// happened since the record was written counts against the owner; and no silence before the owner can
+/// have learnt that it was written, for which it has an `allowance`.
+fn failed_for(report: Suspicion, known: &Known, allowance: Duration, now: Time) -> Option<Duration> {
     let (reported, record_age) = (Duration::from_millis(report.millis.into()), now - known.since);
     if report.closed && report.epoch == known.record.value.epoch && reported <= record_age + REPORT_LASTS {
         Some(reported)
     } else {
-        reported.min(record_age).checked_sub(SILENCE)
+        reported.min(record_age.saturating_sub(allowance)).checked_sub(SILENCE)
     }
 }
 
@@ -150,20 +157,25 @@ impl Lane {
         if record.owner == *directory.me() {
             return Some(Reason::Unfinished);
         }
-        let my_turn = |turn: Duration| turn * directory.rank(shard, usize::MAX) as u32;
+        let allowance = self.failover.slowness.allowance(now);
+        // Every broker asks this of every shard after a power cut, so the count of those ahead stops early.
+        let is_my_turn = |waited: Duration, grace: Duration, turn: Duration| {
+            waited.checked_sub(grace).is_some_and(|waited| {
+                let turns = waited.div_duration_f64(turn + allowance) as usize;
+                directory.rank(shard, turns + 1) <= turns
+            })
+        };
         let Some(namesake) = directory.named(&record.owner.name) else {
             let absent_for = directory.absent_for(&record.owner.name, now).min(now - known.since);
-            return (absent_for >= REJOIN_GRACE + my_turn(TURN)).then_some(Reason::OwnerGone);
+            return is_my_turn(absent_for, REJOIN_GRACE + allowance, TURN).then_some(Reason::OwnerGone);
         };
         let unchanged_for = now - namesake.since.max(known.since);
         if namesake.record.incarnation != record.owner.incarnation {
-            (unchanged_for >= my_turn(TURN)).then_some(Reason::OwnerGone)
+            is_my_turn(unchanged_for, Duration::ZERO, TURN).then_some(Reason::OwnerGone)
         } else if namesake.record.leaving {
-            (unchanged_for >= my_turn(PLANNED_TURN)).then_some(Reason::OwnerLeaving)
+            is_my_turn(unchanged_for, Duration::ZERO, PLANNED_TURN).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() {
-            self.failover
-                .has_failed(shard, known, my_turn(TURN), self.env.replication, now)
-                .then_some(Reason::OwnerFailed)
+            is_my_turn(now - known.since, FIRST_OPENING + allowance, TURN).then_some(Reason::OwnerFailed)
         } else {
             let is_mine = |to: &NodeName| *to == directory.me().name;
             let planned = directory

@@ -20,6 +20,7 @@ mod ownership;
 mod plan;
 mod rates;
 mod session;
+mod slowness;
 mod stats;
 mod timeline;
 
@@ -90,8 +91,8 @@ pub struct Lane {
     shared: Shared,
     /// Scratch space, empty between calls.
     events: Vec<LogEvent>,
-    /// Who waits for each metadata reply: a shard, or else the catalogue or the balancer.
-    meta_waiters: FxHashMap<MetaId, Option<ShardId>>,
+    /// Who waits for each metadata reply, and since when: a shard, or else the catalogue or the balancer.
+    meta_waiters: FxHashMap<MetaId, (Option<ShardId>, Time)>,
     unconfirmed_bytes: usize,
     /// The configured bound, or less when the disks are nearly full.
     unconfirmed_bytes_max: usize,
@@ -192,7 +193,7 @@ impl Lane {
         }
         self.links.flush(&mut self.env, out);
         for (id, waiter, request) in self.env.meta_requests.drain(..) {
-            self.meta_waiters.insert(id, waiter);
+            self.meta_waiters.insert(id, (waiter, now));
             out.meta(id, request);
         }
     }
@@ -288,11 +289,12 @@ impl Lane {
     }
 
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, out: &mut impl Clients) {
-        match self.meta_waiters.remove(&id) {
-            Some(Some(shard)) => self.on_shard_meta(shard, id, reply, out),
-            Some(None) if self.catalogue.awaits(id) => self.on_catalogue(id, reply, out),
-            Some(None) => self.balancer.on_reply(reply, self.env.now.time),
-            None => {}
+        let Some((waiter, asked)) = self.meta_waiters.remove(&id) else { return };
+        self.failover.slowness.answered(asked, self.env.now.time);
+        match waiter {
+            Some(shard) => self.on_shard_meta(shard, id, reply, out),
+            None if self.catalogue.awaits(id) => self.on_catalogue(id, reply, out),
+            None => self.balancer.on_reply(reply, self.env.now.time),
         }
     }
 

@@ -5,6 +5,7 @@ mod link;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -50,6 +51,8 @@ struct Report {
 struct Driver {
     reconciler: Reconciler,
     shared: Arc<Reconciling>,
+    name: NodeName,
+    path: PathBuf,
     etcd: metadata::Client,
     /// When the questions that are gathering will leave.
     next_questions: Instant,
@@ -72,6 +75,8 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         news.into_iter().for_each(|news| drop(watcher.send(news)))
     });
     let driver = Driver {
+        name: seat.node.clone(),
+        path: config.data_dir.clone(),
         reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconcile),
         shared: shared.clone(),
         etcd: etcd.clone(),
@@ -79,13 +84,12 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         links: BTreeMap::new(),
         inputs,
     };
-    let path = config.data_dir.clone();
     server.spawn("reconcile", move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(gather(news, driver.inputs.clone()));
-        let Err(source) = runtime.block_on(driver.run(inbox));
+        let Err(error) = runtime.block_on(driver.run(inbox));
         runtime.shutdown_background();
-        Err(Error::Backwards { path, source })
+        Err(error)
     })?;
     Ok(shared)
 }
@@ -101,14 +105,16 @@ async fn gather(mut news: mpsc::UnboundedReceiver<News>, inputs: mpsc::Unbounded
 }
 
 impl Driver {
-    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) -> Result<Infallible, Backwards> {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Input>) -> Result<Infallible, Error> {
         let (clock, mut inputs) = (Clock::start(), Vec::new());
         let mut report_at = clock.time();
         loop {
             let now = clock.time();
             inputs.drain(..).for_each(|input| self.reconciler.handle(now, input));
+            self.check_own_record()?;
             for output in self.reconciler.flush(now) {
-                self.carry_out(output)?;
+                self.carry_out(output)
+                    .map_err(|source| Error::Backwards { path: self.path.clone(), source })?;
             }
             let mut wake = self.reconciler.deadline();
             if report_at <= now {
@@ -118,6 +124,16 @@ impl Driver {
                 wake = wake.min(report_at);
             }
             let _ = tokio::time::timeout(wake - now, inbox.recv_many(&mut inputs, usize::MAX)).await;
+        }
+    }
+
+    /// The watch began after this node had registered. Nobody calls a node whose record names another process.
+    fn check_own_record(&self) -> Result<(), Error> {
+        match self.reconciler.roster().record(&self.name) {
+            Some(record) if record.incarnation != self.shared.incarnation => {
+                Err(Error::Displaced { name: self.name.clone(), address: record.address.to_string() })
+            }
+            _ => Ok(()),
         }
     }
 

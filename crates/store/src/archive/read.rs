@@ -95,14 +95,23 @@ impl Archive {
     /// The start of the span, up to an entry that is missing or damaged.
     pub fn read(&self, disk: &dyn Disk, key: Key, span: &Span, access: Access) -> Vec<Payload> {
         let Some(file) = self.file(key) else { return Vec::new() };
-        let index = self.index(disk, &file);
+        let payloads = self.read_file(disk, &file, span, access);
+        if payloads.is_empty() && lock(&file.state).is_removed {
+            // It may have been rewritten under this read, and a denial would pass for a loss.
+            return self.file(key).map_or(payloads, |file| self.read_file(disk, &file, span, access));
+        }
+        payloads
+    }
+
+    fn read_file(&self, disk: &dyn Disk, file: &File, span: &Span, access: Access) -> Vec<Payload> {
+        let index = self.index(disk, file);
         let mut answer = Answer::new(span);
         while let Some(next) = answer.next() {
             let advanced = index.covering(span.ledger, next).any(|run| {
-                let bytes = self.fetch(disk, &file, run, access).unwrap_or_default();
+                let bytes = self.fetch(disk, file, run, access).unwrap_or_default();
                 answer.extend(run.decode(file.binding, span.ledger, bytes.clone(), next));
                 if answer.next().is_some_and(|id| run.ids().contains(&id)) {
-                    self.verify(&file, span.ledger, run, bytes);
+                    self.verify(file, span.ledger, run, bytes);
                 }
                 answer.next() != Some(next)
             });

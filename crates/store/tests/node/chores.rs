@@ -48,3 +48,15 @@ fn one_stuck_ledger_does_not_pin_the_bytes_of_the_others() {
     assert_eq!(rig.unreadable(KEY, 2, 0..100), []);
     assert_eq!(rig.after_power_cut(1).held(Chore::Scrub(KEY), 2), [(0, 100)]);
 }
+
+#[test]
+fn a_read_that_is_overtaken_by_a_rewrite_denies_nothing() {
+    let mut rig = Rig::new();
+    (1..=2).for_each(|ledger| rig.fill(KEY, ledger, 0..10));
+    rig.churn();
+    assert_eq!(rig.unreadable(KEY, 2, 0..10), []);
+    rig.start_chore(Chore::Reclaim(KEY, vec![LedgerId(2)]));
+    rig.disk.rival.replace(rig.jobs.pop());
+    assert_eq!(rig.unreadable(KEY, 2, 0..10), []);
+    assert_eq!(rig.held(Chore::Survey(KEY), 1), []);
+}

@@ -3,10 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use store::{Access, Disk};
+use store::{Access, Disk, Job};
 
 /// What a crash keeps or loses whole.
 const SECTOR_BYTES: usize = 32;
@@ -31,6 +32,8 @@ pub struct FaultyDisk {
     pub bytes_read: Cell<u64>,
     /// Any read of the start of these files fails.
     pub first_sector_is_bad: RefCell<Vec<String>>,
+    /// Runs in the middle of the next read, as if on another thread.
+    pub rival: Rc<RefCell<Option<Job>>>,
     /// All that the disk was asked to do, in order.
     pub log: RefCell<Vec<String>>,
 }
@@ -127,6 +130,9 @@ impl Disk for FaultyDisk {
 
     fn read(&self, name: &str, offset: u64, length: usize, _: Access) -> io::Result<Vec<u8>> {
         self.log.borrow_mut().push(format!("read {name}"));
+        if let Some(rival) = self.rival.take() {
+            rival.run(self).unwrap();
+        }
         if offset < 512 && self.first_sector_is_bad.borrow().iter().any(|bad| bad == name) {
             return Err(io::Error::other("a bad sector"));
         }
