@@ -100,6 +100,7 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | demanded that the *first* seed to fail with a planted bug show a wrong answer | a bug that loses data sometimes wedges a shard first | the search goes on until some seed shows one, within the same 50,000 |
 | held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | keys are not judged under such a limit |
 | demanded that the balancer rest while consumers still sought and asked again | their load did change | the traffic ends first |
+| demanded an ack quorum of copies after a move from a node that was declared lost | that node is the one bad disk, and its copy is forfeit | one copy fewer is demanded in just that move |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
 
 ## What it does not cover

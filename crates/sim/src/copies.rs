@@ -110,12 +110,15 @@ impl World {
         {
             return;
         }
+        // A node that is declared lost is the one bad disk, even if it is in fact alive.
+        let forfeited = old.difference(&new).filter(|&&node| self.nemesis.lost == Some(node)).count();
+        let needed = self.scenario.settings.replication.ack_quorum() - forfeited;
         let mut disks: Vec<_> = new.into_iter().map(|node| self.inspect(node)).collect();
         for (&ledger, extent) in &after.ledgers {
             for entry in 0..extent.entries {
                 let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop()).count();
                 ensure!(
-                    copies >= self.scenario.settings.replication.ack_quorum(),
+                    copies >= needed,
                     Durable,
                     "repair leaves entry {entry} of ledger {ledger} of {key} with {copies} copies"
                 );
