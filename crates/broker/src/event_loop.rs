@@ -196,7 +196,7 @@ impl EventLoop {
         }
         for id in self.throttle.due_for_keep_alive(network, self.now.time) {
             Ports { network, outside: &mut self.outside }.send(ClientId(id.0), &Command::Pong, None);
-            self.feed(network, Input::Client(ClientId(id.0), Command::Pong.into()));
+            self.feed(network, Input::ClientThrottled(ClientId(id.0)));
         }
         self.lane.set_behind(network.has_unread() || self.throttle.held() > 0);
         loop {

@@ -20,6 +20,8 @@ pub enum Input {
     Client(ClientId, Frame),
     /// A connection that was congested can take messages again.
     ClientDrained(ClientId),
+    /// The client is alive, but the driver is leaving its frames unread.
+    ClientThrottled(ClientId),
     /// Not sent for a connection that the lane closed itself.
     ClientClosed(ClientId),
     Storage(LinkId, Reply),

@@ -4,7 +4,7 @@
 //! is asked. While it does not answer, partitions are given as last seen, so that clients can still
 //! reach the topics that exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledger::ShardId;
@@ -17,11 +17,14 @@ use pulsar_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::Lane;
+use super::{HELD_MAX, Lane};
 use crate::port::{ClientId, Clients};
 
 /// What the protocol calls the type of a consumer that takes whatever schema the topic has.
 const AUTO_CONSUME: i32 = 21;
+/// Beyond this many in flight, clients' questions queue. Claims and rolls share a broker's way to the store with
+/// them, and must still get through.
+const INQUIRIES_MAX: usize = 2048;
 
 pub type Refused = (ServerError, String);
 
@@ -32,6 +35,8 @@ pub struct Catalogue {
     inquiries: FxHashMap<MetaId, Inquiry>,
     /// Attaches that ask the same share one inquiry: a new topic's would otherwise race to list it.
     admissions: BTreeMap<Admission, MetaId>,
+    /// When it is full, a question is answered as if the store were silent.
+    queue: VecDeque<(ClientId, Command)>,
 }
 
 #[derive(Debug)]
@@ -52,6 +57,10 @@ impl Catalogue {
         self.inquiries.contains_key(&id)
     }
 
+    fn is_busy(&self) -> bool {
+        self.inquiries.len() >= INQUIRIES_MAX
+    }
+
     fn last_seen(&self, question: &Question) -> Option<Answer> {
         let Question::Partitions { topic, may_create } = question else { return None };
         self.partitions.get(topic).copied().or(may_create.then_some(0)).map(Answer::Partitions)
@@ -62,7 +71,14 @@ impl Lane {
     /// Takes a command for which [`is_inquiry`] holds.
     pub(super) fn inquire(&mut self, client: ClientId, command: Command, clients: &mut impl Clients) {
         match question_in(&command) {
-            Ok(question) if self.directory.is_following() => {
+            Ok(_)
+                if self.directory.is_following()
+                    && self.catalogue.is_busy()
+                    && self.catalogue.queue.len() < HELD_MAX =>
+            {
+                self.catalogue.queue.push_back((client, command));
+            }
+            Ok(question) if self.directory.is_following() && !self.catalogue.is_busy() => {
                 let id = self.env.ask_meta(None, MetaRequest::Catalogue(question));
                 self.catalogue.inquiries.insert(id, Inquiry::Client(client, command));
             }
@@ -87,6 +103,11 @@ impl Lane {
                 self.on_admission(shard, id, answer, clients);
             }
             None => {}
+        }
+        while !(self.directory.is_following() && self.catalogue.is_busy())
+            && let Some((client, command)) = self.catalogue.queue.pop_front()
+        {
+            self.inquire(client, command, clients);
         }
     }
 

@@ -146,6 +146,7 @@ impl Lane {
             Input::ClientOpened(client) => self.sessions.open(client, self.env.now.time),
             Input::Client(client, frame) => self.on_frame(client, frame, out),
             Input::ClientDrained(client) => self.on_client_drained(client, out),
+            Input::ClientThrottled(client) => self.on_client_throttled(client),
             Input::ClientClosed(client) => self.on_client_closed(client, out),
             Input::Storage(link, reply) => self.on_storage(link, reply, out),
             Input::LinkClosed(link) => self.links.closed(link, &mut self.env),

@@ -160,6 +160,13 @@ impl Lane {
         }
     }
 
+    pub(super) fn on_client_throttled(&mut self, client: ClientId) {
+        if let Some(session) = self.sessions.by_client.get_mut(&client) {
+            session.heard_at = self.env.now.time;
+            self.shared.client_throttled(client, self.env.now.time);
+        }
+    }
+
     pub(super) fn on_client_closed(&mut self, client: ClientId, clients: &mut impl Clients) {
         let shards = self.sessions.shards_of(client);
         self.sessions.by_client.remove(&client);

@@ -6,10 +6,16 @@ use ledger::log::Log;
 use ledger::meta::{BacklogPolicy, Retention};
 use pulsar_wire::ServerError;
 
+use super::chain::Offset;
 use super::rivals::Obstacle;
 use super::topic::Topic;
 use super::{Context, Topics};
 use crate::port::Clients;
+
+/// The limit, if it is the kind that makes a subscription skip.
+pub(super) fn skipping_limit(retention: Retention) -> Option<u64> {
+    retention.backlog_bytes.filter(|_| retention.backlog_policy == BacklogPolicy::Skip)
+}
 
 impl Topics {
     pub(super) fn limit_backlog(
@@ -18,29 +24,22 @@ impl Topics {
         retention: Retention,
         cx: &mut Context<impl Log, impl Clients>,
     ) {
-        match retention.backlog_bytes {
-            Some(limit) if retention.backlog_policy == BacklogPolicy::Skip => {
-                self.skip_backlog(ledger, limit, cx)
-            }
-            Some(_) if self.table[ledger].check_backlog(retention).is_err() => {
-                self.evict_producers(ledger, cx)
-            }
-            _ => {}
+        if let Some(limit) = skipping_limit(retention) {
+            self.skip_backlog(ledger, limit, cx);
+        } else if self.table[ledger].check_backlog(retention).is_err() {
+            self.evict_producers(ledger, cx);
         }
     }
 
-    /// Acks whole closed ledgers, and never leaves less than the limit.
+    /// Acks whole closed ledgers. Readers are spared: they may see whatever the retention keeps.
     fn skip_backlog(&mut self, ledger: LedgerId, limit: u64, cx: &mut Context<impl Log, impl Clients>) {
         let topic = &mut self.table[ledger];
-        let last_closed = cx.log.closed().last().map(|generation| generation.id);
-        let mut left = topic.chain.bytes_from(0);
-        let beyond = topic.chain.links().iter().take_while(|link| {
-            left -= link.bytes;
-            left >= limit && Some(link.generation) <= last_closed
-        });
-        let Some(end) = beyond.last().map(|link| link.end) else { return };
+        let open = topic.chain.ledger_number(cx.log.open_generation());
+        let end = topic.beyond_backlog(limit).min(topic.chain.offset_from(open, 0));
         let mut has_skipped = false;
-        for subscription in topic.subscriptions.iter_mut().filter(|each| each.cursor.floor() < end) {
+        for subscription in
+            topic.subscriptions.iter_mut().filter(|each| each.durable && each.cursor.floor() < end)
+        {
             probe::reached("retention: the backlog limit drops unacked entries");
             tracing::warn!(topic = %topic.name, subscription = %subscription.name, "dropping unacked messages beyond the backlog limit");
             subscription.ack_before(end);
@@ -54,6 +53,16 @@ impl Topics {
 }
 
 impl Topic {
+    /// The end of the ledgers without which there is still a backlog of `limit` bytes.
+    pub(super) fn beyond_backlog(&self, limit: u64) -> Offset {
+        let mut left = self.chain.bytes_from(0);
+        let beyond = self.chain.links().iter().take_while(|link| {
+            left -= link.bytes;
+            left >= limit
+        });
+        beyond.last().map_or(0, |link| link.end)
+    }
+
     /// Whether producers may attach. Readers hold up nobody.
     pub(super) fn check_backlog(&self, retention: Retention) -> Result<(), Obstacle> {
         let (error, limit) = match (retention.backlog_policy, retention.backlog_bytes) {

@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use ledger::log::Log;
-use ledger::meta::{BacklogPolicy, Retention};
+use ledger::meta::Retention;
 use ledger::{GenerationId, LedgerId, Time, WallTime};
 
+use super::backlog_limit::skipping_limit;
 use super::chain::{Link, Offset, Start};
 use super::producers::GENERATED;
 use super::state::Record;
@@ -55,7 +56,8 @@ impl Topics {
                 self.apply_ttl(ledger, cx);
                 self.limit_backlog(ledger, retention, cx);
                 wants_roll |= self.apply_retention(ledger, retention, cx);
-                overdue_bytes += overdue(&self.table[ledger], retention, self.opened.generation, open_for);
+                overdue_bytes +=
+                    overdue(&self.table[ledger], retention, self.opened.generation, open_for, cx.now.wall);
             }
         }
         if wants_roll || overdue_bytes >= ROLL_BYTES_MIN {
@@ -149,7 +151,7 @@ impl Topics {
         probe::reached("retention: a chain is trimmed");
         let topic = &mut self.table[ledger];
         for subscription in &mut topic.subscriptions {
-            // A reader may be behind, if its entries have outlived their time to live.
+            // A reader may be behind, if it is beyond the time to live or the backlog limit.
             subscription.ack_before(start.offset);
             subscription.fetcher.cancel_before(start.offset, &mut self.reads, cx);
         }
@@ -163,17 +165,29 @@ impl Topics {
     }
 }
 
-/// Every subscription has acked all before this.
-fn acked(topic: &Topic) -> Offset {
-    topic.subscriptions.iter().map(|subscription| subscription.cursor.floor()).min().unwrap_or(Offset::MAX)
+/// No subscription holds on to anything before this. A reader holds on to no more than a durable one could.
+fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
+    let beyond_backlog = skipping_limit(retention).map_or(0, |limit| topic.beyond_backlog(limit));
+    let beyond_limits = beyond_backlog.max(topic.expired_end(now));
+    let floors = topic
+        .subscriptions
+        .iter()
+        .map(|each| each.cursor.floor().max(if each.durable { 0 } else { beyond_limits }));
+    floors.min().unwrap_or(Offset::MAX)
 }
 
 /// The size of a topic's open ledger, if it has been open too long for the age limit. One that a
 /// subscription has not even reached would stay anyway.
-fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Duration) -> u64 {
+fn overdue(
+    topic: &Topic,
+    retention: Retention,
+    open: GenerationId,
+    open_for: Duration,
+    now: WallTime,
+) -> u64 {
     let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
     let first = || topic.chain.offset_from(topic.chain.ledger_number(open), 0);
-    let is_reached = || acked(topic) > first();
+    let is_reached = || released(topic, retention, now) > first();
     match topic.chain.links().last() {
         Some(link)
             if link.generation == open && retention.age_seconds.is_some_and(is_late) && is_reached() =>
@@ -186,21 +200,21 @@ fn overdue(topic: &Topic, retention: Retention, open: GenerationId, open_for: Du
 
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
-    let acked = acked(topic).max(topic.expired_end(now));
+    let released = released(topic, retention, now);
     let mut left = topic.chain.bytes_from(0);
     let may_go = |link: &&Link| {
         left -= link.bytes;
         let age = now.0.saturating_sub(link.newest.0) / 1000;
         let unwanted = retention.age_seconds.is_some_and(|limit| age >= limit)
             || retention.bytes.is_some_and(|limit| left >= limit);
-        unwanted && (link.end <= acked || probe::planted(probe::Bug::TrimUnacked))
+        unwanted && (link.end <= released || probe::planted(probe::Bug::TrimUnacked))
     };
     topic.chain.links().iter().take_while(may_go).count()
 }
 
 /// Whether one ledger alone is over a size limit, so that only a roll lets any of it go.
 fn is_outgrown(open: &Link, retention: Retention) -> bool {
-    [retention.bytes, retention.backlog_bytes.filter(|_| retention.backlog_policy == BacklogPolicy::Skip)]
+    [retention.bytes, skipping_limit(retention)]
         .into_iter()
         .flatten()
         .any(|limit| open.bytes > limit.max(ROLL_BYTES_MIN))

@@ -129,7 +129,7 @@ pub struct Shared {
     /// What the doubtful sends of all shards hold.
     pub(super) doubtful_bytes: usize,
     retention: BTreeMap<SmolStr, Retention>,
-    /// When each connection was sent a ping that it has not answered yet.
+    /// Since when each connection has owed the answer to a ping.
     pub(super) unanswered_pings: BTreeMap<ClientId, Time>,
     /// Of the clients other than Java's.
     dialects: BTreeMap<ClientId, Dialect>,
@@ -219,6 +219,12 @@ impl Shared {
     /// The client has answered a ping.
     pub fn client_ponged(&mut self, client: ClientId) {
         self.unanswered_pings.remove(&client);
+    }
+
+    /// Its answer to a ping may be among what is unread, so it is not late. But neither has it come: an answer
+    /// shows that all that the client sent before it has been seen.
+    pub fn client_throttled(&mut self, client: ClientId, now: Time) {
+        self.unanswered_pings.entry(client).and_modify(|sent| *sent = now);
     }
 
     pub fn client_closed(&mut self, client: ClientId) {

@@ -209,6 +209,22 @@ fn a_doubtful_send_with_nothing_after_it_is_stored_once_its_client_has_answered_
 }
 
 #[test]
+fn a_client_that_is_throttled_in_mid_resend_has_nothing_stored_twice() {
+    let mut rig = go_client();
+    [0, 10, 1, 2].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));
+    rig.take_over(|_| true);
+    rig.produce(A, reconnected());
+    [0, 10].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));
+    for _ in 0..10 {
+        rig.wait(400);
+        rig.shared.client_throttled(A, rig.now.time);
+    }
+    [1, 2].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));
+    rig.settle();
+    assert_eq!(rig.stored(), [0, 10, 1, 2]);
+}
+
+#[test]
 fn consecutive_numbers_are_known_for_duplicates_at_once_in_any_client() {
     let mut rig = go_client();
     [0, 1, 2, 1, 2].into_iter().for_each(|sequence| rig.tell(A, send("p", sequence)));

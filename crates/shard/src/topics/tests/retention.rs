@@ -176,3 +176,17 @@ fn a_time_to_live_hides_nothing_from_a_reader_that_the_retention_keeps() {
     rig.flow(B, 10);
     assert_eq!((rig.received(B), rig.stored()), (vec![6], vec![6]));
 }
+
+#[test]
+fn a_backlog_limit_hides_nothing_from_a_reader_that_the_retention_keeps() {
+    let limits = Retention { age_seconds: Some(60), backlog_bytes: Some(1), ..Retention::default() };
+    let mut rig = retaining(limits);
+    fill_three_generations(&mut rig);
+    rig.consume(B, reader(MessageId::EARLIEST), 1);
+    rig.wait(5_000);
+    rig.flow(B, 1);
+    assert_eq!(rig.received(B), [0, 1]);
+    rig.wait(60_000);
+    rig.flow(B, 10);
+    assert_eq!((rig.received(B), rig.stored()), (vec![4, 5], vec![4, 5]));
+}

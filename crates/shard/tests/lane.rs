@@ -1,22 +1,27 @@
-//! A lane's flush must come to an end.
+//! What only a whole lane can get wrong.
 
+use ledger::catalogue::Answer;
 use ledger::meta::{Change, MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request, Status, Welcome};
 use ledger::{
     BrokerRecord, ClusterId, ClusterSettings, DiskId, Incarnation, Now, Owner, Replication, Seat,
     StorageRecord, StorageState,
 };
-use pulsar_wire::{Body, Command, Connect, Producer};
+use pulsar_wire::{Body, Command, Connect, PartitionedMetadata, Producer};
 use shard::{ClientId, Clients, Input, Lane, LaneConfig, LinkId, Peers, Tuning};
 
 #[derive(Default)]
 struct Port {
     link: Option<LinkId>,
     claims: Vec<MetaId>,
+    questions: Vec<MetaId>,
+    answers: usize,
 }
 
 impl Clients for Port {
-    fn send(&mut self, _: ClientId, _: &Command, _: Option<&Body>) {}
+    fn send(&mut self, _: ClientId, _: &Command, _: Option<&Body>) {
+        self.answers += 1;
+    }
 
     fn is_congested(&mut self, _: ClientId) -> bool {
         false
@@ -35,8 +40,10 @@ impl Peers for Port {
     fn disconnect(&mut self, _: LinkId) {}
 
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
-        if let MetaRequest::Swap(_) = request {
-            self.claims.push(id);
+        match request {
+            MetaRequest::Swap(_) => self.claims.push(id),
+            MetaRequest::Catalogue(_) => self.questions.push(id),
+            _ => {}
         }
     }
 }
@@ -87,4 +94,22 @@ fn a_shard_that_is_lost_and_claimed_again_in_one_batch_is_flushed_once() {
     let claim = port.claims[0];
     batch(lane, port, [Input::Meta(claim, MetaReply::Unknown), attach()]);
     assert_eq!(port.claims.len(), 2);
+}
+
+#[test]
+fn clients_cannot_crowd_a_lanes_own_requests_out_of_the_metadata_store() {
+    let port = &mut Port::default();
+    let lane = &mut lane(port);
+    let client = ClientId(1);
+    batch(lane, port, [Input::ClientOpened(client), Input::Client(client, Connect::default().into())]);
+    port.answers = 0;
+    let question = PartitionedMetadata { topic: "t".into(), ..Default::default() };
+    batch(lane, port, (0..70_000).map(|_| Input::Client(client, question.clone().into())));
+    while !port.questions.is_empty() {
+        assert!(port.questions.len() < 10_000, "{} are asked at once", port.questions.len());
+        let answer = |id| Input::Meta(id, MetaReply::Catalogue(Answer::Partitions(0)));
+        let answers: Vec<_> = port.questions.drain(..).map(answer).collect();
+        batch(lane, port, answers);
+    }
+    assert_eq!(port.answers, 70_000);
 }

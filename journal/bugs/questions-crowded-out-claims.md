@@ -1,0 +1,12 @@
+# One client's questions could crowd a broker's claims out of etcd
+
+**Symptom.** While a client pipelined `PartitionedMetadata`, a broker's claims and rolls could be turned down before they left it.
+
+**Found by** reading, and then a script: 70,000 questions on one connection became 70,000 requests in flight.
+
+**Cause.** Each question is a read of etcd. Their only bound was the broker's 65,536 requests in flight, which claims and rolls share.
+
+**Fix.** A lane has at most 2,048 in flight, and the rest queue. Answering them from the watch instead was written first, and
+dropped: in a burst it would have called a new topic plain where its namespace makes topics partitioned.
+
+**Test.** `clients_cannot_crowd_a_lanes_own_requests_out_of_the_metadata_store`.
