@@ -70,6 +70,7 @@ doubtful resend stored on a timeout alone, and Go's numbers trusted like Java's.
 - [An entry was neither readable nor lost](bugs/neither-readable-nor-lost.md).
 - [A broker's death was noticed late](bugs/new-seats-unwatched.md).
 - [Repair moved a seat onto the only other copy](bugs/seat-moved-onto-the-other-copy.md).
+- [A seek to an ID without its tag went to the start](bugs/untagged-id-rewound.md).
 - [A marooned owner kept a client waiting](bugs/marooned-owner-kept-its-clients.md).
 
 **What it missed.** The worst bugs needed no fault at all: [overtaken sends](bugs/overtaken-send-called-duplicate.md) and

@@ -142,7 +142,8 @@ fn send(choices: &mut Choices, producer_id: u64) -> Frame {
 
 fn message_id(choices: &mut Choices) -> MessageId {
     let batch_index = choices.maybe(4, |choices| choices.number(4) as i32);
-    MessageId { batch_index, ..MessageId::new(choices.number(4) as i64, choices.number(8) as i64) }
+    let tag = choices.pick(&[1, 1, 2, 3, 0]) << 36;
+    MessageId { batch_index, ..MessageId::new(tag | choices.number(4) as i64, choices.number(8) as i64) }
 }
 
 fn ack_id(choices: &mut Choices) -> AckId {

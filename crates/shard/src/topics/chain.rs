@@ -57,7 +57,8 @@ impl Chain {
     /// Call it before any id is given out. Every owner comes to the same tag.
     pub fn set_tag(&mut self, ordinal: u32, shard: ShardId, shards: u32) {
         let tag = |earlier: u32| {
-            let number = u64::from(earlier) * u64::from(shards) + u64::from(shard.0);
+            // From 1, so that an id without its tag is never taken for an earlier topic's.
+            let number = 1 + u64::from(earlier) * u64::from(shards) + u64::from(shard.0);
             ((number % TAGS) << GENERATION_BITS).cast_signed()
         };
         (self.tag, self.first_tag) = (tag(ordinal.saturating_sub(1)), tag(0));

@@ -6,7 +6,7 @@ use shard::admin::{Outcome, Request, RequestId, Verb};
 
 use super::answers::Line;
 use super::subscription::Messages;
-use super::topic::position_of;
+use super::topic::{Deletion, position_of};
 use super::{Asked, Checker, Label, ensure, violated};
 use crate::network::Socket;
 
@@ -28,7 +28,11 @@ impl Checker {
         match &request.verb {
             Verb::Delete => {
                 self.forget_topic(topic);
-                self.await_answer(CONSOLE, id.0, Asked::Delete { topic });
+                self.await_answer(
+                    CONSOLE,
+                    id.0,
+                    Asked::Delete { topic, last_id: self.topics[topic].highest_delivered },
+                );
             }
             Verb::Inspect { barrier: true } => {
                 self.await_answer(CONSOLE, id.0, Asked::LastMessageId { topic })
@@ -104,10 +108,10 @@ impl Checker {
                     }
                 }
             }
-            (&Asked::Delete { topic }, Outcome::Done) => {
+            (&Asked::Delete { topic, last_id }, Outcome::Done) => {
                 probe::reached("operator: deletes a topic");
                 self.check_fresh(line, topic, asked_at, "a deletion");
-                self.topics[topic].deletions.push((asked_at, self.now));
+                self.topics[topic].deletions.push(Deletion { asked_at, done_at: self.now, last_id });
             }
             _ => self.on_outcome(line, id.0, *outcome == Outcome::Done),
         }
@@ -155,12 +159,23 @@ impl Checker {
             "{} delivers another's message",
             topic.name
         );
-        let has_risen = |&(asked_at, done_at): &_| written_at < asked_at && done_at < attachment.requested_at;
-        ensure!(
-            self.has_forgiven || !topic.deletions.iter().any(has_risen),
-            RightAnswer,
-            "{}: {id:?} outlives its deletion",
-            topic.name
-        );
+        for deletion in topic
+            .deletions
+            .iter()
+            .filter(|deletion| deletion.done_at < attachment.requested_at && !self.has_forgiven)
+        {
+            ensure!(
+                written_at > deletion.asked_at,
+                RightAnswer,
+                "{}: {id:?} outlives its deletion",
+                topic.name
+            );
+            ensure!(
+                (id.ledger, id.entry) > deletion.last_id,
+                Order,
+                "{}: {id:?} is below the ids of its namesake",
+                topic.name
+            );
+        }
     }
 }

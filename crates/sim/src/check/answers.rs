@@ -19,7 +19,11 @@ impl Checker {
         self.step();
         let line = Line { broker, socket };
         if let (Command::Message(message), Some(body)) = (command, body) {
-            self.check_unique(message.message_id, body);
+            let id = message.message_id;
+            self.check_unique(id, body);
+            if let Some(topic) = self.topic_in(socket, command).map(|topic| &mut self.topics[topic]) {
+                topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
+            }
         }
         let is_forgotten =
             self.topic_in(socket, command).is_some_and(|topic| self.topics[topic].is_forgotten);

@@ -146,7 +146,7 @@ impl Attachment {
     }
 
     pub fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
-        if stored.trimmed || stored.expired {
+        if stored.trimmed {
             return false;
         }
         match (subscription, self.start) {

@@ -49,7 +49,7 @@ enum Asked {
     Ack { consumer_id: u64, covered: Vec<(Ordinal, Messages)> },
     Seek { topic: usize, subscription: Option<String>, target: Ordinal },
     LastMessageId { topic: usize },
-    Delete { topic: usize },
+    Delete { topic: usize, last_id: (i64, i64) },
     Terminate { topic: usize },
     Peek { topic: usize },
     SkipAll { topic: usize, subscription: String },
@@ -215,12 +215,7 @@ impl Checker {
     /// The topic's last entry, unless it has none left.
     pub fn end_of(&self, topic: usize) -> Option<Position> {
         let topic = &self.topics[topic];
-        topic
-            .log
-            .last()
-            .filter(|last| !last.trimmed && !last.expired)
-            .map(|last| last.position)
-            .or(topic.last_since_loss)
+        topic.log.last().filter(|last| !last.trimmed).map(|last| last.position).or(topic.last_since_loss)
     }
 
     /// A message that some subscription has still to deliver, or to have acked.

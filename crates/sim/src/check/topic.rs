@@ -47,8 +47,16 @@ pub struct Topic {
     pub terminated_at: Option<Step>,
     pub former_ledgers: Vec<Chain>,
     pub last_since_loss: Option<Position>,
-    /// When each deletion was asked for, and when it was done.
-    pub deletions: Vec<(Step, Step)>,
+    pub deletions: Vec<Deletion>,
+    /// The highest id that any consumer has been given.
+    pub highest_delivered: (i64, i64),
+}
+
+pub struct Deletion {
+    pub asked_at: Step,
+    pub done_at: Step,
+    /// The highest id that had been delivered when it was asked for.
+    pub last_id: (i64, i64),
 }
 
 pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
@@ -81,6 +89,7 @@ impl Topic {
             former_ledgers: Vec::new(),
             last_since_loss: None,
             deletions: Vec::new(),
+            highest_delivered: (-1, -1),
         }
     }
 

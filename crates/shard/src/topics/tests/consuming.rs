@@ -73,7 +73,7 @@ fn an_ack_for_what_is_not_confirmed_is_refused_and_forgotten() {
     let mut rig = Rig::new();
     rig.consume(A, subscribe(SubType::Exclusive), 0);
     rig.fill(1);
-    let early = Ack { ack_type: AckType::Cumulative.into(), ..ack(&[MessageId::new(1, 1)]) };
+    let early = Ack { ack_type: AckType::Cumulative.into(), ..ack(&[id_of(1, 1)]) };
     assert_eq!(error_in(&rig.ask(A, early)), Some(ServerError::NotAllowed));
     rig.fill(1);
     rig.crash();

@@ -12,7 +12,7 @@ fn a_receipt_waits_for_its_entry_and_ids_follow_rolls() {
     rig.confirm_one();
     rig.roll();
     rig.settle();
-    assert_eq!(rig.receipts(A), [MessageId::new(1, 0), MessageId::new(2, 0)]);
+    assert_eq!(rig.receipts(A), [id_of(1, 0), id_of(2, 0)]);
 }
 
 #[test]
@@ -29,10 +29,7 @@ fn resends_are_stored_once_whether_the_marks_come_from_a_checkpoint_or_a_replay(
         assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 2);
         (0..4).for_each(|sequence| rig.tell(A, send("p", sequence)));
         rig.settle();
-        assert_eq!(
-            rig.receipts(A),
-            [MessageId::NONE, MessageId::NONE, MessageId::NONE, MessageId::new(2, 0)]
-        );
+        assert_eq!(rig.receipts(A), [MessageId::NONE, MessageId::NONE, MessageId::NONE, id_of(2, 0)]);
         assert_eq!(rig.stored(), [0, 1, 2, 3]);
     }
 }

@@ -54,10 +54,7 @@ fn the_last_message_id_names_the_end_of_the_last_batch() {
     // The first new owner learns the batch's size from a replay, the second from a checkpoint.
     for _ in 0..2 {
         rig.crash();
-        assert_eq!(
-            last_id(&mut rig),
-            (MessageId { batch_index: Some(2), ..ids[1] }, Some(MessageId::new(1, -1)))
-        );
+        assert_eq!(last_id(&mut rig), (MessageId { batch_index: Some(2), ..ids[1] }, Some(id_of(1, -1))));
     }
 }
 
@@ -84,4 +81,13 @@ fn a_reader_finds_its_cursor_after_a_seek_by_time() {
         rig.consume(A, reader(MessageId::LATEST), 10);
         assert!(rig.received(A).into_iter().eq(first..5), "{time}");
     }
+}
+
+#[test]
+fn an_id_without_its_tag_names_its_place_in_any_topic() {
+    let mut rig = Rig::new();
+    rig.produce(B, pulsar_wire::Producer { topic: "earlier".into(), ..producer("p") });
+    rig.fill(3);
+    rig.consume(A, reader(MessageId::new(1, 2)), 10);
+    assert_eq!(rig.received(A), [2]);
 }

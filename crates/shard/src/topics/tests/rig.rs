@@ -246,6 +246,11 @@ impl Rig {
     }
 }
 
+/// An id of the shard's first topic, with its tag.
+pub fn id_of(generation: i64, entry: i64) -> MessageId {
+    MessageId::new(1 << 36 | generation, entry)
+}
+
 pub fn number_in(body: &Body) -> u64 {
     u64::from_le_bytes(body.payload().unwrap().try_into().unwrap())
 }
