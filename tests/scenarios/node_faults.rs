@@ -64,7 +64,7 @@ fn a_storage_node_whose_name_is_taken_stops_and_says_so() {
     cluster.kill("storage-3");
     cluster.wipe("storage-3");
     cluster.configure("storage-3", "name=storage-0");
-    cluster.start("storage-3");
+    cluster.launch("storage-3");
     assert_mentions(&cluster.await_refusal("storage-0")[0], &["another process has registered as storage-0"]);
 }
 
