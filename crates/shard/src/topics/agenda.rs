@@ -117,6 +117,7 @@ impl Topics {
             chain,
             tail,
             expiry,
+            is_persistent: topic.name.is_persistent(),
             turns,
             reads,
             cx,

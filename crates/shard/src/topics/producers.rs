@@ -64,6 +64,15 @@ impl Topics {
         if topic.intake != Intake::Open {
             return Err(Obstacle::refused(ServerError::TopicTerminated, "this topic has been terminated"));
         }
+        if request.access_mode() != AccessMode::Shared
+            && request.topic_epoch.is_some()
+            && request.topic_epoch < topic.exclusive_epoch
+        {
+            return Err(Obstacle::refused(
+                ServerError::ProducerFenced,
+                "another producer has had exclusive access since",
+            ));
+        }
         topic.check_backlog(cx.shared.retention_of(&topic.name).unwrap_or_default())?;
         let serial = self.next_serial();
         let text = match request.producer_name.as_deref() {
@@ -72,7 +81,7 @@ impl Topics {
                 if request.epoch == 0 {
                     self.note_namesake(ledger, text, cx);
                 }
-                Some(self.check_name(ledger, text, request.epoch, cx)?)
+                Some(self.check_name(ledger, text, request, cx)?)
             }
         };
         // A shard has one owner in each epoch, so no name is ever made twice.
@@ -141,7 +150,7 @@ impl Topics {
         &mut self,
         ledger: LedgerId,
         text: &str,
-        reconnections: u64,
+        request: &pulsar_wire::Producer,
         cx: &mut Context<impl Log, impl Clients>,
     ) -> Result<SmolStr, Obstacle> {
         let names = &self.table[ledger].names;
@@ -149,10 +158,12 @@ impl Topics {
             Some(None) => {}
             // Nobody else has a generated name, so this is the same producer after a reconnection.
             Some(Some(holder))
-                if text.starts_with(GENERATED) && reconnections > self.producers[&holder].reconnections =>
+                if text.starts_with(GENERATED) && request.epoch > self.producers[&holder].reconnections =>
             {
                 self.evict(holder.client, Attachment::Producer(holder.id), cx);
             }
+            // A standby often has its leader's name, and gets in only once the topic has no other producer.
+            Some(Some(_)) if is_standby(request) => {}
             Some(Some(holder)) => {
                 let message = format!("a producer named {text} is already attached to this topic");
                 return Err(Obstacle::Rivals(vec![holder.client], ServerError::ProducerBusy, message));
@@ -185,12 +196,6 @@ impl Topics {
             let Some(holder) = topic.exclusive_holder else { return Ok(()) };
             let message = "another producer has exclusive access to this topic".into();
             return Err(Obstacle::Rivals(vec![holder.client], ServerError::ProducerBusy, message));
-        }
-        if request.topic_epoch.is_some() && request.topic_epoch < topic.exclusive_epoch {
-            return Err(Obstacle::refused(
-                ServerError::ProducerFenced,
-                "another producer has had exclusive access since",
-            ));
         }
         let others: Vec<Route> = topic.names.all().iter().filter_map(|name| name.holder).collect();
         match mode {
@@ -261,6 +266,12 @@ impl Topics {
         cx.shared.stats.producers -= 1;
         producer.welcomed
     }
+}
+
+/// Whether it comes to succeed whoever has the topic, and not to return to a place that it had.
+fn is_standby(request: &pulsar_wire::Producer) -> bool {
+    matches!(request.access_mode(), AccessMode::WaitForExclusive | AccessMode::ExclusiveWithFencing)
+        && request.topic_epoch.is_none()
 }
 
 /// Tells a producer that it is waiting for exclusive access.

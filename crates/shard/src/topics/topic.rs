@@ -76,12 +76,11 @@ impl Topic {
         expired.last().map_or(0, |link| link.end)
     }
 
-    /// How many entries a Shared or Key_Shared consumer may hold. Those of a non-persistent topic need not ack.
+    /// How many entries a Shared or Key_Shared consumer may hold.
     pub fn unacked_max(&self, tuning: &TopicTuning) -> u32 {
         match self.own_unacked_max {
-            Some(limit @ 1..) => limit,
-            None if self.name.is_persistent() => tuning.unacked_entries_max,
-            _ => u32::MAX,
+            Some(0) => u32::MAX,
+            limit => limit.unwrap_or(tuning.unacked_entries_max),
         }
     }
 

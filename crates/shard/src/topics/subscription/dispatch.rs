@@ -32,6 +32,8 @@ pub struct Round<'a, 'b, L: Log, C: Clients> {
     pub tail: &'a Window,
     /// What was published before this has outlived its time to live.
     pub expiry: WallTime,
+    /// If not, its clients never ack, so an entry counts as acked once it is sent.
+    pub is_persistent: bool,
     pub turns: &'a mut Turns,
     pub reads: &'a mut Reads,
     pub cx: &'a mut Context<'b, L, C>,
@@ -223,9 +225,13 @@ impl Subscription {
             consumer_epoch: consumer.epoch.filter(|_| !shared),
         };
         round.cx.clients.send(consumer.route.client, &Command::Message(message), Some(&entry.body));
-        if shared {
+        if !round.is_persistent {
+            self.ack(offset, &[]);
+        } else if shared {
             consumer.unacked += 1;
             self.sharing.lend(offset, slot, consumer.serial);
+        }
+        if shared {
             self.current = taker + 1;
         }
 

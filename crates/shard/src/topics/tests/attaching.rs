@@ -96,6 +96,26 @@ fn a_producer_can_wait_for_exclusive_access() {
 }
 
 #[test]
+fn a_standby_may_have_the_leaders_name_and_carries_on_from_its_numbers() {
+    let mut rig = Rig::new();
+    rig.produce(A, with_mode("leader", AccessMode::Exclusive, None));
+    rig.ask(A, send("leader", 7));
+    assert_eq!(
+        rig.produce(B, with_mode("leader", AccessMode::ExclusiveWithFencing, None)).last_sequence_id,
+        7
+    );
+    let deposed = rig.ask(A, with_mode("leader", AccessMode::Exclusive, Some(0)));
+    assert_eq!(error_in(&deposed[1..]), Some(ServerError::ProducerFenced));
+    assert!(!rig.produce(C, with_mode("leader", AccessMode::WaitForExclusive, None)).ready);
+    rig.ask(B, send("leader", 8));
+    rig.disconnect(B);
+    rig.settle();
+    assert!(
+        matches!(&rig.heard(C)[..], [Command::ProducerSuccess(success)] if success.last_sequence_id == 8)
+    );
+}
+
+#[test]
 fn a_producer_can_bring_a_subscription() {
     let mut rig = Rig::new();
     let latest = Subscribe { initial_position: 0, ..subscribe(SubType::Shared) };

@@ -7,6 +7,7 @@ mod failures;
 mod forged;
 mod log;
 mod loss;
+mod non_persistent;
 mod operator;
 mod publishing;
 mod random;
