@@ -44,4 +44,7 @@ namespaces here, and would be refused everything. Tokens already catch a misspel
 tests failed 6 of 30 runs. Spacing the syncs 1.5 ms apart changed nothing (7 of 30), since a lone append never waits, and we
 stopped there.
 
-**A wrong guess.** Our notes said that ledger ids need not be unique across topics. No line of the protocol needs it. The clients' maps do.
+**Two wrong guesses.** Our notes said that ledger ids need not be unique across topics. No line of the protocol needs it. The clients'
+maps do. And our guide told pulsar-rs users that a 1 s keep-alive would get them off a frozen broker. We tried it, and it failed three
+times in three: the topics had their new owner after 2 s, but the client only logs a failed ping, and 4 of its 9 consumers never
+moved. No broker can mend that, so the guide now says so, and only Go's test of its settings was kept.

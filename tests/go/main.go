@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"runtime/debug"
 	"strings"
+	"time"
 
 	"github.com/apache/pulsar-client-go/pulsar"
 	"github.com/sirupsen/logrus"
@@ -20,9 +21,12 @@ func main() {
 		options.Authentication = pulsar.NewAuthenticationTokenFromFile("token")
 		options.TLSTrustCertsFilePath, options.TLSValidateHostname = "authority.pem", true
 	}
+	if os.Args[2] == "ImpatientStream" {
+		options.KeepAliveInterval, options.ConnectionTimeout, options.OperationTimeout = time.Second, time.Second, 5*time.Second
+	}
 	client := must(pulsar.NewClient(options))
 	target := reflect.ValueOf(Features{client})
-	if os.Args[2] == "Stream" {
+	if strings.HasSuffix(os.Args[2], "Stream") {
 		target = reflect.ValueOf(startStream(client))
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -52,6 +52,18 @@ fn go_survives_the_death_of_each_broker() {
     survives_the_death_of_each_broker(&GO);
 }
 
+/// With the settings that `docs/compatibility.md` recommends.
+#[test]
+fn go_leaves_a_frozen_broker() {
+    let (cluster, mut client) = up(&GO, "ImpatientStream");
+    client.call("advance");
+    cluster.pause("broker-1");
+    client.call("advance");
+    cluster.resume("broker-1");
+    client.call("advance");
+    client.call("finish");
+}
+
 #[test]
 fn pulsar_rs_features() {
     features(&RUST);
