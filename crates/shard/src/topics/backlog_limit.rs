@@ -6,8 +6,8 @@ use ledger::log::Log;
 use ledger::meta::{BacklogPolicy, Retention};
 use pulsar_wire::ServerError;
 
+use super::attach::Obstacle;
 use super::chain::Offset;
-use super::rivals::Obstacle;
 use super::topic::Topic;
 use super::{Context, Topics};
 use crate::port::Clients;

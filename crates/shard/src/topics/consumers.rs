@@ -6,8 +6,8 @@ use pulsar_wire::{
     ActiveConsumerChange, Command, InitialPosition, ServerError, SubType, Subscribe, Success, Unsubscribe,
 };
 
+use super::attach::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::chain::{Chain, Offset};
-use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::seek::{Asker, Search};
 use super::state::Record;
 use super::subscription::{Consumer, Subscription, are_valid, sticky_ranges};

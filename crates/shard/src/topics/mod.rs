@@ -6,8 +6,10 @@
 //!
 //! Inputs only note what has to be done. [`Topics::flush`] does it, for the topics that were touched.
 
+mod access;
 mod acknowledge;
 mod agenda;
+mod attach;
 mod backlog_limit;
 mod backlog_pace;
 mod chain;

@@ -4,7 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use pulsar_wire::TopicName;
 
-use super::rivals::{NAME_BYTES_MAX, overtaken};
+use super::attach::{NAME_BYTES_MAX, overtaken};
 use super::seek::{Asker, Search};
 use super::state::Record;
 use super::turns::Step;

@@ -1,16 +1,16 @@
-//! Attaching producers: their names, and exclusive access.
+//! Attaching producers: each holds a name, under which its topic remembers what it has stored.
 
 use bytes::Bytes;
 use ledger::LedgerId;
 use ledger::log::Log;
-use pulsar_wire::{AccessMode, Command, ProducerSuccess, ServerError};
+use pulsar_wire::{ProducerSuccess, ServerError};
 use smol_str::{SmolStr, format_smolstr};
 
+use super::access::is_standby;
+use super::attach::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::deduplication::{NameId, Numbering};
 use super::report::Labels;
-use super::rivals::{NAME_BYTES_MAX, Obstacle, overtaken};
 use super::state::Record;
-use super::termination::Intake;
 use super::turns::Step;
 use super::{Attachment, Context, Route, Serial, Topics};
 use crate::port::{ClientId, Clients};
@@ -60,20 +60,8 @@ impl Topics {
             ));
         }
         let ledger = self.topic_named(&request.topic, cx)?;
-        let topic = &self.table[ledger];
-        if topic.intake != Intake::Open {
-            return Err(Obstacle::refused(ServerError::TopicTerminated, "this topic has been terminated"));
-        }
-        if request.access_mode() != AccessMode::Shared
-            && request.topic_epoch.is_some()
-            && request.topic_epoch < topic.exclusive_epoch
-        {
-            return Err(Obstacle::refused(
-                ServerError::ProducerFenced,
-                "another producer has had exclusive access since",
-            ));
-        }
-        topic.check_backlog(cx.shared.retention_of(&topic.name).unwrap_or_default())?;
+        let retention = cx.shared.retention_of(&self.table[ledger].name);
+        self.table[ledger].check_intake(request, retention.unwrap_or_default())?;
         let serial = self.next_serial();
         let text = match request.producer_name.as_deref() {
             None | Some("") => previous.filter(|(was, _)| *was == ledger).map(|(_, text)| text),
@@ -183,45 +171,6 @@ impl Topics {
         Ok(text.into())
     }
 
-    fn claim_access(
-        &mut self,
-        ledger: LedgerId,
-        route: Route,
-        request: &pulsar_wire::Producer,
-        cx: &mut Context<impl Log, impl Clients>,
-    ) -> Result<(), Obstacle> {
-        let topic = &self.table[ledger];
-        let mode = request.access_mode();
-        if mode == AccessMode::Shared {
-            let Some(holder) = topic.exclusive_holder else { return Ok(()) };
-            let message = "another producer has exclusive access to this topic".into();
-            return Err(Obstacle::Rivals(vec![holder.client], ServerError::ProducerBusy, message));
-        }
-        let others: Vec<Route> = topic.names.all().iter().filter_map(|name| name.holder).collect();
-        match mode {
-            _ if others.is_empty() => {}
-            AccessMode::ExclusiveWithFencing => {
-                self.evict_producers(ledger, cx);
-                self.fence_queued(ledger, cx);
-            }
-            AccessMode::WaitForExclusive => return Err(Obstacle::Queued),
-            _ => {
-                let clients = others.iter().map(|other| other.client).collect();
-                return Err(Obstacle::Rivals(
-                    clients,
-                    ServerError::ProducerFenced,
-                    "this topic has other producers".into(),
-                ));
-            }
-        }
-        let topic = &mut self.table[ledger];
-        let epoch =
-            request.topic_epoch.unwrap_or(topic.exclusive_epoch.map_or(0, |epoch| epoch.saturating_add(1)));
-        (topic.exclusive_epoch, topic.exclusive_holder) = (Some(epoch), Some(route));
-        self.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
-        Ok(())
-    }
-
     pub(super) fn evict_producers(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
         let holders: Vec<Route> =
             self.table[ledger].names.all().iter().filter_map(|name| name.holder).collect();
@@ -266,15 +215,4 @@ impl Topics {
         cx.shared.stats.producers -= 1;
         producer.welcomed
     }
-}
-
-/// Whether it comes to succeed whoever has the topic, and not to return to a place that it had.
-fn is_standby(request: &pulsar_wire::Producer) -> bool {
-    matches!(request.access_mode(), AccessMode::WaitForExclusive | AccessMode::ExclusiveWithFencing)
-        && request.topic_epoch.is_none()
-}
-
-/// Tells a producer that it is waiting for exclusive access.
-pub fn queued(request_id: u64) -> Command {
-    ProducerSuccess { request_id, last_sequence_id: -1, ready: false, ..ProducerSuccess::default() }.into()
 }
