@@ -1,10 +1,10 @@
 //! The command line: one module for each subcommand, each with its `Args` and a `run`.
 
-mod admin;
 mod broker;
 pub mod cluster;
 mod drill;
 mod exposure;
+mod maintenance;
 mod meta;
 mod process;
 mod rest;
@@ -56,7 +56,7 @@ enum Command {
     Security(security::Command),
     /// Show or set how long a namespace keeps its messages.
     #[command(subcommand)]
-    Retention(admin::retention::Command),
+    Retention(maintenance::retention::Command),
     /// Print a script that makes a shell complete these commands: source <(ledgerline completions bash).
     Completions { shell: clap_complete::Shell },
 }
@@ -84,7 +84,7 @@ pub fn main() -> ExitCode {
         Command::Storage(args) => storage::run(&args),
         Command::Security(command) => security::run(command),
         Command::Meta(args) => meta::run(&args),
-        Command::Retention(command) => admin::retention::run(&command),
+        Command::Retention(command) => maintenance::retention::run(&command),
     });
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Serialize;
 
-use crate::admin::{drain, forget};
+use crate::maintenance::{drain, forget};
 use crate::settings::Sources;
 
 #[derive(clap::Args, Serialize)]

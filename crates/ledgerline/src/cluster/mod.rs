@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 
-use crate::admin;
+use crate::maintenance;
 pub use init::RoleSetting;
 use manifest::{Manifest, Node};
 
@@ -27,9 +27,9 @@ pub enum Command {
     /// Stop the nodes. Their data stays.
     Down(Selection),
     /// Read every closed generation on every holder, and count the intact copies of each entry.
-    Verify(admin::Access),
+    Verify(maintenance::Access),
     /// After more disks were lost than the cluster can survive: give up what is gone, and go on.
-    AcceptLoss(admin::accept_loss::Args),
+    AcceptLoss(maintenance::accept_loss::Args),
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -38,8 +38,8 @@ pub fn run(command: Command) -> Result<()> {
         Command::Up(selection) => up::run(&selection),
         Command::Status(selection) => status::run(&selection),
         Command::Down(selection) => down::run(&selection),
-        Command::Verify(access) => admin::verify::run(&access),
-        Command::AcceptLoss(args) => admin::accept_loss::run(&args),
+        Command::Verify(access) => maintenance::verify::run(&access),
+        Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }
 }
 
