@@ -15,12 +15,9 @@ use serde_json::json;
 use crate::api::{Answer, Api, Body, DONE, Done, Routes};
 use crate::failure::Failure;
 use crate::namespaces::remove_with_topics;
-use crate::path::Names;
+use crate::path::{CLUSTER, Names};
 use crate::topics::Force;
 use crate::{Broker, unsupported};
-
-/// There is no replication between clusters, so the only one needs no name of its own, and answers to any.
-pub const CLUSTER: &str = "ledgerline";
 
 pub fn routes() -> Routes {
     Routes::new()

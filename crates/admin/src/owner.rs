@@ -88,6 +88,14 @@ impl Api {
         members_of(topic, topics::partitions(&self.store, &topic.path(), false).await?)
     }
 
+    /// Fails unless the topic is partitioned.
+    pub async fn partitions(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
+        let members = self.members(topic).await?;
+        (members[0] != *topic)
+            .then_some(members)
+            .ok_or_else(|| Failure::missing(format!("{topic} is not partitioned")))
+    }
+
     /// Fails unless this is an existing plain topic, or one partition.
     pub async fn check_single(&self, topic: &TopicName) -> Result<(), Failure> {
         let reason = || format!("{topic} is partitioned; name a partition, or ask for partitioned-stats");

@@ -9,6 +9,8 @@ use pulsar_wire::TopicName;
 
 use crate::failure::Failure;
 
+/// There is no replication between clusters, so the only one needs no name of its own, and answers to any.
+pub const CLUSTER: &str = "ledgerline";
 pub const NAMESPACE: &str = "/admin/v2/namespaces/{tenant}/{namespace}";
 pub const TOPIC: &str = "/admin/v2/{domain}/{tenant}/{namespace}/{topic}";
 

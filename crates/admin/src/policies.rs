@@ -13,9 +13,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::api::{Answer, Api, Body, DONE, Done, Lenient, Routes};
-use crate::cluster::CLUSTER;
 use crate::failure::Failure;
-use crate::path::{NAMESPACE, Names};
+use crate::path::{CLUSTER, NAMESPACE, Names};
 use crate::retention::{Kept, in_units, time_to_live};
 
 pub fn routes() -> Routes {

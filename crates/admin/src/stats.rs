@@ -9,7 +9,6 @@ use shard::admin::{Id, SubscriptionReport, TopicReport};
 use crate::api::{Answer, Api};
 use crate::failure::Failure;
 use crate::path::Names;
-use crate::topics::partitions_of;
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
@@ -44,7 +43,7 @@ async fn by_partition(
     names: &Names,
     describe: impl Fn(&TopicReport) -> Value,
 ) -> Result<Value, Failure> {
-    let partitions = partitions_of(api, &names.topic).await?;
+    let partitions = api.partitions(&names.topic).await?;
     let reports = api.inspect_all(&partitions, false).await?;
     let parts: Map<_, _> =
         partitions.iter().map(ToString::to_string).zip(reports.iter().map(describe)).collect();

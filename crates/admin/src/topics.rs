@@ -128,7 +128,7 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
 /// The new partitions get the old ones' subscriptions before any producer can learn of them, so that
 /// no subscription misses their first messages.
 async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
-    let before = partitions_of(&api, &names.topic).await?;
+    let before = api.partitions(&names.topic).await?;
     if !(before.len()..=topics::PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
         let reason = format!(
             "{} can have from {} to {} partitions",
@@ -152,15 +152,7 @@ async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u3
 
 /// A partition has no record of its own, so none can be missing.
 async fn check_partitions(api: Api, names: Names) -> Done {
-    partitions_of(&api, &names.topic).await.and(DONE)
-}
-
-/// Fails unless the topic is partitioned.
-pub async fn partitions_of(api: &Api, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
-    let members = api.members(topic).await?;
-    (members[0] != *topic)
-        .then_some(members)
-        .ok_or_else(|| Failure::missing(format!("{topic} is not partitioned")))
+    api.partitions(&names.topic).await.and(DONE)
 }
 
 async fn unload(api: Api, names: Names) -> Done {
