@@ -3,4 +3,35 @@
 One file for each key decision: the problem and how we knew, every option with its numbers, why we chose one,
 what failed, and what we guessed wrong. An option without a figure was rejected by reasoning and never built.
 
-`bugs/` has one file for each bug that lost data, gave a wrong answer or wedged a node: what found it, and the fix.
+Begin with [generations](generations.md), the one idea that the rest follows from. Then read [failover](failover.md) and
+[doubtful denials](doubtful-denials.md).
+
+## Decisions
+
+| About | Files |
+|---|---|
+| The ledger protocol | [generations](generations.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [accepting loss](accepting-loss.md) |
+| Disks | [storage layout](storage-layout.md), [repair](repair.md), [retention](retention.md) |
+| Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md) |
+| Clients | [codec](client-codec.md), [deduplication](deduplication.md), [their own test suites](clients-own-suites.md) |
+| Speed and size | [baseline](baseline.md), [event loop](event-loop.md), [growth](growth.md) |
+| Operators | [standalone](standalone.md), [admin API](admin-api.md), [console](console.md), [security](security.md) |
+| How we know | [simulator](simulator.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md) |
+
+## Bugs
+
+`bugs/` has one file for each bug that lost data, gave a wrong answer or wedged a node: what found it, and the fix. The most
+instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), where we trusted a client to count in order, and
+[a seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), which one seed in 200,000 found.
+
+| About | Files |
+|---|---|
+| Deduplication | [overtaken send called duplicate](bugs/overtaken-send-called-duplicate.md), [chunks doubled and dropped](bugs/chunks-doubled-and-dropped.md), [replaced producer called duplicate](bugs/replaced-producer-called-duplicate.md), [pulsar-rs hung up and doubled](bugs/pulsar-rs-hung-up-and-doubled.md), [throttle answered for the client](bugs/throttle-answered-for-the-client.md) |
+| Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md) |
+| Limits and retention | [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
+| Consumers and producers | [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
+| Takeovers | [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
+| Repair | [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
+| Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
+| Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
+| etcd | [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md) |
