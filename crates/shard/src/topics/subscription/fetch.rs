@@ -3,6 +3,7 @@
 //! What is read goes to the subscription's own window, never to the tail cache, and is paid for from
 //! the lane's read budget from the moment it is asked for.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -35,8 +36,8 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn get(&self, offset: Offset, tail: &Window) -> Option<Stored> {
-        tail.get(offset).or_else(|| self.window.get(offset)).cloned()
+    pub fn get<'a>(&self, offset: Offset, tail: &'a Window) -> Option<Cow<'a, Stored>> {
+        tail.get(offset).map(Cow::Borrowed).or_else(|| self.window.get(offset).cloned().map(Cow::Owned))
     }
 
     /// Sees to it that the topic is woken when `offsets.start` may be at hand.

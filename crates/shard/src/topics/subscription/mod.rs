@@ -4,12 +4,14 @@ mod consumer;
 mod cursor;
 mod dispatch;
 mod fetch;
+mod loans;
 mod permits;
 mod sharing;
 
 use ledger::Time;
 use pulsar_wire::SubType;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::consumer::{Consumer, are_valid, sticky_ranges};
@@ -19,7 +21,6 @@ use self::fetch::Fetcher;
 use self::sharing::Sharing;
 use super::chain::Offset;
 use super::seek::Search;
-use super::topic::reserve_sparingly;
 use super::turns::Turn;
 use super::{Route, Serial};
 
@@ -45,8 +46,8 @@ pub struct Subscription {
     pub cursor: Cursor,
     /// Set by the first consumer, for as long as there is any.
     pub kind: SubType,
-    /// Ordered by priority, then by arrival.
-    pub consumers: Vec<Consumer>,
+    /// Ordered by priority, then by arrival. The usual single one lies inline, which saves a cache miss.
+    pub consumers: SmallVec<[Consumer; 1]>,
     pub fetcher: Fetcher,
     /// A seek by time that is still looking for its entry. Nothing is delivered meanwhile.
     pub search: Option<Box<Search>>,
@@ -69,7 +70,7 @@ impl Subscription {
             durable,
             cursor: Cursor::default(),
             kind: SubType::Exclusive,
-            consumers: Vec::new(),
+            consumers: SmallVec::new(),
             fetcher: Fetcher::default(),
             search: None,
             kept_until: Time::default(),
@@ -102,7 +103,6 @@ impl Subscription {
             consumer.stand_apart_from(&self.consumers);
         }
         let index = self.consumers.partition_point(|other| other.priority <= consumer.priority);
-        reserve_sparingly(&mut self.consumers);
         self.consumers.insert(index, consumer);
         self.regroup(active, partition);
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::WallTime;
 use rustc_hash::FxHashMap;
 
+use super::loans::Loans;
 use crate::topics::Serial;
 use crate::topics::chain::Offset;
 
@@ -27,7 +28,7 @@ struct Key {
 
 #[derive(Debug, Default)]
 pub struct Sharing {
-    lent: BTreeMap<Offset, (Serial, Slot)>,
+    lent: Loans<(Serial, Slot)>,
     parked: BTreeMap<Offset, Slot>,
     delayed: BTreeSet<(WallTime, Offset, Slot)>,
     keys: FxHashMap<u16, Key>,
@@ -125,7 +126,7 @@ impl Sharing {
 
     /// Parks an entry if this consumer has it. `counted` is for one that the consumer has refused.
     pub fn take_back(&mut self, offset: Offset, consumer: Serial, counted: bool) -> bool {
-        let Some(&(_, slot)) = self.lent.get(&offset).filter(|(holder, _)| *holder == consumer) else {
+        let Some(&(_, slot)) = self.lent.get(offset).filter(|(holder, _)| *holder == consumer) else {
             return false;
         };
         self.unlend(offset);
@@ -146,15 +147,19 @@ impl Sharing {
 
     /// The oldest entry of which anything but a delay is remembered.
     pub fn oldest(&self) -> Option<Offset> {
-        [self.lent.keys().next(), self.parked.keys().next(), self.redeliveries.keys().next()]
-            .into_iter()
-            .flatten()
-            .min()
-            .copied()
+        [
+            self.lent.iter().next().map(|(offset, _)| offset),
+            self.parked.keys().next(),
+            self.redeliveries.keys().next(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
+        .copied()
     }
 
     fn unlend(&mut self, offset: Offset) -> Option<Serial> {
-        let (holder, slot) = self.lent.remove(&offset)?;
+        let (holder, slot) = self.lent.remove(offset)?;
         self.update_key(slot, |key| key.lent -= 1);
         self.stirred |= self.key(slot).is_some_and(|key| key.lent == 0);
         Some(holder)
