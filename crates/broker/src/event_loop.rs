@@ -3,7 +3,8 @@
 
 use std::convert::Infallible;
 use std::sync::mpsc::Receiver;
-use std::thread;
+use std::time::Duration;
+use std::{mem, thread};
 
 use ledger::{Now, Time, protocol};
 use net::{Clock, ConnectionId, Event, Network};
@@ -28,13 +29,16 @@ pub struct EventLoop {
     clock: Clock,
     now: Now,
     report_due: Time,
+    /// The links that the last turn wrote to.
+    asked_links: Vec<ConnectionId>,
 }
 
 impl EventLoop {
     pub fn new(lane: Lane, outside: Outside, clock: Clock) -> Self {
         let now = clock.now();
         let doorman = net::credentials::installed().map(Doorman::new);
-        Self { lane, outside, throttle: Throttle::default(), doorman, clock, now, report_due: now.time }
+        let (throttle, asked_links) = Default::default();
+        Self { lane, outside, throttle, doorman, clock, now, report_due: now.time, asked_links }
     }
 
     pub fn run(
@@ -42,8 +46,11 @@ impl EventLoop {
         network: &mut Network<Peer>,
         inbox: &Receiver<Vec<Input>>,
     ) -> Result<Infallible, Error> {
+        let mut is_paced = false;
         loop {
-            network.wait(self.clock.until(self.lane.deadline().min(self.report_due)))?;
+            // What a paced turn heard from storage has yet to be flushed.
+            let deadline = if is_paced { self.now.time } else { self.lane.deadline().min(self.report_due) };
+            network.wait(self.clock.until(deadline))?;
             self.now = self.clock.now();
             let began = self.now.time;
             for input in inbox.try_iter().flatten() {
@@ -56,13 +63,40 @@ impl EventLoop {
             if let Some(fatal) = self.lane.fatal() {
                 return Err(fatal.clone().into());
             }
+            let next_turn = began + self.outside.pace.turn_interval;
+            is_paced = began < next_turn && !network.has_work();
+            let waited = if is_paced { self.see_turn_through(network, next_turn)? } else { Duration::ZERO };
             let ended = self.clock.time();
-            self.outside.pace.count_turn(began, ended);
-            self.outside.stats.busy += ended - began;
-            if !network.has_work() {
-                thread::sleep(began + self.outside.pace.turn_interval - ended);
+            let worked = (ended - began).saturating_sub(waited);
+            self.outside.pace.count_turn(worked, ended);
+            self.outside.stats.busy += worked;
+            if is_paced {
+                thread::sleep(next_turn - ended);
             }
         }
+    }
+
+    /// Listens to storage alone until the turn's entries are confirmed, and then answers for all of them
+    /// at once. So a socket's receipts share a packet as its sends shared a read, and a message waits for
+    /// one turn, not for one on its way in and another on its way out. Returns how long it was idle.
+    fn see_turn_through(&mut self, network: &mut Network<Peer>, until: Time) -> Result<Duration, Error> {
+        let mut waited = Duration::ZERO;
+        while self.lane.awaits_storage() {
+            let from = self.clock.time();
+            let has_news = network.wait_for(&self.asked_links, until - from)?;
+            self.now = self.clock.now();
+            waited += self.now.time - from;
+            while let Some(event) = network.next_event() {
+                self.on_event(network, event);
+            }
+            if !has_news || self.now.time >= until {
+                break;
+            }
+        }
+        network.flush_hurried();
+        self.lane.deliver(&mut Ports { network, outside: &mut self.outside });
+        network.flush_hurried();
+        Ok(waited)
     }
 
     fn feed(&mut self, network: &mut Network<Peer>, input: Input) {
@@ -125,8 +159,11 @@ impl EventLoop {
                 Ok(Some((frame, length))) => {
                     consumed += length;
                     self.outside.pace.count_frame();
-                    if matches!(&frame.command, Command::Flow(flow) if flow.permits < FEW_PERMITS) {
-                        network.hurry(id);
+                    if let Command::Flow(flow) = &frame.command {
+                        self.outside.pace.count_grant(id, flow.consumer_id);
+                        if flow.permits < FEW_PERMITS {
+                            network.hurry(id);
+                        }
                     }
                     self.admit(network, id, frame);
                 }
@@ -205,7 +242,9 @@ impl EventLoop {
             self.feed(network, closed);
         }
         // Storage first, so that the disks work while the clients are written to.
-        self.outside.written_links.drain(..).for_each(|id| network.flush_one(id));
+        self.asked_links = mem::take(&mut self.outside.written_links);
+        self.asked_links.dedup();
+        self.asked_links.iter().for_each(|&id| network.flush_one(id));
         network.flush();
         if self.lane.accepts_publishes() {
             self.throttle.release_some(network);

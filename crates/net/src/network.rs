@@ -199,6 +199,23 @@ impl<T> Network<T> {
         self.wait(Some(Duration::ZERO))
     }
 
+    /// Like [`wait`](Self::wait), but only bytes on one of these connections end it, and only they are
+    /// reported. Returns whether any came.
+    pub fn wait_for(&mut self, ids: &[ConnectionId], timeout: Duration) -> io::Result<bool> {
+        let connected = |&id: &ConnectionId| {
+            let connection = self.connections.get(id).filter(|connection| connection.dialling.is_none())?;
+            Some((id, PollFd::new(connection.socket.as_ref()?, PollFlags::IN)))
+        };
+        let (ids, mut sockets): (Vec<_>, Vec<_>) = ids.iter().filter_map(connected).unzip();
+        match poll(&mut sockets, Timespec::try_from(timeout).ok().as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let ready = ids.into_iter().zip(sockets).filter(|(_, socket)| !socket.revents().is_empty());
+        self.events.extend(ready.map(|(id, _)| Event::Readable(id)));
+        Ok(!self.events.is_empty())
+    }
+
     pub fn next_event(&mut self) -> Option<Event<T>> {
         self.events.pop_front()
     }

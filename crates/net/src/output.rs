@@ -105,7 +105,8 @@ impl<T> Network<T> {
     }
 
     fn queue_gathered(&mut self) {
-        while let Some(&(_, id)) = self.gathering.front().filter(|(due, _)| *due <= Instant::now()) {
+        let now = Instant::now();
+        while let Some(&(_, id)) = self.gathering.front().filter(|(due, _)| *due <= now) {
             self.gathering.pop_front();
             if let Some(connection) = self.connections.get_mut(id) {
                 connection.output.gathering = false;
@@ -133,6 +134,11 @@ impl<T> Network<T> {
     /// Ends a turn: one write for each connection that has something to send.
     pub fn flush(&mut self) {
         self.queue_gathered();
+        self.flush_hurried();
+    }
+
+    /// Like [`flush`](Self::flush), but what is gathering goes on gathering, even if its time is up.
+    pub fn flush_hurried(&mut self) {
         let mut dirty = mem::take(&mut self.dirty);
         dirty.drain(..).for_each(|id| self.flush_one(id));
         self.dirty = dirty;

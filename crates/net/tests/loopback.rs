@@ -31,6 +31,30 @@ fn run_until(network: &mut Network, mut handle: impl FnMut(&mut Network, Event<(
 }
 
 #[test]
+fn waiting_for_one_connection_leaves_the_others_for_the_next_turn() {
+    let (mut network, address) = listening();
+    let mut callers = Vec::new();
+    while callers.len() < 2 {
+        let stream = TcpStream::connect(address).unwrap();
+        let socket = loop {
+            network.wait(None).unwrap();
+            if let Some(Event::Incoming(socket)) = network.next_event() {
+                break socket;
+            }
+        };
+        callers.push((network.adopt(socket, ()), stream));
+    }
+    let (awaited, other) = (callers[0].0, callers[1].0);
+    callers[1].1.write_all(b"later").unwrap();
+    assert!(!network.wait_for(&[awaited], Duration::ZERO).unwrap());
+    callers[0].1.write_all(b"first").unwrap();
+    assert!(network.wait_for(&[awaited], Duration::from_secs(60)).unwrap());
+    assert!(matches!(network.next_event(), Some(Event::Readable(id)) if id == awaited));
+    assert!(network.next_event().is_none());
+    run_until(&mut network, |_, event| matches!(event, Event::Readable(id) if id == other));
+}
+
+#[test]
 fn frames_of_any_size_arrive_whole_and_congestion_ends() {
     for frame_bytes in [7, 100_003, 3_000_001] {
         let (mut network, address) = listening();

@@ -169,12 +169,15 @@ impl Broker {
         Some(())
     }
 
-    /// Mostly at once, but now and then so late that more input comes first.
+    /// Mostly at once, but now and then so late that more input comes first. Deliveries may go ahead.
     fn flush_soon(&mut self, env: &mut Env, index: usize) {
         if self.dice.chance(0.7) {
             return self.flush(env, index);
         }
         let (thread, at) = (&mut self.threads[index], env.now() + self.dice.micros(1..=5_000));
+        if self.dice.chance(0.5) {
+            thread.lane.deliver(&mut Port { wiring: &mut thread.wiring, env });
+        }
         thread.alarm.set(&mut env.agenda, at, Event::Wake(thread.wiring.address));
     }
 

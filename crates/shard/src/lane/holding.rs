@@ -75,6 +75,13 @@ impl Holding {
         }
     }
 
+    /// Brings this shard's part of the lane's unconfirmed bytes up to date.
+    pub fn settle(&mut self, total: &mut usize) {
+        let unconfirmed = self.open().map_or(0, |open| open.log.unconfirmed_bytes());
+        *total += unconfirmed;
+        *total -= std::mem::replace(&mut self.unconfirmed_bytes, unconfirmed);
+    }
+
     pub fn deadline(&self) -> Time {
         match &self.phase {
             Phase::TakingOver(takeover) => takeover.deadline(),

@@ -199,6 +199,18 @@ impl Lane {
         }
     }
 
+    /// The part of a flush that delivers what has been confirmed. A flush must still follow.
+    pub fn deliver(&mut self, out: &mut impl Clients) {
+        for index in 0..self.touched.len() {
+            self.with_topics(self.touched[index], out, |topics, cx| topics.deliver(cx));
+        }
+    }
+
+    /// Whether any entry is still unconfirmed.
+    pub fn awaits_storage(&self) -> bool {
+        self.unconfirmed_bytes > 0
+    }
+
     /// When [`Lane::flush`] must next be called, even without input.
     pub fn deadline(&self) -> Time {
         if !self.unticked.is_empty() || !self.loads.is_empty() {

@@ -87,11 +87,10 @@ impl Lane {
         clients: &mut impl Clients,
         act: impl FnOnce(&mut ShardLog, &mut Env, &mut Vec<LogEvent>) -> Result<(), Loss>,
     ) {
-        let Some(open) = touch(&mut self.holdings, &mut self.touched, shard).and_then(Holding::open_mut)
-        else {
-            return;
-        };
+        let Some(holding) = touch(&mut self.holdings, &mut self.touched, shard) else { return };
+        let Some(open) = holding.open_mut() else { return };
         let outcome = act(&mut open.log, &mut self.env, &mut self.events);
+        holding.settle(&mut self.unconfirmed_bytes);
         self.pass_events(shard, clients);
         if let Err(loss) = outcome {
             self.lose(shard, loss, clients);
@@ -147,9 +146,7 @@ impl Lane {
 
         let holding = self.holdings[shard.0 as usize].as_deref_mut().expect("a flush loses no shard");
         holding.is_touched = false;
-        let unconfirmed = holding.open().map_or(0, |open| open.log.unconfirmed_bytes());
-        self.unconfirmed_bytes += unconfirmed;
-        self.unconfirmed_bytes -= std::mem::replace(&mut holding.unconfirmed_bytes, unconfirmed);
+        holding.settle(&mut self.unconfirmed_bytes);
         // A timer that turns out early costs one idle flush, which is cheaper than moving it every time.
         let deadline = holding.deadline();
         if deadline < holding.timer || holding.timer <= self.env.now.time {

@@ -95,6 +95,17 @@ impl Topics {
             self.table[ledger].alarm = Time::NEVER;
             self.agenda.wake(&mut self.table[ledger]);
         }
+        self.deliver(cx);
+        if now >= self.agenda.sweep_at {
+            self.sweep(cx);
+        }
+    }
+
+    /// Gives every topic that is awake a round of dispatch.
+    pub fn deliver(&mut self, cx: &mut Context<impl Log, impl Clients>) {
+        if !self.is_ready() {
+            return;
+        }
         // By index, since a finished search wakes its topic again.
         let mut index = 0;
         while let Some(&ledger) = self.agenda.awake.get(index) {
@@ -102,9 +113,6 @@ impl Topics {
             index += 1;
         }
         self.agenda.awake.clear();
-        if now >= self.agenda.sweep_at {
-            self.sweep(cx);
-        }
     }
 
     fn dispatch(&mut self, ledger: LedgerId, cx: &mut Context<impl Log, impl Clients>) {
