@@ -20,6 +20,8 @@ use crate::throttle::Throttle;
 
 /// A consumer that grants fewer than this at a time would run dry while its deliveries gather.
 const FEW_PERMITS: u32 = 64;
+/// In a shorter turn storage would seldom answer in time, and listening for it would only cost wake-ups.
+const LONG_TURN: Duration = Duration::from_millis(2);
 
 pub struct EventLoop {
     lane: Lane,
@@ -46,26 +48,25 @@ impl EventLoop {
         network: &mut Network<Peer>,
         inbox: &Receiver<Vec<Input>>,
     ) -> Result<Infallible, Error> {
-        let mut is_paced = false;
+        let mut is_long = false;
         loop {
-            // What a paced turn heard from storage has yet to be flushed.
-            let deadline = if is_paced { self.now.time } else { self.lane.deadline().min(self.report_due) };
+            // What a long turn heard from storage has yet to be flushed.
+            let deadline = if is_long { self.now.time } else { self.lane.deadline().min(self.report_due) };
             network.wait(self.clock.until(deadline))?;
             self.now = self.clock.now();
             let began = self.now.time;
             for input in inbox.try_iter().flatten() {
                 self.feed(network, input);
             }
-            while let Some(event) = network.next_event() {
-                self.on_event(network, event);
-            }
+            self.take_events(network);
             self.end_turn(network);
             if let Some(fatal) = self.lane.fatal() {
                 return Err(fatal.clone().into());
             }
             let next_turn = began + self.outside.pace.turn_interval;
-            is_paced = began < next_turn && !network.has_work();
-            let waited = if is_paced { self.see_turn_through(network, next_turn)? } else { Duration::ZERO };
+            let is_paced = began < next_turn && !network.has_work();
+            is_long = is_paced && self.outside.pace.turn_interval >= LONG_TURN;
+            let waited = if is_long { self.see_turn_through(network, next_turn)? } else { Duration::ZERO };
             let ended = self.clock.time();
             let worked = (ended - began).saturating_sub(waited);
             self.outside.pace.count_turn(worked, ended);
@@ -73,6 +74,22 @@ impl EventLoop {
             if is_paced {
                 thread::sleep(next_turn - ended);
             }
+        }
+    }
+
+    /// Storage is heard first, and the receipts that it releases leave before any client is read.
+    fn take_events(&mut self, network: &mut Network<Peer>) {
+        let mut clients = Vec::new();
+        while let Some(event) = network.next_event() {
+            match event {
+                Event::Readable(id) if matches!(network.state(id), Some(Peer::Client)) => clients.push(id),
+                event => self.on_event(network, event),
+            }
+        }
+        network.flush_hurried();
+        clients.into_iter().for_each(|id| self.on_event(network, Event::Readable(id)));
+        while let Some(event) = network.next_event() {
+            self.on_event(network, event);
         }
     }
 
@@ -160,8 +177,8 @@ impl EventLoop {
                     consumed += length;
                     self.outside.pace.count_frame();
                     if let Command::Flow(flow) = &frame.command {
-                        self.outside.pace.count_grant(id, flow.consumer_id);
-                        if flow.permits < FEW_PERMITS {
+                        let is_hungry = self.outside.pace.count_grant(id, flow.consumer_id);
+                        if is_hungry || flow.permits < FEW_PERMITS {
                             network.hurry(id);
                         }
                     }
