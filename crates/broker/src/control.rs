@@ -13,6 +13,7 @@ use shard::{Input, Lane, LaneConfig};
 use tokio::sync::mpsc;
 
 use crate::event_loop::EventLoop;
+use crate::exchange::Exchange;
 use crate::handle::LaneHandle;
 use crate::operator::Desk;
 use crate::pace::Pace;
@@ -87,8 +88,10 @@ async fn start(
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
-    for lane in lanes {
-        lane.spawn(config, me.clone(), client.settings(), membership.clone(), failures.clone())?;
+    let exchanges =
+        Exchange::mesh(lanes.iter().map(|lane| lane.network.waker()).collect(), client.settings().shards);
+    for (lane, exchange) in lanes.into_iter().zip(exchanges) {
+        lane.spawn(config, exchange, me.clone(), client.settings(), membership.clone(), failures.clone())?;
     }
     desk.open(client.clone(), handles.clone());
     overview.started(me.incarnation, client.settings(), handles.clone());
@@ -129,6 +132,7 @@ impl IdleLane {
     fn spawn(
         self,
         config: &Config,
+        exchange: Exchange,
         me: Owner,
         settings: ClusterSettings,
         membership: Membership,
@@ -138,7 +142,8 @@ impl IdleLane {
         let lane =
             LaneConfig { me, lane: index, settings, tuning: config.tuning.clone(), seed: rand::random() };
         let clock = Clock::start();
-        let outside = Outside::new(config.limits, Pace::new(config.pacing, clock.time()), membership, handle);
+        let outside =
+            Outside::new(config.limits, Pace::new(config.pacing, clock.time()), exchange, membership, handle);
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
             let Err(error) =

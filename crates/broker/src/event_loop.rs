@@ -9,10 +9,11 @@ use ledger::{Now, Time, protocol};
 use net::{Clock, ConnectionId, Event, Network};
 use pulsar_wire::{Command, DEFAULT_MAX_FRAME, Frame, NO_REQUEST, ServerError};
 use security::Judgement;
-use shard::{ClientId, Clients, Input, Lane, LinkId};
+use shard::{Clients, Input, Lane, LinkId};
 
 use crate::Error;
 use crate::doorman::Doorman;
+use crate::exchange::Mail;
 use crate::handle::{REPORT_INTERVAL, Report};
 use crate::ports::{Outside, Peer, Ports};
 use crate::throttle::Throttle;
@@ -49,6 +50,9 @@ impl EventLoop {
             for input in inbox.try_iter().flatten() {
                 self.feed(network, input);
             }
+            while let Ok(mail) = self.outside.exchange.incoming.try_recv() {
+                self.on_mail(network, mail);
+            }
             while let Some(event) = network.next_event() {
                 self.on_event(network, event);
             }
@@ -68,12 +72,38 @@ impl EventLoop {
         self.lane.handle(self.now, input, &mut Ports { network, outside: &mut self.outside });
     }
 
+    fn on_mail(&mut self, network: &mut Network<Peer>, mail: Mail) {
+        for socket in mail.sockets {
+            let client = self.outside.exchange.client(network.adopt(socket, Peer::Client));
+            self.outside.exchange.tell_others(|| Input::ClientOpened(client));
+            self.feed(network, Input::ClientOpened(client));
+        }
+        mail.inputs.into_iter().for_each(|input| self.feed(network, input));
+        let mut start = 0;
+        for (id, end, may_wait) in mail.frames {
+            let copy = |output: &mut Vec<u8>| output.extend_from_slice(&mail.bytes[start..end]);
+            if may_wait {
+                network.write_unhurried(id, self.outside.pace.delivery_patience, copy);
+            } else {
+                network.write(id, copy);
+            }
+            start = end;
+        }
+        for id in mail.closes {
+            network.close(id);
+            self.on_closed(network, id);
+        }
+    }
+
+    fn on_closed(&mut self, network: &mut Network<Peer>, id: ConnectionId) {
+        let client = self.outside.exchange.client(id);
+        self.outside.exchange.closed(client);
+        self.feed(network, Input::ClientClosed(client));
+    }
+
     fn on_event(&mut self, network: &mut Network<Peer>, event: Event<Peer>) {
         match event {
-            Event::Incoming(socket) => {
-                let id = network.adopt(socket, Peer::Client);
-                self.feed(network, Input::ClientOpened(ClientId(id.0)));
-            }
+            Event::Incoming(socket) => self.outside.exchange.deal(socket),
             Event::Readable(id) => match network.state(id).copied() {
                 Some(Peer::Client) => {
                     network.read_share(id, |network, bytes| self.read_client(network, id, bytes))
@@ -88,11 +118,11 @@ impl EventLoop {
                     *peer = Peer::Client;
                     network.resume(id);
                 }
-                self.feed(network, Input::ClientDrained(ClientId(id.0)));
+                self.feed(network, Input::ClientDrained(self.outside.exchange.client(id)));
             }
             Event::Closed { id, state: Peer::Client | Peer::DeafClient, error } => {
                 tracing::debug!(client = id.0, %error, "a client's connection closed");
-                self.feed(network, Input::ClientClosed(ClientId(id.0)));
+                self.on_closed(network, id);
             }
             Event::Closed { state: Peer::Storage(link), error, .. } => {
                 tracing::debug!(link = link.0, %error, "a storage link closed");
@@ -147,7 +177,12 @@ impl EventLoop {
                 judgement => return self.carry_out(network, id, judgement),
             }
         }
-        self.feed(network, Input::Client(ClientId(id.0), frame));
+        let exchange = &mut self.outside.exchange;
+        let client = exchange.client(id);
+        match exchange.route(client, &frame.command) {
+            lane if lane == exchange.me => self.feed(network, Input::Client(client, frame)),
+            lane => exchange.outgoing[lane].inputs.push(Input::Client(client, frame)),
+        }
     }
 
     fn carry_out(&mut self, network: &mut Network<Peer>, id: ConnectionId, judgement: Judgement) {
@@ -156,7 +191,7 @@ impl EventLoop {
         }
         if matches!(judgement, Judgement::AnswerAndClose(_)) {
             network.close(id);
-            self.feed(network, Input::ClientClosed(ClientId(id.0)));
+            self.on_closed(network, id);
         }
     }
 
@@ -194,8 +229,9 @@ impl EventLoop {
             self.carry_out(network, id, judgement);
         }
         for id in self.throttle.due_for_keep_alive(network, self.now.time) {
-            Ports { network, outside: &mut self.outside }.send(ClientId(id.0), &Command::Pong, None);
-            self.feed(network, Input::Client(ClientId(id.0), Command::Pong.into()));
+            let client = self.outside.exchange.client(id);
+            Ports { network, outside: &mut self.outside }.send(client, &Command::Pong, None);
+            self.feed(network, Input::Client(self.outside.exchange.client(id), Command::Pong.into()));
         }
         loop {
             self.lane.flush(self.now, &mut Ports { network, outside: &mut self.outside });
@@ -204,6 +240,7 @@ impl EventLoop {
         }
         // Storage first, so that the disks work while the clients are written to.
         self.outside.links.values().for_each(|&id| network.flush_one(id));
+        self.outside.exchange.post();
         network.flush();
         if self.lane.accepts_publishes() {
             self.throttle.release_some(network);

@@ -8,6 +8,7 @@ mod control;
 mod doorman;
 mod error;
 mod event_loop;
+mod exchange;
 mod handle;
 mod metrics;
 mod operator;

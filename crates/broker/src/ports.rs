@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use shard::{ClientId, Clients, Input, LinkId, Peers};
 
 use crate::Limits;
+use crate::exchange::{Exchange, home_of};
 use crate::handle::{LaneHandle, SocketStats};
 use crate::pace::Pace;
 
@@ -26,6 +27,7 @@ pub enum Peer {
 pub struct Outside {
     pub limits: Limits,
     pub pace: Pace,
+    pub exchange: Exchange,
     pub links: FxHashMap<LinkId, ConnectionId>,
     /// Links that were closed here while the lane was running, and of which it has yet to hear.
     pub broken_links: VecDeque<Input>,
@@ -35,9 +37,15 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(limits: Limits, pace: Pace, membership: Membership, lane: LaneHandle) -> Self {
+    pub fn new(
+        limits: Limits,
+        pace: Pace,
+        exchange: Exchange,
+        membership: Membership,
+        lane: LaneHandle,
+    ) -> Self {
         let (links, broken_links, stats) = Default::default();
-        Self { limits, pace, links, broken_links, stats, lane, membership }
+        Self { limits, pace, exchange, links, broken_links, stats, lane, membership }
     }
 }
 
@@ -57,11 +65,18 @@ impl Ports<'_> {
 
 impl Clients for Ports<'_> {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
-        let id = ConnectionId(client.0);
+        let (home, id) = home_of(client);
         let secured = net::credentials::installed().and_then(|_| crate::doorman::with_tls_url(command));
         let encode =
             |output: &mut Vec<u8>| pulsar_wire::encode(secured.as_ref().unwrap_or(command), body, output);
         match command {
+            Command::Connected(_) if home != self.outside.exchange.me => {}
+            _ if home != self.outside.exchange.me => {
+                let mail = &mut self.outside.exchange.outgoing[home];
+                encode(&mut mail.bytes);
+                let may_wait = matches!(command, Command::Message(_) | Command::AckResponse(_));
+                mail.frames.push((id, mail.bytes.len(), may_wait));
+            }
             Command::Message(_) | Command::AckResponse(_) => {
                 self.network.write_unhurried(id, self.outside.pace.delivery_patience, encode);
             }
@@ -70,11 +85,14 @@ impl Clients for Ports<'_> {
     }
 
     fn is_congested(&mut self, client: ClientId) -> bool {
-        self.network.is_congested(ConnectionId(client.0), self.outside.limits.client_queue_bytes)
+        let (home, id) = home_of(client);
+        home == self.outside.exchange.me
+            && self.network.is_congested(id, self.outside.limits.client_queue_bytes)
     }
 
     fn close(&mut self, client: ClientId) {
-        self.network.close(ConnectionId(client.0));
+        let (home, id) = home_of(client);
+        self.outside.exchange.outgoing[home].closes.push(id);
     }
 }
 

@@ -174,8 +174,8 @@ impl ClosedGeneration {
 
 impl BrokerRecord {
     /// Where clients reach the lane that serves `shard`.
-    pub fn url_for(&self, shard: ShardId) -> String {
-        format!("pulsar://{}:{}", self.host, self.port + shard.lane(self.lanes))
+    pub fn url_for(&self, _: ShardId) -> String {
+        format!("pulsar://{}:{}", self.host, self.port)
     }
 }
 

@@ -5,5 +5,5 @@ mod lane;
 pub mod port;
 pub mod topics;
 
-pub use lane::{Counters, Fatal, Lane, LaneConfig, LaneStats, Tuning};
+pub use lane::{Counters, Fatal, Lane, LaneConfig, LaneStats, Tuning, attachment_of};
 pub use port::{ClientId, Clients, Input, LinkId, Peers};

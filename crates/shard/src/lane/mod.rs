@@ -40,6 +40,7 @@ use self::holding::Holding;
 use self::links::Links;
 use self::lookup::HeldLookup;
 use self::session::Sessions;
+pub use self::session::attachment_of;
 pub use self::stats::{Counters, Fatal, LaneStats};
 use crate::port::{Clients, Input, LinkId, Peers};
 use crate::topics::Shared;

@@ -164,7 +164,7 @@ impl Lane {
 }
 
 /// The producer or consumer that a command is from.
-fn attachment_of(command: &Command) -> Option<Attachment> {
+pub fn attachment_of(command: &Command) -> Option<Attachment> {
     Some(match command {
         Command::Send(send) | Command::DamagedSend(send) => Attachment::Producer(send.producer_id),
         Command::CloseProducer(close) => Attachment::Producer(close.producer_id),
