@@ -140,6 +140,7 @@ impl Broker {
             if is_publish && !thread.lane.accepts_publishes() {
                 probe::reached("broker: stops reading a publisher");
                 thread.throttled.push(socket);
+                thread.handle(env, now, Input::ClientThrottled(ClientId(socket.0 as u64)));
                 break;
             }
             let Some(packet) = env.receive(socket) else { break };

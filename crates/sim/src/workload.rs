@@ -1,7 +1,7 @@
 //! Who publishes and who consumes in a seed's world.
 
 use ledger::Time;
-use pulsar_wire::{AccessMode, HashRange, InitialPosition, KEY_SLOTS, SubType};
+use pulsar_wire::{AccessMode, HashRange, InitialPosition, KEY_SLOTS, KeySharedMeta, KeySharedMode, SubType};
 
 use crate::client::{Client, Consumer, ConsumerPlan, Habits, Producer, ProducerPlan, Role, Temper};
 use crate::dice::Dice;
@@ -17,6 +17,8 @@ const ACCESS_MODES: [AccessMode; 4] = [
     AccessMode::WaitForExclusive,
     AccessMode::ExclusiveWithFencing,
 ];
+const KEY_MODES: [KeySharedMode; 3] =
+    [KeySharedMode::AutoSplit, KeySharedMode::AutoSplit, KeySharedMode::Sticky];
 /// About how many times a client looks at its work while the faults last.
 const TICKS: u64 = 80;
 
@@ -97,12 +99,19 @@ impl Workload {
     /// The consumers of one subscription.
     fn consumers(&mut self, plan: &ConsumerPlan) -> Vec<Role> {
         let count = self.dice.pick(if plan.kind == SubType::Exclusive { &[1, 1, 2] } else { &[1, 2, 3] });
-        let is_sticky = plan.kind == SubType::KeyShared && self.dice.chance(0.3);
+        let (mode, allow_out_of_order) = (self.dice.pick(&KEY_MODES), self.dice.chance(0.2));
         let edge = |nth| KEY_SLOTS as i32 * nth / count;
         let consumer = |nth| {
-            let slots = is_sticky.then(|| HashRange { start: edge(nth), end: edge(nth + 1) - 1 });
-            let priority = self.dice.pick(&[0, 0, 0, 1]);
-            Role::Consumer(Consumer::new(ConsumerPlan { slots, priority, ..plan.clone() }))
+            let slots = (mode == KeySharedMode::Sticky)
+                .then(|| HashRange { start: edge(nth), end: edge(nth + 1) - 1 });
+            let keys = KeySharedMeta {
+                mode: mode.into(),
+                hash_ranges: slots.into_iter().collect(),
+                allow_out_of_order,
+            };
+            let (keys, priority) =
+                ((plan.kind == SubType::KeyShared).then_some(keys), self.dice.pick(&[0, 0, 0, 1]));
+            Role::Consumer(Consumer::new(ConsumerPlan { keys, priority, ..plan.clone() }))
         };
         (0..count).map(consumer).collect()
     }
@@ -147,7 +156,7 @@ impl Workload {
             starts_at: if dice.chance(0.2) { InitialPosition::Latest } else { InitialPosition::Earliest },
             queue_size: dice.pick(&[1, 4, 20, 1_000]),
             priority: 0,
-            slots: None,
+            keys: None,
             may_seek_by_time,
             may_unsubscribe: false,
             habits: Habits {

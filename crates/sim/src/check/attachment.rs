@@ -51,10 +51,11 @@ impl Attachment {
             None if subscribe.initial_position() == InitialPosition::Latest => Start::Latest,
             None => Start::Earliest,
         };
+        let has_waived_order = subscribe.key_shared.as_ref().is_some_and(|keys| keys.allow_out_of_order);
         Self {
             topic,
             subscription: subscribe.durable().then(|| subscribe.subscription.clone()),
-            kind: subscribe.sub_type(),
+            kind: if has_waived_order { SubType::Shared } else { subscribe.sub_type() },
             start,
             requested_at: now,
             attached_at: None,

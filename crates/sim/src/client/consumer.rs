@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 
 use ledger::Position;
 use pulsar_wire::{
-    Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, HashRange, InitialPosition, KeySharedMeta,
-    KeySharedMode, Message, MessageId, Redeliver, Seek, SubType, Subscribe, Unsubscribe,
+    Ack, AckId, AckType, Body, Command, Flow, GetLastMessageId, InitialPosition, KeySharedMeta, Message,
+    MessageId, Redeliver, Seek, SubType, Subscribe, Unsubscribe,
 };
 
 use super::{Session, Wish};
@@ -23,8 +23,7 @@ pub struct ConsumerPlan {
     pub starts_at: InitialPosition,
     pub queue_size: u32,
     pub priority: i32,
-    /// The key slots that it asks for, if it does not leave them to the broker.
-    pub slots: Option<HashRange>,
+    pub keys: Option<KeySharedMeta>,
     /// Seeking by time has one right answer only where publish times never fall.
     pub may_seek_by_time: bool,
     /// Where a subscription that is made again is just like one that has sought to the start.
@@ -140,11 +139,7 @@ impl Consumer {
             initial_position: self.plan.starts_at.into(),
             consumer_epoch: Some(self.epoch),
             priority_level: self.plan.priority,
-            key_shared: self.plan.slots.map(|slots| KeySharedMeta {
-                mode: KeySharedMode::Sticky.into(),
-                hash_ranges: vec![slots],
-                allow_out_of_order: false,
-            }),
+            key_shared: self.plan.keys.clone(),
             ..Default::default()
         };
         request.into()
