@@ -1,5 +1,6 @@
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.pulsar.client.admin.PulsarAdminException;
 import org.apache.pulsar.client.admin.PulsarAdminException.*;
 import org.apache.pulsar.client.api.*;
@@ -180,6 +181,18 @@ final class Admin extends Administered {
         }
         expectUnacked(topic, List.of());
         Check.equal(Set.of(topic, "persistent://" + namespace + "/gossip"), Set.copyOf(admin.topics().getList(namespace)));
+    }
+
+    void aNonPersistentTopicDeliversAtMostOnce() throws Exception {
+        String topic = "non-persistent://" + freshNamespace() + "/gossip";
+        var leaver = consumer(topic, SubscriptionType.Shared).subscribe();
+        publish(topic, List.of(0));
+        leaver.acknowledge(leaver.receive(30, TimeUnit.SECONDS));
+        try (var heir = consumer(topic, SubscriptionType.Shared).subscribe()) {
+            leaver.close();
+            publish(topic, List.of(1));
+            expect(heir, List.of(1));
+        }
     }
 
     void deduplicationCanBeTurnedOff() throws Exception {

@@ -32,7 +32,7 @@ pub struct Round<'a, 'b, L: Log, C: Clients> {
     pub tail: &'a Window,
     /// What was published before this has outlived its time to live.
     pub expiry: WallTime,
-    /// If not, its clients never ack, so an entry counts as acked once it is sent.
+    /// If not, its clients need not ack, so an entry counts as acked once it is sent.
     pub is_persistent: bool,
     pub turns: &'a mut Turns,
     pub reads: &'a mut Reads,

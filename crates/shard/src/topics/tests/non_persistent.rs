@@ -1,4 +1,4 @@
-//! No client acks what it gets from a non-persistent topic.
+//! Clients need not ack what they get from a non-persistent topic, and the Java client never does.
 
 use pulsar_wire::{Metadata, Producer, SubType, Subscribe};
 
