@@ -24,7 +24,7 @@ and send all the receipts at once. A message then waits for one long turn, not f
 
 **The wrong guess** was that long turns would raise the highest rate, by sharing packets. But a producer's socket gets a message only every 10 ms at this rate, so a turn of
 4 ms saves one packet in six. And a lane that works three quarters of the time cannot afford to stand idle while the disks sync. Long turns bought 7% of the CPU for
-2 ms of latency, and near the gate latency is what is short. The commit "See a busy lane's turn through to its receipts, and pace turns by strain" has that rule.
+2 ms of latency, and near the gate latency is what is short. Commit `da3e0dc` has that rule.
 
 Long turns do pay at a moderate load, where there is latency to spare and most of the cost is frames, syncs and wake-ups.
 
