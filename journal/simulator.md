@@ -102,6 +102,8 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | keys are not judged under such a limit |
 | demanded that the balancer rest while consumers still sought and asked again | their load did change | the traffic ends first |
 | demanded an ack quorum of copies after a move from a node that was declared lost | that node is the one bad disk, and its copy is forfeit | one copy fewer is demanded in just that move |
+| demanded copies of entries that an operator had given up | | they are left out |
+| did not count a write that only a backup had kept | the restored disk does hold it, durably | a restored backup reports what it kept |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
 
 ## What it does not cover

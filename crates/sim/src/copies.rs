@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{ClosedGeneration, Holder, Key, Position, SeatSet, ShardId, StorageState};
+use ledger::{ClosedGeneration, EntryId, Holder, Key, LedgerId, Position, SeatSet, ShardId, StorageState};
 use store::Disk;
 
 use crate::check::ensure;
@@ -34,11 +34,7 @@ impl World {
             for entry in (0..extent.entries)
                 .filter(|&entry| !replication.write_set(ledger, entry).and(seats).is_empty())
             {
-                if closed
-                    .lost
-                    .get(&ledger)
-                    .is_some_and(|lost| lost.iter().any(|range| range.contains(&entry)))
-                {
+                if is_given_up(closed, ledger, entry) {
                     continue;
                 }
                 if entry - read.0 >= read.1.len() as u64 {
@@ -115,7 +111,7 @@ impl World {
         let needed = self.scenario.settings.replication.ack_quorum() - forfeited;
         let mut disks: Vec<_> = new.into_iter().map(|node| self.inspect(node)).collect();
         for (&ledger, extent) in &after.ledgers {
-            for entry in 0..extent.entries {
+            for entry in (0..extent.entries).filter(|&entry| !is_given_up(after, ledger, entry)) {
                 let copies = disks.iter_mut().filter_map(|disk| disk.read(key, ledger, entry).pop()).count();
                 ensure!(
                     copies >= needed,
@@ -215,6 +211,10 @@ impl World {
             }
         }
     }
+}
+
+fn is_given_up(closed: &ClosedGeneration, ledger: LedgerId, entry: EntryId) -> bool {
+    closed.lost.get(&ledger).into_iter().flatten().any(|range| range.contains(&entry))
 }
 
 fn seats_of(closed: &ClosedGeneration, holder: &Holder) -> SeatSet {

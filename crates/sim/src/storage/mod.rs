@@ -154,11 +154,11 @@ impl Storage {
         Inspection::new(cluster, self.host().name(), self.copy_disk())
     }
 
-    /// The disk as a power cut would leave it.
+    /// The disk as a power cut would leave it. What that spares counts as synced if the copy is ever restored.
     fn copy_disk(&mut self) -> Platter {
         let mut copy = self.disk.platter().clone();
         copy.lose_power(&mut self.dice);
-        copy.take_newly_synced();
+
         copy.make_room();
         copy.set_fuse(None);
         copy
