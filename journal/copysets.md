@@ -26,3 +26,16 @@ others as neighbours. A cluster's first hour of data has few sources, but is sma
 spread over many substitutes and not onto its neighbours.
 
 Following the shuffle had a cost that we did not foresee: every lane rolled at once. [Growth](growth.md) has the figures and the fix.
+
+## Failover, catch-up and repair
+
+Twelve storage nodes with half a gigabyte of messages, on a busy shared machine. Two alternating runs of each:
+
+| | Free seats | Copysets |
+|---|---|---|
+| Worst topic's stall when a broker is killed | 0.30 s, 0.26 s | 0.32 s, 0.16 s |
+| A subscription reads the 500 MB | 2.3 s, 3.3 s | 2.4 s, 2.2 s |
+| A forgotten node's 120 to 160 MB are copied | 1.1 s, 1.6 s | 1.2 s, 1.4 s |
+
+No difference shows. This is too little data to show a shortage of sources for repair; that part rests on the reasoning above, and on a test that a node of 80 has more
+than 55 neighbours within two days. **Copysets stay.**
