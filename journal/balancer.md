@@ -1,0 +1,44 @@
+# A balancer that would rather wait
+
+## The problem
+
+Under Zipf traffic the busiest broker must come within 25% of the mean, and nothing may move while the load is steady or through
+an overload of 30 s. Each move stalls a shard's topics for some tens of milliseconds, so a needless one is a small failure.
+
+## What it does
+
+Every lane counts its shards' publishes and deliveries, and puts them in etcd every 5 s. The first available broker reads them and
+publishes wishes, which their targets carry out as ordinary claims. Moves begin when a broker is 18% over the mean or 30% under it,
+and go on until no two differ by 10%. The gap between those figures is what lets it settle.
+
+| Measure of load | Verdict |
+|---|---|
+| Number of shards | That is what hashing gives at first. It cannot see a topic with a ninth of all traffic. |
+| Processor time | Not built. A lane shares each system call among its shards, and is half busy at a fifteenth of its capacity. |
+| **Publishes and deliveries** | Chosen, with a small charge for an idle shard. Bytes are not counted, and nor is a broker's size. |
+
+## It moved shards that were already even
+
+The drills' logs showed the same two lines in every run: 91 shards moved 12 s after a steady load began, and 26 more 6 s later.
+Afterwards one broker had 842 topics of 3,600.
+
+Each lane measured from its own start, and the balancer read the loads just after writing its own. So when load rose everywhere, it
+saw its own new rates beside the others' old ones. We had guarded against this by acting only on an imbalance "seen twice", but
+the two looks were 2 s apart and saw the same measurement.
+
+Now every lane measures the same five seconds of the wall clock, and the balancer reads a second later. An imbalance must last
+12 s, which is three measurements. A broker with no shards at all gets some after 2 s. Clocks that differ bring the old error
+back only in part, and the 12 s cover that. The same load now moves nothing.
+
+## It moved shards because of an overload
+
+With that fixed, 30 s of overload still moved 220 shards. An overloaded lane reports what it managed, and which topics get through
+is an accident of whose queue is longest.
+
+| Option | Verdict |
+|---|---|
+| Wait a minute before any move | Not built. Simplest, but a broker that is merely hot would wait as long. |
+| Never move a shard to an overloaded lane | Not built. The lanes whose clients' queues have drained look idle, and would still be given shards. |
+| **Ignore measurements while any lane is overloaded, for up to a minute** | Chosen. No shard moves in the drill. The earlier rates stand, so a failover's imbalance or a new broker is still dealt with. |
+
+A lane is overloaded if it had to leave input unread at three of a period's twenty ticks.

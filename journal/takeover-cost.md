@@ -1,0 +1,47 @@
+# What a takeover costs the topics that did not move
+
+## The problem
+
+When one broker of three dies, each survivor takes 170 shards and 3,500 producers and consumers in a tenth of a second, on the
+thread that also serves its own topics. Their p99 may only double. It went from 4.9 ms to 39, and the takeover cost 1.4 etcd
+transactions for 10 topics where 1 is allowed. At forty brokers each survivor takes one shard, and none of this would show.
+
+## Where the time went
+
+We logged every turn of the lane that took over 3 ms. A publish needs two or three turns. Claims and fences were cheap. The long
+turns were those in which storage's answers came: replaying each shard's state, and then letting its held attaches in.
+
+So those answers now wait in a queue, and a turn takes only a few. One run each, 1,280 topics moved, data in memory:
+
+| Answers a turn | State between snapshots | Others' p99, ms (quiet 4.9 to 6.9) | Last shard serves, s | Worst stall, s |
+|---|---|---|---|---|
+| All | 32 KiB | 38.9 | 0.135 | 0.179 |
+| 32 | 32 KiB | 19.1 | 0.179 | 0.215 |
+| 32 | 8 KiB | 18.3 | 0.134 | 0.167 |
+| **8** | **8 KiB** | **8.1** | **0.170** | **0.194** |
+| 4 | 4 KiB | 7.3 | 0.222 | 0.239 |
+
+It is a real trade: each slice lets the lane's ordinary work in, and the moved topics wait for that. The smaller gap between
+snapshots won most of it back. With 12,000 topics, slicing and the first change below also cut the worst stall, from 0.91 s to 0.46.
+
+## The transactions
+
+The claims and openings themselves were well within the limit. The rest was housekeeping that the takeover set off, and it trickled.
+
+| Change | Transactions for 10 topics |
+|---|---|
+| Before | 1.36 |
+| Storage nodes let news of closed generations gather for 400 ms | 1.07 |
+| A lane's shards trim together once a second, and not at every tick | 0.74 |
+| Batches to etcd 8 ms apart instead of 5 | 0.69 to 0.79: no gain, and not kept |
+
+## Wrong guesses
+
+- *Huge pages.* A profile put 82 ms of the survivors' time in the kernel's clearing of fresh huge pages. Without them the time
+  moved to small faults: others' p99 was 77 ms against 48 in one pair of runs and 50 against 61 in another. They stay on.
+- *Two drills at once, on sixteen cores each, would save time.* They share a disk, and the quiet p99 rose from 4.7 ms to between 7 and 10.
+
+## A planned move is still a takeover
+
+We expected to need a gentler protocol for the 250 ms limit. But the close commands name the next broker, which holds early
+arrivals, and the moves are spread over twelve ticks. A new broker took its share with a worst stall of 41 ms.
