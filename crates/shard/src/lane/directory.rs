@@ -24,6 +24,8 @@ pub struct Member {
     pub since: Time,
     /// When the witnesses last said that it had failed a shard.
     pub accused_at: Option<Time>,
+    /// When they last said that, or only that it had been silent for a moment.
+    pub doubted_at: Option<Time>,
     name_hash: u64,
 }
 
@@ -127,7 +129,10 @@ impl Directory {
                 self.members_changed = true;
                 self.departed.remove(&name);
                 let name_hash = FxBuildHasher.hash_one(name.as_bytes());
-                self.members.insert(name, Member { record, since: now, accused_at: None, name_hash });
+                self.members.insert(
+                    name,
+                    Member { record, since: now, accused_at: None, doubted_at: None, name_hash },
+                );
             }
             None => {
                 if self.members.remove(&name).is_some() {
@@ -163,13 +168,21 @@ impl Directory {
         now - self.departed.get(name).map_or(following_since, |&since| since.max(following_since))
     }
 
-    pub fn accuse(&mut self, owner: &Owner, now: Time) {
-        if let Some(member) = self.members.get_mut(&owner.name)
-            && member.record.incarnation == owner.incarnation
-            && *owner != self.me
-        {
-            self.members_changed |= member.accused_at.replace(now).is_none();
+    pub fn doubt(&mut self, owner: &Owner, now: Time) {
+        if let Some(member) = self.other_member(owner) {
+            member.doubted_at = Some(now);
         }
+    }
+
+    pub fn accuse(&mut self, owner: &Owner, now: Time) {
+        self.doubt(owner, now);
+        let is_news = self.other_member(owner).is_some_and(|member| member.accused_at.replace(now).is_none());
+        self.members_changed |= is_news;
+    }
+
+    fn other_member(&mut self, owner: &Owner) -> Option<&mut Member> {
+        let member = self.members.get_mut(&owner.name)?;
+        (member.record.incarnation == owner.incarnation && *owner != self.me).then_some(member)
     }
 
     /// The brokers that can be given shards.

@@ -23,6 +23,8 @@ const TURN: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Without seats there are no witnesses, but a first generation takes only a moment to open.
 const FIRST_OPENING: Duration = Duration::from_secs(4);
+/// No client is sent to an owner that has been silent for this long: one whose keep-alive has just failed would go back.
+const DOUBT: Duration = Duration::from_secs(1);
 /// Witnesses repeat themselves, so an older report has been withdrawn or cut off.
 const REPORT_LASTS: Duration = Duration::from_millis(500);
 /// A broker whose lease has run out may only have lost the metadata store for a moment.
@@ -73,17 +75,33 @@ impl Failover {
         now: Time,
     ) -> bool {
         let allowance = self.slowness.allowance(now);
-        let Some(open) = &known.record.value.open else {
+        if known.record.value.open.is_none() {
             return now - known.since >= FIRST_OPENING + allowance + wait;
-        };
-        let accuses = |seat: &usize| {
-            let report = open.seats[*seat].as_ref().and_then(|seat| self.report(&seat.node, shard, now));
-            report
-                .and_then(|report| failed_for(report, known, allowance, now))
-                .is_some_and(|failed| failed >= wait)
+        }
+        let accuses = |report| failed_for(report, known, allowance, now).is_some_and(|failed| failed >= wait);
+        self.enough_say(shard, known, replication, now, accuses)
+    }
+
+    /// Whether as many have missed the owner for a moment.
+    fn is_doubtful(&self, shard: ShardId, known: &Known, replication: Replication, now: Time) -> bool {
+        let misses = |report: Suspicion| Duration::from_millis(report.millis.into()) >= DOUBT;
+        now - known.since >= DOUBT && self.enough_say(shard, known, replication, now, misses)
+    }
+
+    fn enough_say(
+        &self,
+        shard: ShardId,
+        known: &Known,
+        replication: Replication,
+        now: Time,
+        says: impl Fn(Suspicion) -> bool,
+    ) -> bool {
+        let Some(open) = &known.record.value.open else { return false };
+        let agrees = |seat: &usize| {
+            open.seats[*seat].as_ref().and_then(|seat| self.report(&seat.node, shard, now)).is_some_and(&says)
         };
         let replication = replication.for_seats(open.seats.len());
-        replication.write_sets().any(|set| set.iter().filter(accuses).count() >= replication.veto_quorum())
+        replication.write_sets().any(|set| set.iter().filter(agrees).count() >= replication.veto_quorum())
     }
 
     fn report(&self, node: &str, shard: ShardId, now: Time) -> Option<Suspicion> {
@@ -122,6 +140,10 @@ impl Lane {
         let (replication, now) = (self.env.replication, self.env.now.time);
         let Some(known) = self.directory.shard(shard) else { return false };
         if !self.failover.has_failed(shard, known, Duration::ZERO, replication, now) {
+            if self.failover.is_doubtful(shard, known, replication, now) {
+                probe::reached("failover: an owner is doubted before it is accused");
+                self.directory.doubt(&known.record.value.owner.clone(), now);
+            }
             return false;
         }
         let wait = TURN * self.directory.rank(shard, usize::MAX) as u32;

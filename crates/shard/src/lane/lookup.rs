@@ -12,7 +12,7 @@ use super::directory::Member;
 use super::{HELD_MAX, HOLD_FOR, Lane};
 use crate::port::{ClientId, Clients};
 
-/// A broker is not named for this long after the witnesses last accused it.
+/// A broker is not named for this long after the witnesses last doubted it.
 const AVOID_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -93,7 +93,7 @@ impl Lane {
         let is_this_lane =
             owner == directory.me() && me.is_some_and(|me| shard.lane(me.record.lanes) == self.config.lane);
         let is_suspect =
-            |member: &Member| member.accused_at.is_some_and(|at| self.env.now.time - at < AVOID_FOR);
+            |member: &Member| member.doubted_at.is_some_and(|at| self.env.now.time - at < AVOID_FOR);
         match directory.member(owner).filter(|member| !is_this_lane && !is_suspect(member)) {
             Some(owner) => Some((outcome, owner)),
             // This lane was deposed, or may have been, while cut off from the metadata store, and cannot learn by whom.
