@@ -41,7 +41,10 @@ pub struct Args {
     /// What each storage node may use in `catch-up`, with its page cache. The backlog is three times their total
     #[arg(long, value_name = "MB", default_value_t = 300)]
     storage_memory: u64,
-    /// Write that backlog, but do not limit the memory
+    /// How long `repair` watches after the loss
+    #[arg(long, value_name = "SECONDS", default_value_t = 110)]
+    repair_seconds: u64,
+    /// Write the backlog of `catch-up`, but do not limit the memory
     #[arg(long)]
     unconfined: bool,
 }

@@ -57,7 +57,8 @@ const TICKS_PER_FLUSH: usize = 24;
 /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
 const WATCH_DELAY: Duration = Duration::from_millis(40);
 /// If a dead broker's shards all loaded at once, the lane's own would wait for tens of milliseconds.
-const LOADS_PER_FLUSH: usize = 8;
+/// Fewer would spare them more, but a lane that is busy with attaches would take twice as long to load.
+const LOADS_PER_FLUSH: usize = 32;
 /// How long a lookup or an attach waits for a takeover: within the clients' default operation timeout.
 const HOLD_FOR: Duration = Duration::from_secs(20);
 /// Beyond this many waiting lookups, or attaches to one shard, more are refused.

@@ -126,8 +126,8 @@ pub fn slow_backlog(stage: &Stage<'_>) -> Result<Vec<Figure>> {
 
 /// The run ends with a second node and every broker killed, and then reads everything back from disk.
 pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
-    const WATCHED_SECONDS: u64 = 110;
-    let (mut cluster, mut traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, WATCHED_SECONDS + 15));
+    let watched = stage.args.repair_seconds;
+    let (mut cluster, mut traffic) = (Cluster::up(stage)?, Traffic::lasting(stage, watched + 15));
     traffic.options = format!(
         "--backlog-mb {REPAIR_BACKLOG_MB} --backlog-message-bytes {BACKLOG_MESSAGE_BYTES} --read-back"
     );
@@ -135,7 +135,7 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     load.await_event(0.0);
     cluster.kill(VICTIM)?;
     let before = cluster.metrics(Role::Storage);
-    let repair = watch_repair(&cluster, &before, &load, WATCHED_SECONDS);
+    let repair = watch_repair(&cluster, &before, &load, watched);
     let pulled = cluster.metrics(Role::Storage).growth_by_node(&before, REPAIRED_BYTES[0]);
     let whole = cluster.has_all_copies()?;
     cluster.kill("storage-2")?;
@@ -145,7 +145,7 @@ pub fn repair(stage: &Stage<'_>) -> Result<Vec<Figure>> {
     }
     let report = load.finish()?;
 
-    let (from, until, bytes) = repair.unwrap_or((0, WATCHED_SECONDS, 0.0));
+    let (from, until, bytes) = repair.unwrap_or((0, watched, 0.0));
     let survivors = cluster.names(Role::Storage).len() as f64 - 1.0;
     let (meanwhile, quiet) =
         (report.publish_p99_ms(traffic.after(from..until)), report.publish_p99_ms(traffic.quiet()));
