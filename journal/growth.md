@@ -16,7 +16,7 @@ Found by reading the code with 670 nodes and 8,250 shards in mind, and then in p
 | Each tick looked at every shard, and for each counted the connected nodes | 22 million steps a second | Two small sets, kept up as records change |
 | Every lane pinged every node each 2 s | 110,000 pings a second | Links in use as before; the others ten a second for each lane |
 | Any node's restart redialled every node that was down | 220,000 calls from each lane after a power cut | Only that node |
-| Each node read its own listing back every 2 s, and probed etcd | 1,700 requests a second | 870 |
+| Each node read its own listing back every 2 s, and probed etcd | 3,000 requests a second | 870 |
 | A restarted node read every shard's record every 4 s until it had caught up | 400 MB/s from etcd | Once, at a random moment; then only the shards that it waits for |
 | Every lane rolled its shards at the same moment to follow its copyset | 1,300 rolls a second, each told to 330 brokers | 100 a second in all |
 | A shard larger than a broker's share kept the balancer triggered | Moves at every 10% of noise | Its broker is left out of the sums |
@@ -24,7 +24,7 @@ Found by reading the code with 670 nodes and 8,250 shards in mind, and then in p
 The balancer's own time was no problem: 1.1 ms to plan 209 moves among 330 brokers.
 
 We kept a link from every lane to every node. Opening links on demand (not built) would put a handshake into each takeover, and a
-successor must listen to about 200 nodes anyway. 670 idle links cost a broker about 8 MB. Rare pings are slow to show a dead rack, so a
+successor must listen to about 200 nodes anyway. At 1,000 nodes the links and the shards' records cost a broker 9 MB more. Rare pings are slow to show a dead rack, so a
 lane pings everything once when a node that it uses falls silent.
 
 ## What broke
@@ -33,7 +33,7 @@ Both failures needed a burst to start them, and then kept themselves going. Neit
 8,250 shards: two writes each, which 330 brokers watch, so five million events.
 
 **etcd never recovered.** Answers took longer than our 750 ms timeout. Each client then moved to the next member, which broke its watches,
-and each watch started again from a snapshot of 10,000 records. Those timed out too, though etcd still did the work. After 90 s a quarter of the
+and each watch started again from a snapshot of 10,000 records. Those timed out too, though etcd still did the work. After 90 s a third of the
 shards had opened, nearly every lease had expired, and one member had sent 2.9 GB. Three changes ended it:
 
 - A watch resumes from its last revision. Only a compacted history needs a snapshot, and those are spread over time.
