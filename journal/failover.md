@@ -33,6 +33,13 @@ The price is that acks without a receipt from the last 100 ms may be redelivered
 Shards are claimed on first use. Claiming all 1,024 at start-up would hand them to whichever broker came up first, only to move
 most of them a moment later.
 
+## Doubt comes before the claim
+
+A freeze stalled topics for 3.0 s although their shards served again after 2.2. A client's keep-alive failed after a second or two, it
+asked for the topic's owner, and was sent back to the frozen broker for another second. Now a broker is named in no lookup once two
+seats have missed it for 1 s. A wrong doubt only holds a lookup. The drill's worst stalls went from 2.93, 3.08 and 3.01 s to 2.44, 2.45 and
+2.56. The Java client still takes 2.8 s, probably because it also sends lookups to the frozen broker.
+
 ## A pause must not look like everyone else's failure
 
 A broker that wakes from a 20 s freeze has heard from nobody. Each timeout could check for that by itself; instead the lane's clock

@@ -52,7 +52,10 @@ All on one shared, busy machine with one disk, five storage nodes, and 20,000 me
 | Limit 30 MB/s, 2 MiB for each sync | About 29 MB/s each; publish p50 rose from about 2.0 ms to between 2.1 and 3.8. |
 | Limit 30 MB/s, 256 KiB for each sync | About 27 MB/s each; p50 between 1.9 and 2.6 ms. Kept, with a limit of 36 MiB/s. |
 
-The p99 of those runs says nothing, since quiet seconds reached 50 ms. Repair only ever runs at its limit, so the limit is the dial between
+On an idle machine that limit gave 24.9 MB/s for each survivor, too near the 21 that are needed, and moved the publish p99 from 4.70 ms
+only to 4.74. So it is now 56 MiB/s.
+
+The p99 of the table's runs says nothing, since quiet seconds reached 50 ms. Repair only ever runs at its limit, so the limit is the dial between
 its speed and the publishers' latency.
 
 ## Wrong guesses

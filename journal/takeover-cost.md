@@ -17,12 +17,17 @@ So those answers now wait in a queue, and a turn takes only a few. One run each,
 |---|---|---|---|---|
 | All | 32 KiB | 38.9 | 0.135 | 0.179 |
 | 32 | 32 KiB | 19.1 | 0.179 | 0.215 |
-| 32 | 8 KiB | 18.3 | 0.134 | 0.167 |
-| **8** | **8 KiB** | **8.1** | **0.170** | **0.194** |
+| **32** | **8 KiB** | **18.3** | **0.134** | **0.167** |
+| 8 | 8 KiB | 8.1 | 0.170 | 0.194 |
 | 4 | 4 KiB | 7.3 | 0.222 | 0.239 |
 
 It is a real trade: each slice lets the lane's ordinary work in, and the moved topics wait for that. The smaller gap between
 snapshots won most of it back. With 12,000 topics, slicing and the first change below also cut the worst stall, from 0.91 s to 0.46.
+
+We first chose 8, which meets the limit in that table (59e4ed1). On another machine, with a disk, three runs gave 30 to 48 ms all the same.
+And with 12,000 topics the lane's turns were long with attaches, so 8 a turn starved the loading: the last shard served after 0.66 to
+0.91 s instead of 0.33. The worst topic's stall comes first, so it is 32, and the limit on the others' p99 is missed. What remains to try
+is loading on a thread of its own.
 
 ## The transactions
 
