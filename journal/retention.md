@@ -3,8 +3,9 @@
 ## The problem
 
 Space and etcd records must come back within a minute, and one stuck subscription must not pin the other topics of its shard. But
-fifty topics share each generation's file, and only closed ledgers can go. We wrote a test on real processes for each sentence of
-that, and two of them showed what the design had missed.
+fifty topics share each generation's file, and only closed ledgers can go. Reading the code against each sentence of that showed
+two gaps. Each sentence now has a test on real processes (`tests/scenarios/retention.rs`). In one run on a busy machine, space came back
+10 s after the limit was set, records went 5 s after the last ack, and a busy topic's first generation went 46 s after it opened, under a limit of 10 s.
 
 ## A busy topic never expired
 
