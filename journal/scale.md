@@ -1,0 +1,55 @@
+# What broke on separate machines
+
+The figures are in [benchmarks.md](../docs/benchmarks.md#scale). The machines were virtual, and their network a tunnel with one thread on each.
+
+## A tenth
+
+It carried 150,000 messages a second at once, with a p99 of 25 to 40 ms. The broker's tunnel was at 75 to 90% of its core. We looked for packets to save.
+
+| Tried, one short run each | Packets a second at a broker, in + out | Publish p50, p99 (ms) |
+|---|---|---|
+| As shipped, two lanes | 92,000 + 65,000 | 9.2, 38 |
+| CUBIC in place of BBR, as in the next four | 92,000 + 66,000 | 8.8, 28 |
+| One lane | 88,000 + 60,000 | 9.2, 44 |
+| No pacing of turns or syncs | 92,000 + 94,000 | 13.6, 149 |
+| 200 sockets for the publishers, not 12,900 | 50,000 + 44,000 | 7.9, 23 |
+| No consumers | 77,000 + 48,000 | 7.9, 23 |
+| 480 consumer sockets for each broker, not 75 | | 11, 709 |
+| The same, with turns of 2 ms and deliveries gathering three times as long | | 12, 156 |
+
+A publish on its own socket is three packets: itself, its receipt, and the client's TCP ack of that. They are three quarters of all, and no broker can
+save them. Without consumers the p99 was still twice the gate, and so was the bare network's over the two hops. We changed no default.
+
+One thing was ours: a catch-up filled the link while the disks were idle. [The backlog's pace](backlog-pace.md) has that.
+
+## Full size
+
+**The first run collapsed**: a million messages a second of 1.5, and topics that stalled for 49 s. No message was lost and no takeover was false.
+
+*The tunnel costs more for each peer.* A broker that had heard from 8 client machines now heard from 80, and its tunnel was full at 120,000 packets a
+second where it had carried 160,000 with room to spare. Turns of 4 ms and a keep-alive of 10 s did not help: p99 was 266 ms at 600,000 messages a second.
+So the load generator learned to name each machine's topics so that two brokers serve them. At 600,000 the p99 was then 17 ms, and the peak was carried.
+That is a change of the test and not of the product, and the figures say so.
+
+*We made it worse.* A broker whose own link is full sees all its storage nodes as slow. It rolled to other nodes, 2,286 times in 20 s, and each generation
+drew substitutes of its own. A lane that had sent three frames a turn now sent dozens, through the same link. A storage node's packets rose from 1,600 a
+second to 10,700 while the messages fell.
+
+| Option | Verdict |
+|---|---|
+| Do not blame a seat when all are slow | Not built. A rack that has lost power looks the same, and must be left. |
+| **A lane prefers the substitutes that it already uses** | Chosen. However often it rolls, it writes to few nodes. A dead node's load still spreads, over one substitute for each lane. |
+
+**Left as it is: the balancer evens out messages, not strain.** A broker on a machine half as fast gets the same share, and at peak a few such brokers made
+every long stall that we saw. Weighing shards by their lane's busy time would move load off them. We did not build it: these machines' speeds change
+from minute to minute, and we had no runs left to show that it would settle.
+
+## 1,000 nodes
+
+Nothing more broke. What would have had been [found on one machine](growth.md), which also says what breaks at ten times the size.
+## Wrong guesses
+
+- *Ten tenths make a whole.* Each broker had the same load, but ten times the peers.
+- *Two cores are enough for a client.* Its processes used less than one, but the host's work for the tunnel counts too, and it was held back 30% of the time.
+  Its own sends were then 22 ms late at p99; with four cores, 3 ms.
+- *Pacing costs latency.* Here it saved it: without it p99 was five times as long.
