@@ -11,7 +11,7 @@ back; at last retention must have deleted what it may, a drain must have ended, 
 have all its copies, and no disk anything else.
 
 `make soak` runs fresh seeds, `make replay SEED=n` tells one seed's story, and `make test` runs 1,000 fixed ones. A seed
-costs about 14 ms. Its profile is flat, with the allocator at a fifth, so we left the speed alone.
+costs about 14 ms. Its profile is flat, with the allocator at a fifth, so we left the speed alone. `docs/soak.md` has the last long run.
 
 ## Choices
 
