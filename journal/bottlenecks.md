@@ -18,7 +18,7 @@ At 250,000 messages a second with turns 1 ms apart, on an otherwise idle machine
 | The thread that takes appends and syncs the journal | 71% | 5.4 |
 | Writing and syncing 600 generations' files on each node | 29% | 2.2 |
 
-**The kernel alone takes 16 µs.** If our code cost nothing, 400,000 a second would keep the cores 80% busy, and the gate is lost at about 70%.
+**The kernel alone takes 16 µs.** If our code cost nothing, 400,000 a second would keep the cores 80% busy, which is where the gate is lost.
 
 **Packets cannot be shared within the gate.** A producer's socket gets a message every 6 ms at this rate, and its receipt is due within 10. So nearly every message is
 one packet in and one out. Under overload turns grow long and packets fill: a broker's cost falls from 40 µs at 100,000 a second to 13 at 400,000. That is why the

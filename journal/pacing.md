@@ -4,7 +4,7 @@
 message, and a frame and a sync besides. Waiting shares those costs, but the gate allows 10 ms in all, and a lone message must not wait at all.
 
 All figures are from an otherwise idle 32-core machine, with 3 brokers of 2 lanes and 5 storage nodes on 8 cores. Each is one run of a few seconds. Machines of that
-kind differed from one day's runs to the next by more than some of these options do, so only rows of one table compare.
+kind differed from one to the next by more than some of these options do, so only rows of one table compare.
 
 ## Deliveries gather
 
@@ -39,7 +39,10 @@ Long turns do pay at a moderate load, where there is latency to spare and most o
 | works two thirds of the time or more | 1 ms apart, or back to back. Each hears storage first, and sends its receipts before it reads any client. |
 | has a consumer that sends permits four times in 50 ms | 1 ms apart |
 
-The last line came from one hot topic. A consumer gets at most its permits in each round trip, and the trip includes a barrier. With 4 ms turns, 1,000 permits could not carry
+With that rule, on another machine of the kind, three runs had a p50 of 4.3 to 4.9 ms and a p99 of 7.4 to 10.0 at 140,000 a second. On the auditor's `steady`
+workload, turns that reach 4 ms at this lower load took the cluster from 87.6 µs a message to 70.9, and the p50 from 3.0 ms to 3.9.
+
+The table's last line came from one hot topic. A consumer gets at most its permits in each round trip, and the trip includes a barrier. With 4 ms turns, 1,000 permits could not carry
 200,000 messages a second, and deliveries fell 9 s behind in 9 s.
 
 How often a storage node syncs is [its own decision](sync-timing.md).
