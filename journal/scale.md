@@ -31,22 +31,40 @@ second where it had carried 160,000 with room to spare. Turns of 4 ms and a keep
 So the load generator learned to name each machine's topics so that two brokers serve them. At 600,000 the p99 was then 17 ms, and the peak was carried.
 That is a change of the test and not of the product, and the figures say so.
 
-*We made it worse.* A broker whose own link is full sees all its storage nodes as slow. It rolled to other nodes, 2,286 times in 20 s, and each generation
-drew substitutes of its own. A lane that had sent three frames a turn now sent dozens, through the same link. A storage node's packets rose from 1,600 a
-second to 10,700 while the messages fell.
+*We made it worse.* A broker whose own link is full sees all its storage nodes as slow. The brokers rolled 2,286 times in 20 s, and each generation
+drew substitutes of its own, so a lane had more and more frames to send through the same link. A storage node's packets rose from 1,600 a second to
+10,700 while the messages fell.
 
 | Option | Verdict |
 |---|---|
 | Do not blame a seat when all are slow | Not built. A rack that has lost power looks the same, and must be left. |
 | **A lane prefers the substitutes that it already uses** | Chosen. However often it rolls, it writes to few nodes. A dead node's load still spreads, over one substitute for each lane. |
 
-**Left as it is: the balancer evens out messages, not strain.** A broker on a machine half as fast gets the same share, and at peak a few such brokers made
-every long stall that we saw. Weighing shards by their lane's busy time would move load off them. We did not build it: these machines' speeds change
+A test shows one substitute where there were many. We did not run the first load again, so the fix's own gain on machines is unmeasured.
+
+**Left as it is: the balancer evens out messages, not strain.** A broker on a machine half as fast gets the same share, and at peak a few such brokers seem
+to have made most of the long stalls. Weighing shards by their lane's busy time would move load off them. We did not build it: these machines' speeds change
 from minute to minute, and we had no runs left to show that it would settle.
+
+## The failures
+
+Nothing was lost. Three results were poor, and none is fixed.
+
+- **Repair ran at 2.5 MB/s for each survivor, not 21.** The cluster was minutes old, so the lost node had shared generations with only its few neighbours on
+  the [ring](copysets.md). One of them read 56 MB/s. With the ring shuffled every 30 s, at a lower load, the rate doubled. Also, 2.4 GB is about two
+  generations for each target, and one pull asks for 256 KiB a round trip. At a tenth, with more to do, a one-core node pulled about 10 MB/s. So 3 TB would have
+  many sources and full queues, but nothing here shows that it would reach 21.
+- **One kill of fifteen took 2.3 s.** Eight shards moved in 0.2 s, and nineteen, whose generations were newer, after 1.5 to 2.3 s. The dead broker's machine resent 105
+  packets in that second. We think that the tunnel dropped some of its 4,000 closes, and that those seats went by silence. A fault in watching new seats is not ruled out.
+- **One consumer socket stalled for 60 s** after its pause. Its acks and permits stopped reaching the broker's lane, while slow topics' deliveries kept the client
+  from noticing. It seems to have ended with the broker's keep-alive, and 255,000 messages were delivered again. We do not know whether TCP, the load generator or the
+  broker stopped; reading the socket code found nothing. It happened once in seven catch-ups.
 
 ## 1,000 nodes
 
-Nothing more broke. What would have had been [found on one machine](growth.md), which also says what breaks at ten times the size.
+Nothing more broke. What would have broken had been [found on one machine](growth.md), which also says what breaks at ten times the size.
+The balancer moved 547 shards before any load had come, going by their number alone, and 255 more once it had. It then moved none until a broker was killed.
+
 ## Wrong guesses
 
 - *Ten tenths make a whole.* Each broker had the same load, but ten times the peers.
