@@ -23,7 +23,7 @@ grows with the cluster. A lane also waits for the slowest of fewer disks.
 **What they cost.** A lost node can be repaired only from the nodes that it shared generations with. With fixed copysets that would be six or so, and 3 TB in 30
 minutes would ask 280 MB/s of each. So the ring is shuffled every hour: at any moment a lane writes to few nodes, and over two days' data a node has had most
 others as neighbours. A cluster's first hour of data has few sources, but is small. A dead node keeps its place on the ring, so that its lanes' new seats
-spread over many substitutes and not onto its neighbours.
+go to [one substitute for each lane](scale.md#full-size) and not onto its neighbours.
 
 Following the shuffle had a cost that we did not foresee: every lane rolled at once. [Growth](growth.md) has the figures and the fix.
 
