@@ -14,7 +14,8 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 | Disks | [storage layout](storage-layout.md), [repair](repair.md), [retention](retention.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md) |
 | Clients | [codec](client-codec.md), [deduplication](deduplication.md), [their own test suites](clients-own-suites.md) |
-| Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [pacing](pacing.md), [sync timing](sync-timing.md), [copysets](copysets.md), [growth](growth.md) |
+| Speed and size | [baseline](baseline.md), [bottlenecks](bottlenecks.md), [event loop](event-loop.md), [a port for each lane](lane-ports.md), [pacing](pacing.md), [sync timing](sync-timing.md), [copysets](copysets.md), [growth](growth.md), [separate machines](scale.md) |
+| Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [a backlog's pace](backlog-pace.md) |
 | Operators | [standalone](standalone.md), [admin API](admin-api.md), [console](console.md), [security](security.md) |
 | How we know | [simulator](simulator.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md) |
 
