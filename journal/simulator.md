@@ -71,6 +71,8 @@ doubtful resend stored on a timeout alone, and Go's numbers trusted like Java's.
 - [A broker's death was noticed late](bugs/new-seats-unwatched.md).
 - [Repair moved a seat onto the only other copy](bugs/seat-moved-onto-the-other-copy.md).
 - [A seek to an ID without its tag went to the start](bugs/untagged-id-rewound.md).
+- [Journal sectors that became readable again stopped a recovery](bugs/unreadable-journal-came-back.md).
+- [An idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md).
 - [A marooned owner kept a client waiting](bugs/marooned-owner-kept-its-clients.md).
 
 **What it missed.** The worst bugs needed no fault at all: [overtaken sends](bugs/overtaken-send-called-duplicate.md) and

@@ -11,6 +11,8 @@ use ledger::{ShardId, Time};
 
 /// How much of a shard's smoothed rate comes from its newest measurement.
 const SMOOTHING: f64 = 0.4;
+/// An idle cluster then forgets its rates, or their fading would still move shards minutes later.
+const IDLE_MAX: u32 = 4;
 /// An overload that lasts longer is the new state of things, and moves may be its cure.
 const SIT_OUT: Duration = Duration::from_secs(60);
 
@@ -19,6 +21,8 @@ const SIT_OUT: Duration = Duration::from_secs(60);
 pub struct Rates {
     by_shard: BTreeMap<ShardId, f64>,
     overloaded_since: Option<Time>,
+    /// Measurements in a row with no traffic anywhere.
+    idle: u32,
 }
 
 impl Rates {
@@ -27,6 +31,10 @@ impl Rates {
         self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
         if !self.by_shard.is_empty() && self.overloaded_since.is_some_and(|since| now - since < SIT_OUT) {
             return probe::reached("balancer: an overload is sat out");
+        }
+        self.idle = if loads.iter().all(|load| load.rate == 0) { self.idle.saturating_add(1) } else { 0 };
+        if self.idle >= IDLE_MAX {
+            self.by_shard.clear();
         }
         for ShardLoad { shard, rate, .. } in loads {
             let smoothed = self.by_shard.entry(shard).or_insert(rate.into());
@@ -46,6 +54,16 @@ impl Rates {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_idle_cluster_forgets_its_rates() {
+        let (mut rates, shard) = (Rates::default(), ShardId(0));
+        let mut after = |rate| {
+            rates.update(vec![ShardLoad { shard, rate, is_overloaded: false }], Time(0));
+            rates.of(shard).round()
+        };
+        assert_eq!([1000, 0, 0, 0, 0].map(&mut after), [1000.0, 600.0, 360.0, 216.0, 0.0]);
+    }
 
     #[test]
     fn an_overload_counts_only_once_it_has_lasted() {

@@ -37,7 +37,9 @@ impl Replay {
         let name = segment.name();
         // An earlier process may have died between a write and its sync, and we are about to vouch for it.
         disk.sync(&name).or_fatal(&name)?;
-        let bytes = read_what_is_readable(disk, &name, length as usize);
+        let (bytes, has_holes) = read_what_is_readable(disk, &name, length as usize);
+        // What could not be read may pass for a torn tail now, and show as a gap at a later start.
+        self.gaps += u64::from(has_holes);
         let (mut offset, mut is_used) = (0, false);
         while offset < bytes.len() {
             let place = Place { segment, offset: offset as u64 };
@@ -71,12 +73,15 @@ impl Replay {
     }
 }
 
-fn read_what_is_readable(disk: &dyn Disk, name: &str, length: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(length);
+fn read_what_is_readable(disk: &dyn Disk, name: &str, length: usize) -> (Vec<u8>, bool) {
+    let (mut bytes, mut has_holes) = (Vec::with_capacity(length), false);
     while bytes.len() < length {
         let end = length.min(bytes.len() + PIECE_BYTES);
-        bytes.extend(salvage(disk, name, bytes.len() as u64, end - bytes.len(), Access::Background).0);
+        let (piece, is_holed) =
+            salvage(disk, name, bytes.len() as u64, end - bytes.len(), Access::Background);
+        has_holes |= is_holed;
+        bytes.extend(piece);
         bytes.resize(end, 0);
     }
-    bytes
+    (bytes, has_holes)
 }

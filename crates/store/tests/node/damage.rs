@@ -129,6 +129,20 @@ fn a_gap_in_the_journal_counts_until_the_node_has_caught_up_and_no_longer() {
 }
 
 #[test]
+fn a_journal_that_was_unreadable_at_a_start_counts_as_damaged_until_the_node_has_caught_up() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..1);
+    *rig.disk.first_sector_is_bad.borrow_mut() = rig.disk.names("journal-");
+    let mut rig = rig.after_kill();
+    assert!(rig.fence(KEY).damaged);
+
+    assert_eq!(rig.chore(Chore::ForgetGaps), ChoreResult::Done);
+    rig.disk.first_sector_is_bad.borrow_mut().clear();
+    rig.fill(key(1, 2), 1, 0..1);
+    assert!(!rig.after_kill().fence(key(1, 2)).damaged);
+}
+
+#[test]
 fn entries_are_found_behind_bad_sectors_in_a_file_and_its_index() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..40);
