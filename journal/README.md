@@ -31,8 +31,8 @@ instructive are [an overtaken send](bugs/overtaken-send-called-duplicate.md), wh
 | Message IDs | [equal ids in two topics](bugs/equal-ids-in-two-topics.md), [deleted topic repeated its ids](bugs/deleted-topic-repeated-its-ids.md), [untagged id rewound](bugs/untagged-id-rewound.md) |
 | Limits and retention | [backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md), [retention of size zero](bugs/retention-of-size-zero.md), [limits hid retained messages](bugs/limits-hid-retained-messages.md), [new topic inherited a time to live](bugs/new-topic-inherited-a-time-to-live.md) |
 | Consumers and producers | [non persistent waited for acks](bugs/non-persistent-waited-for-acks.md), [cleared delays blocked a subscription](bugs/cleared-delays-blocked-a-subscription.md), [standby refused for its name](bugs/standby-refused-for-its-name.md) |
-| Takeovers | [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
+| Takeovers | [marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md), [new seats unwatched](bugs/new-seats-unwatched.md), [idle cluster moved a shard](bugs/idle-cluster-moved-a-shard.md), [endless flush](bugs/endless-flush.md), [topic starts in the future](bugs/topic-starts-in-the-future.md), [questions crowded out claims](bugs/questions-crowded-out-claims.md) |
 | Repair | [seat moved onto the other copy](bugs/seat-moved-onto-the-other-copy.md), [emptied node counted twice](bugs/emptied-node-counted-twice.md), [extra holder caught up](bugs/extra-holder-caught-up.md), [neither readable nor lost](bugs/neither-readable-nor-lost.md), [deleted before the watch](bugs/deleted-before-the-watch.md), [read overtaken by a rewrite](bugs/read-overtaken-by-a-rewrite.md) |
-| Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
+| Damaged disks | [torn flush taken for damage](bugs/torn-flush-taken-for-damage.md), [old journal gap counted again](bugs/old-journal-gap-counted-again.md), [unreadable journal came back](bugs/unreadable-journal-came-back.md), [truncated entries came back](bugs/truncated-entries-came-back.md), [bad sectors fetch for ever](bugs/bad-sectors-fetch-for-ever.md), [unreadable identity](bugs/unreadable-identity.md) |
 | Out of room | [burst overran the reserve](bugs/burst-overran-the-reserve.md), [full cluster locks out consumers](bugs/full-cluster-locks-out-consumers.md), [catch up exhausts a node](bugs/catch-up-exhausts-a-node.md) |
 | etcd | [etcd alone lost its last write](bugs/etcd-alone-lost-its-last-write.md), [recover alone left in a unit file](bugs/recover-alone-left-in-a-unit-file.md) |
