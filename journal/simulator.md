@@ -11,7 +11,7 @@ back; at last retention must have deleted what it may, a drain must have ended, 
 have all its copies, and no disk anything else.
 
 `make soak` runs fresh seeds, `make replay SEED=n` tells one seed's story, and `make test` runs 1,000 fixed ones. A seed
-costs about 14 ms. Its profile is flat, with the allocator at a fifth, so we left the speed alone. `docs/soak.md` has the last long run.
+costs 7 to 14 ms. Its profile is flat, with the allocator at a fifth, so we left the speed alone. `docs/soak.md` has the last long run.
 
 ## Choices
 
@@ -80,7 +80,7 @@ doubtful resend stored on a timeout alone, and Go's numbers trusted like Java's.
 so both were wrong together. The official clients found them. It now plays those habits too, and each fails within 100 seeds
 without its fix.
 
-**One limit that it found is still there**, in about 1 of 10,000 seeds. An owner that has not yet heard of a disk's loss can
+**One limit that it found is still there**, in about 1 of 6,000 seeds. An owner that has not yet heard of a disk's loss can
 give that disk a seat, even after the node is back and has caught up. If a second seat's disk is then lost, and the owner
 fails before it has rolled, the recovery sees two losses and waits for `cluster accept-loss`, although nothing is missing.
 Closing it would take a guard on the storage records in every swap. The simulated operator accepts the loss in exactly this
