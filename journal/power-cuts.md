@@ -21,6 +21,9 @@ Three recorders ran at once, at about 10,000 messages a second in all. None uses
   unsubscribing, fenced producers, retention, deleted topics, and producers that several threads share.
 - **A Go program** publishes in six ways in which Go applications do, and reads back. It joined in round C.
 
+E and F repeat the check after the last fixes. In them `ledgerline bench` added 40,000 messages a second, so that the lanes were
+busy. It checks its own messages, which are 26,202,496 of those below.
+
 ## Results
 
 | Round | Commit | What is special | Faults | Messages | Ack receipts | Longest stall | Lost, doubled or out of order |
@@ -29,46 +32,57 @@ Three recorders ran at once, at about 10,000 messages a second in all. None uses
 | B | `da0b9f9` | Bad disks | 57 | 3,477,858 | 6,069,594 | 35.1 s | 0 |
 | C | `a1e5eb1` | Four seats; full disks, lossy links | 53 | 5,147,415 | 6,674,865 | 7.5 s | 0 |
 | D | `237136b` | Two slow disks; bad disks | 49 | 4,566,334 | 5,931,387 | 13.9 s | 0 |
-| **All** | | | **207** | **16,129,331** | **25,202,136** | | **0** |
+| E | `8630e92` | The final code | 45 | 16,994,125 | 4,952,385 | 10.6 s | 0 |
+| F | `8630e92` | The final code; bad disks | 48 | 16,740,948 | 4,875,105 | 12.5 s | 0 |
+| **All** | | | **300** | **49,864,404** | **35,029,626** | | **0** |
 
-Stalls include the time for which the machines were off; in B all of them lost power three times in 24 s. No node needed an
-operator. After D, `cluster verify` found three intact copies of each of 4,229,554 entries.
+Stalls include the time for which the machines were off; in B all of them lost power three times in 24 s. No round needed
+`forget`, `accept-loss` or `--recover`. `cluster verify` found three intact copies of every entry: 4,229,554 after D, and 33,438,807
+after F. Ack receipts and stalls are the auditor's.
 
-| Fault | A to D |
-|---|--:|
-| Power cut: one storage node | 23 |
-| Power cut: two storage nodes, or three | 17, 4 |
-| Power cut: every node at once (in 14 a storage disk came back old or empty, and mostly a member's too) | 25 |
-| Power cut: one broker, or all while a storage disk is rolled back | 21, 3 |
-| Power cut: one etcd member, or all | 3, 4 |
-| Partition: both ways, or one way | 27, 20 |
-| Pause | 20 |
-| Disk emptied, rolled back or corrupted: storage, or etcd | 14, 7 |
-| Lossy link, SIGTERM, clock set back, four full disks | 7, 6, 4, 2 |
+| Fault | A to D | E and F |
+|---|--:|--:|
+| Power cut: one storage node | 23 | 9 |
+| Power cut: two storage nodes | 17 | 15 |
+| Power cut: three storage nodes | 4 | |
+| Power cut: every node at once | 11 | 7 |
+| The same, and a storage disk comes back old or empty, mostly with an old etcd member | 14 | 4 |
+| Power cut: one broker, or all while a storage disk is rolled back | 24 | 7 |
+| Power cut: one etcd member, or all | 7 | 5 |
+| Partition, both ways | 27 | 11 |
+| Partition, one way | 20 | 3 |
+| Pause | 20 | 15 |
+| A storage disk emptied, rolled back or corrupted | 14 | 8 |
+| An etcd member's disk emptied or rolled back | 7 | 9 |
+| Lossy link (7), SIGTERM (6), clock set back (4), four full disks (2) | 19 | |
 
 In A one thread of the feature recorder died, because the Java client's `seekAsync` throws while it is disconnected. That now
 counts as a seek of unknown outcome. No round was run again.
 
 ## The control
 
-The code of round A, with the storage node's syncs taken out, met A's load and the same kinds of fault at the same times. **It
-failed.** The first wrong answers came within seconds of the first cut of every node. Hundreds of shards stopped and named what
+The code of round A, with the storage node's syncs taken out, met A's load and the same kinds of fault at the same times, though some
+hit other nodes. **It failed.** The first wrong answers came within seconds of the first cut of every node. Hundreds of shards stopped and named what
 was missing. Once their loss was accepted, 863,920 of the auditor's 2,175,430 acknowledged messages were gone, and acked messages
-came back 1,074,656 times. Eleven of the feature recorder's checks failed too.
+came back 1,074,656 times. Eleven of the feature recorder's checks failed too. The control was not repeated on the final code.
 
 ## What the review found
 
-No fault broke the ledger protocol. The bugs were above it, where the code assumed something about clients. All but the fourth
-came from reading the code and then trying a real client, and only the second needs a node to fail.
+No fault broke the ledger protocol. The bugs were beside it, mostly where the code assumed something about clients. All but the fourth
+came from reading the code, and of those only the second needs a node to fail.
 
 | | Bug | Seen | Now |
 |---|---|---|---|
-| 1 | [Overtaken sends passed for duplicates](bugs/overtaken-send-called-duplicate.md), in Go and Python | 18,000 of 20,000 acknowledged messages lost | Fixed; none in C and D |
-| 2 | [A resent chunk was stored twice](bugs/chunks-doubled-and-dropped.md), and Python dropped its message | 1 of 60, in 13 kills | Fixed; none in 23 kills |
-| 3 | A backlog limit deleted acked messages that retention should keep | By reading | Fixed |
-| 4 | A read that raced a file's rewrite raised a false alarm of lost data | Once in 50 kills of `standalone` | Open |
+| 1 | [Overtaken sends passed for duplicates](bugs/overtaken-send-called-duplicate.md), in Go and Python | 18,000 of 20,000 acknowledged messages lost | Fixed; none in C to F |
+| 2 | [A resent chunk was stored twice](bugs/chunks-doubled-and-dropped.md), and Python dropped its message | 1 of 60, in 13 kills | Fixed; none in 39 kills |
+| 3 | [A backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md) that retention should keep | By reading only | Fixed; read, not tried |
+| 4 | [A read that raced a rewrite](bugs/read-overtaken-by-a-rewrite.md) raised a false alarm of lost data | Once in 50 kills of `standalone` | Fixed; too rare to confirm from outside |
 | 5 | [A re-created topic repeated its IDs](bugs/deleted-topic-repeated-its-ids.md) | 0 of 10 new messages delivered | Fixed |
-| 6 | A paused Java producer came back after a namesake, and its new messages passed for resends | 10 of 10 lost | Open |
+| 6 | [A paused Java producer came back after a namesake](bugs/replaced-producer-called-duplicate.md), and passed for resending | 10 of 10 lost | Fixed, but see below |
+| 7 | [A new topic inherited a deleted one's time to live](bugs/new-topic-inherited-a-time-to-live.md) | 22 of 40 lost | Fixed; 0 of 40 |
+
+Of 6 a corner is left, which `docs/promises.md` states: if the namesake's very first request is lost or meets a takeover, the
+producer that it replaced can still have messages acknowledged and dropped. Generated names are not affected.
 
 An earlier trial found that [a marooned owner kept its clients](bugs/marooned-owner-kept-its-clients.md). In C such a cut lasted
 14 s, and its topics stalled for at most 3.5 s.
@@ -83,18 +97,22 @@ An earlier trial found that [a marooned owner kept its clients](bugs/marooned-ow
 | 4. Redelivery | What is left unacked returns, also inside a batch. Nothing comes to a consumer that attached after its ack's receipt. |
 | 6. Stored once | No message has two IDs: Java and Go here, Python under kills on one machine. |
 | 7. Faults cost only time | All of the above; every node became ready again by itself. |
-| Old, empty and corrupt disks refill | B and D; `/caught-up` and `cluster verify`. |
+| Old, empty and corrupt disks refill | B, D and F; `/caught-up` and `cluster verify`. |
 | Full disks resume | C. A storage node needs no restart; an etcd member exits, and must be started again. |
 | etcd is not on a message's path | In B the rate held through six cuts of 7 s between etcd and all other nodes. |
-| Old and empty etcd members | B and D, also with every node restarting at once. |
+| Old and empty etcd members | B, D and F, also with every node restarting at once. |
 | Seeks, subscriptions and unsubscribes are durable | The first message of the next consumer, seconds later. |
 | Delayed messages | All arrive, and none over 250 ms early. |
 | Retention and time to live keep what is unacked | A lagging subscription with holes, under a retention of zero, gets everything. |
-| A fenced producer is never acknowledged | 4,573 changes of producer. |
+| A fenced producer is never acknowledged | 6,731 changes of producer. |
 | Drain and forget | One machine: two nodes drained and destroyed, and a third lost, under 36 kills. Three copies of everything after. |
-| `standalone` survives a kill | One machine: the feature recorder through 50 kills. |
+| `standalone` survives a kill | One machine: the feature recorder through 50 kills, and 22 on the final code. |
+| Every hole between acks is kept | One machine: 500,000 holes, across a kill. |
+| A re-created topic has higher IDs | One machine: cumulative acks, late acks, and a reader that returns late. |
+| A non-persistent topic delivers at most once | One machine, without faults: consumers that come and go. |
 | No request ends a broker | One machine: random admin requests with extreme values, racing clients. |
 | Tokens and TLS | By reading only; `tests/security.rs` tries them. |
 
 **Not checked here:** a disk that lies about its syncs, torn 4 KiB blocks (these machines write a block whole; the simulator tears
-them), two bad disks at once, pulsar-rs, and the speed figures.
+them), two bad disks at once, pulsar-rs, schemas, termination, backlog quotas, metadata that is foreign or has gone backwards,
+and the speed figures.
