@@ -40,6 +40,8 @@ The claims and openings themselves were well within the limit. The rest was hous
 | A lane's shards trim together once a second, and not at every tick | 0.74 |
 | Batches to etcd 8 ms apart instead of 5 | 0.69 to 0.79: no gain, and not kept |
 
+On the idle machine three runs then gave 0.83 to 0.86. Three more, on a later build, gave 1.30 to 1.42, and we do not know why.
+
 ## Wrong guesses
 
 - *Huge pages.* A profile put 82 ms of the survivors' time in the kernel's clearing of fresh huge pages. Without them the time
