@@ -21,8 +21,8 @@ Three recorders ran at once, at about 10,000 messages a second in all. None uses
   unsubscribing, fenced producers, retention, deleted topics, and producers that several threads share.
 - **A Go program** publishes in six ways in which Go applications do, and reads back. It joined in round C.
 
-E and F repeat the check after the last fixes. In them `ledgerline bench` added 40,000 messages a second, so that the lanes were
-busy. It checks its own messages, which are 26,202,496 of those below.
+E and F repeat the check after the review's fixes, and G after the last change to the code. In these three `ledgerline bench` added 40,000 messages a second, so that the lanes were
+busy. It checks its own messages, which are 41,202,235 of those below.
 
 ## Results
 
@@ -32,27 +32,28 @@ busy. It checks its own messages, which are 26,202,496 of those below.
 | B | `da0b9f9` | Bad disks | 57 | 3,477,858 | 6,069,594 | 35.1 s | 0 |
 | C | `a1e5eb1` | Four seats; full disks, lossy links | 53 | 5,147,415 | 6,674,865 | 7.5 s | 0 |
 | D | `237136b` | Two slow disks; bad disks | 49 | 4,566,334 | 5,931,387 | 13.9 s | 0 |
-| E | `8630e92` | The final code | 45 | 16,994,125 | 4,952,385 | 10.6 s | 0 |
-| F | `8630e92` | The final code; bad disks | 48 | 16,740,948 | 4,875,105 | 12.5 s | 0 |
-| **All** | | | **300** | **49,864,404** | **35,029,626** | | **0** |
+| E | `8630e92` | | 45 | 16,994,125 | 4,952,385 | 10.6 s | 0 |
+| F | `8630e92` | Bad disks | 48 | 16,740,948 | 4,875,105 | 12.5 s | 0 |
+| G | `5a66a01` | The final code; bad disks | 52 | 19,316,491 | 5,620,293 | 12.7 s | 0 |
+| **All** | | | **352** | **69,180,895** | **40,649,919** | | **0** |
 
 Stalls include the time for which the machines were off; in B all of them lost power three times in 24 s. No round needed
-`forget`, `accept-loss` or `--recover`. `cluster verify` found three intact copies of every entry: 4,229,554 after D, and 33,438,807
-after F. Ack receipts and stalls are the auditor's.
+`forget`, `accept-loss` or `--recover`. `cluster verify` found three intact copies of every entry: 4,229,554 after D, 33,438,807
+after F and 19,125,665 after G. Ack receipts and stalls are the auditor's.
 
-| Fault | A to D | E and F |
+| Fault | A to D | E to G |
 |---|--:|--:|
-| Power cut: one storage node | 23 | 9 |
-| Power cut: two storage nodes | 17 | 15 |
+| Power cut: one storage node | 23 | 18 |
+| Power cut: two storage nodes | 17 | 17 |
 | Power cut: three storage nodes | 4 | |
-| Power cut: every node at once | 11 | 7 |
-| The same, and a storage disk comes back old or empty, mostly with an old etcd member | 14 | 4 |
-| Power cut: one broker, or all while a storage disk is rolled back | 24 | 7 |
+| Power cut: every node at once | 11 | 11 |
+| The same, and a storage disk comes back old or empty, mostly with an old etcd member | 14 | 11 |
+| Power cut: one broker, or all while a storage disk is rolled back | 24 | 15 |
 | Power cut: one etcd member, or all | 7 | 5 |
-| Partition, both ways | 27 | 11 |
-| Partition, one way | 20 | 3 |
-| Pause | 20 | 15 |
-| A storage disk emptied, rolled back or corrupted | 14 | 8 |
+| Partition, both ways | 27 | 14 |
+| Partition, one way | 20 | 9 |
+| Pause | 20 | 18 |
+| A storage disk emptied, rolled back or corrupted | 14 | 18 |
 | An etcd member's disk emptied or rolled back | 7 | 9 |
 | Lossy link (7), SIGTERM (6), clock set back (4), four full disks (2) | 19 | |
 
@@ -73,7 +74,7 @@ came from reading the code, and of those only the second needs a node to fail.
 
 | | Bug | Seen | Now |
 |---|---|---|---|
-| 1 | [Overtaken sends passed for duplicates](bugs/overtaken-send-called-duplicate.md), in Go and Python | 18,000 of 20,000 acknowledged messages lost | Fixed; none in C to F |
+| 1 | [Overtaken sends passed for duplicates](bugs/overtaken-send-called-duplicate.md), in Go and Python | 18,000 of 20,000 acknowledged messages lost | Fixed; none in C to G |
 | 2 | [A resent chunk was stored twice](bugs/chunks-doubled-and-dropped.md), and Python dropped its message | 1 of 60, in 13 kills | Fixed; none in 39 kills |
 | 3 | [A backlog limit deleted acked messages](bugs/backlog-limit-deleted-acked-messages.md) that retention should keep | By reading only | Fixed; read, not tried |
 | 4 | [A read that raced a rewrite](bugs/read-overtaken-by-a-rewrite.md) raised a false alarm of lost data | Once in 50 kills of `standalone` | Fixed; too rare to confirm from outside |
@@ -97,16 +98,16 @@ An earlier trial found that [a marooned owner kept its clients](bugs/marooned-ow
 | 4. Redelivery | What is left unacked returns, also inside a batch. Nothing comes to a consumer that attached after its ack's receipt. |
 | 6. Stored once | No message has two IDs: Java and Go here, Python under kills on one machine. |
 | 7. Faults cost only time | All of the above; every node became ready again by itself. |
-| Old, empty and corrupt disks refill | B, D and F; `/caught-up` and `cluster verify`. |
+| Old, empty and corrupt disks refill | B, D, F and G; `/caught-up` and `cluster verify`. |
 | Full disks resume | C. A storage node needs no restart; an etcd member exits, and must be started again. |
 | etcd is not on a message's path | In B the rate held through six cuts of 7 s between etcd and all other nodes. |
-| Old and empty etcd members | B, D and F, also with every node restarting at once. |
+| Old and empty etcd members | B, D, F and G, also with every node restarting at once. |
 | Seeks, subscriptions and unsubscribes are durable | The first message of the next consumer, seconds later. |
 | Delayed messages | All arrive, and none over 250 ms early. |
 | Retention and time to live keep what is unacked | A lagging subscription with holes, under a retention of zero, gets everything. |
-| A fenced producer is never acknowledged | 6,731 changes of producer. |
+| A fenced producer is never acknowledged | 7,897 changes of producer. |
 | Drain and forget | One machine: two nodes drained and destroyed, and a third lost, under 36 kills. Three copies of everything after. |
-| `standalone` survives a kill | One machine: the feature recorder through 50 kills, and 22 on the final code. |
+| `standalone` survives a kill | One machine: the feature recorder through 50 kills, and 22 on the code of E. |
 | Every hole between acks is kept | One machine: 500,000 holes, across a kill. |
 | A re-created topic has higher IDs | One machine: cumulative acks, late acks, and a reader that returns late. |
 | A non-persistent topic delivers at most once | One machine, without faults: consumers that come and go. |
