@@ -1,7 +1,7 @@
 //! What can happen to a node's disk.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -12,6 +12,8 @@ use rand::{Rng, SeedableRng};
 use super::{Cluster, succeed};
 
 const DAMAGED_BYTES_PER_FILE: usize = 8;
+/// More than any small disk holds, so that a mistake cannot fill the machine's own.
+const BALLAST_BYTES_MAX: u64 = 1 << 30;
 
 /// A copy of a node's disk.
 pub struct Snapshot {
@@ -49,8 +51,11 @@ impl Cluster {
 
     /// Takes every free byte of a running node's [small disk](Self::use_small_disks), and returns the file.
     pub fn fill(&self, name: &str) -> PathBuf {
-        let path = format!("/proc/{}/root{}/ballast", self.process_id(name), self.data_dir(name).display());
-        let error = io::copy(&mut io::repeat(0), &mut File::create(&path).unwrap()).unwrap_err();
+        // A symbolic link on the way would lead out of the node's own mounts.
+        let dir = self.data_dir(name).canonicalize().unwrap();
+        let path = format!("/proc/{}/root{}/ballast", self.process_id(name), dir.display());
+        let mut zeros = io::repeat(0).take(BALLAST_BYTES_MAX);
+        let error = io::copy(&mut zeros, &mut File::create(&path).unwrap()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::StorageFull);
         path.into()
     }
