@@ -45,4 +45,8 @@ workload, turns that reach 4 ms at this lower load took the cluster from 87.6 µ
 The table's last line came from one hot topic. A consumer gets at most its permits in each round trip, and the trip includes a barrier. With 4 ms turns, 1,000 permits could not carry
 200,000 messages a second, and deliveries fell 9 s behind in 9 s.
 
+**A doubt that came too late.** These rules were tuned on one machine, where they leave 2 to 3 ms of the gate unspent. On a slower one the p99 was 10 to 13 ms
+from 40,000 to 70,000 messages a second, and [the highest rate within the gate fell to a quarter](../docs/benchmarks.md#the-final-code-on-another-machine).
+A turn that shortens when the lane's own publish latency rises is the next thing to try.
+
 How often a storage node syncs is [its own decision](sync-timing.md).
