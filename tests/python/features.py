@@ -146,7 +146,13 @@ class Features:
         for number, topic in enumerate(topics):
             publish(self.client.create_producer(topic), [number])
         consumer = subscribe(self.client, topics, ConsumerType.Shared, unacked_messages_timeout_ms=10_000)
-        assert sorted(int(consumer.receive(PATIENCE_MS).data()) for _ in range(6)) == [0, 0, 1, 1, 2, 2]
+        first = [int(consumer.receive(PATIENCE_MS).data()) for _ in range(3)]
+        assert sorted(first) == [0, 1, 2], first
+        # Nothing is acked, so one message may return twice before another has returned once.
+        again = []
+        while len(set(again)) < 3 and len(again) < 6:
+            again.append(int(consumer.receive(PATIENCE_MS).data()))
+        assert set(again) == {0, 1, 2}, again
 
     def a_client_may_look_up_over_http(self):
         ready_url = json.loads(pathlib.Path("cluster.json").read_text())["nodes"][-1]["ready_url"]
