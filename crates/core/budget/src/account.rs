@@ -1,4 +1,4 @@
-//! A budget, each tenant's account in it, and the charges that make up an account.
+//! A budget, each holder's account in it, and the charges that make up an account.
 //!
 //! A [`Charge`] is kept inside the thing that it pays for and is refunded when that is dropped, so no total is
 //! kept by hand and no way of losing a shard or a connection can leak. The counters are atomic only so that a
@@ -10,12 +10,12 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-/// A tenant may hold this many times what is free.
+/// A holder may hold this many times what is free.
 const SHARE_OF_FREE: usize = 3;
 /// What cannot be refused, such as replies and acks, may take it up to this many times what is free.
 const OVERDRAFT_OF_FREE: usize = 7;
 
-/// How much of its share a tenant holds. The fractions are those of a tenant that is alone in its budget.
+/// How much of its share a holder holds. The fractions are those of a holder that is alone in its budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pressure {
     /// Up to half of the budget.
@@ -33,7 +33,7 @@ struct Totals {
     limit: usize,
     /// All that is charged.
     used: AtomicUsize,
-    /// The same, but counting no account for more than the largest share. A tenant can come to hold more, by
+    /// The same, but counting no account for more than the largest share. A holder can come to hold more, by
     /// a takeover of its stored state, and that must not take the others' room away.
     within_shares: AtomicUsize,
 }
@@ -44,7 +44,7 @@ impl Totals {
     }
 }
 
-/// An amount of bytes or of sockets that tenants share. `K` names a tenant.
+/// An amount of bytes or of sockets that holders share. `K` names a holder.
 #[derive(Debug)]
 pub struct Budget<K = String> {
     totals: Arc<Totals>,
@@ -60,13 +60,18 @@ impl<K: Ord> Budget<K> {
         Self { totals: Arc::new(totals), accounts: BTreeMap::new(), prune_at: 0 }
     }
 
-    /// A tenant's account. It lasts while a copy of it or a charge to it does.
-    pub fn account<Q>(&mut self, tenant: &Q) -> Account
+    /// The same budget for holders of another kind, whose names mean nothing here.
+    pub fn for_other_holders<Other>(&self) -> Budget<Other> {
+        Budget { totals: Arc::clone(&self.totals), accounts: BTreeMap::new(), prune_at: 0 }
+    }
+
+    /// A holder's account. It lasts while a copy of it or a charge to it does.
+    pub fn account<Q>(&mut self, holder: &Q) -> Account
     where
         Q: Ord + ToOwned<Owned = K> + ?Sized,
         K: Borrow<Q>,
     {
-        if let Some(balance) = self.accounts.get(tenant).and_then(Weak::upgrade) {
+        if let Some(balance) = self.accounts.get(holder).and_then(Weak::upgrade) {
             return Account(balance);
         }
         if self.accounts.len() >= self.prune_at {
@@ -74,11 +79,11 @@ impl<K: Ord> Budget<K> {
             self.prune_at = self.accounts.len() * 2 + 16;
         }
         let balance = Arc::new(Balance { held: AtomicUsize::new(0), totals: Arc::clone(&self.totals) });
-        self.accounts.insert(tenant.to_owned(), Arc::downgrade(&balance));
+        self.accounts.insert(holder.to_owned(), Arc::downgrade(&balance));
         Account(balance)
     }
 
-    /// What all tenants hold together.
+    /// What all holders hold together.
     #[inline]
     pub fn used(&self) -> usize {
         self.totals.used.load(Relaxed)
@@ -96,7 +101,7 @@ struct Balance {
     totals: Arc<Totals>,
 }
 
-/// One tenant's part of a [`Budget`]. Its clones are the same account.
+/// One holder's part of a [`Budget`]. Its clones are the same account.
 #[derive(Clone, Debug)]
 pub struct Account(Arc<Balance>);
 
@@ -144,17 +149,34 @@ impl Account {
         self.pressure() == Pressure::Overdrawn && self.held() - less > free.saturating_mul(OVERDRAFT_OF_FREE)
     }
 
+    /// How much more it may take before it has its whole share. Whatever can wait asks this first.
+    #[inline]
+    pub fn room(&self) -> usize {
+        let totals = &self.0.totals;
+        let free = totals.limit.saturating_sub(totals.within_shares.load(Relaxed));
+        // Whatever it takes is no longer free.
+        free.saturating_mul(SHARE_OF_FREE).saturating_sub(self.held()) / (SHARE_OF_FREE + 1)
+    }
+
+    /// Whether it is beyond its share of a budget that is used up. Only what is owed can lead here. A client may
+    /// claim to be owed something, or ask for replies and never read them, and this is where that ends.
+    #[inline]
+    pub fn is_overdrawn(&self) -> bool {
+        let totals = &self.0.totals;
+        totals.used.load(Relaxed) > totals.limit && self.held() > 0 && self.room() == 0
+    }
+
     /// Whether its share has room for `more`.
     pub fn admits(&self, more: usize) -> bool {
         self.pressure_with(more) < Pressure::Full
     }
 
-    /// Charges `amount` if its share has room for it.
+    /// Charges for new demand, if its share has room for it.
     pub fn try_charge(&self, amount: usize) -> Option<Charge> {
         self.admits(amount).then(|| self.charge(amount))
     }
 
-    /// Charges for something that exists already, whether or not there is room.
+    /// Charges for what is owed, whether or not there is room.
     pub fn charge(&self, amount: usize) -> Charge {
         let mut charge = Charge { account: self.clone(), amount: 0 };
         charge.set(amount);
@@ -217,9 +239,9 @@ mod tests {
     }
 
     #[test]
-    fn each_greedy_tenant_leaves_a_quarter_of_what_it_found() {
+    fn each_greedy_holder_leaves_a_quarter_of_what_it_found() {
         let mut budget = Budget::<String>::new(1024);
-        let charges = ["a", "b", "c"].map(|tenant| fill(&budget.account(tenant)));
+        let charges = ["a", "b", "c"].map(|holder| fill(&budget.account(holder)));
         assert_eq!(charges.each_ref().map(Vec::len), [768, 192, 48]);
         drop(charges);
         assert_eq!(budget.used(), 0);
@@ -234,7 +256,7 @@ mod tests {
     }
 
     #[test]
-    fn a_tenant_that_is_charged_more_than_the_whole_budget_leaves_the_others_their_room() {
+    fn a_holder_that_is_charged_more_than_the_whole_budget_leaves_the_others_their_room() {
         let mut budget = Budget::<String>::new(1024);
         let inherited = budget.account("a").charge(5000);
         assert_eq!(inherited.account().pressure(), Pressure::Overdrawn);
@@ -245,8 +267,8 @@ mod tests {
     fn accounts_that_nobody_uses_are_forgotten() {
         let mut budget = Budget::<String>::new(1024);
         let kept = budget.account("kept").charge(7);
-        for tenant in 0..10_000 {
-            budget.account(tenant.to_string().as_str());
+        for holder in 0..10_000 {
+            budget.account(holder.to_string().as_str());
         }
         assert!(budget.accounts.len() < 100);
         assert_eq!(budget.account("kept").held(), kept.amount());

@@ -1,9 +1,19 @@
-//! Sharing a server's memory, sockets and time among tenants, without I/O.
+//! Sharing a server's memory, sockets and time, without I/O.
 //!
-//! Everything that a client can make grow is charged to its tenant's [`Account`] in some [`Budget`]. One rule
-//! shares every budget: **a tenant may hold three times as much as is still free.** Alone it can use three
-//! quarters, and however much it asks for, the last quarter is left for the others. So it is always the tenant
-//! that uses most that waits or is refused. `journal/budgets.md` compares this with the alternatives.
+//! Whatever a client can make grow is charged to its *holder*: the namespace for what belongs to a topic, and the
+//! token's subject, or else the address, for what belongs to a connection. There is one rule. **A holder's share of
+//! a [`Budget`] is three times what is still free. Beyond it, what can wait waits, and new demand is refused. What is
+//! owed is always granted.** So a holder that is alone can use three quarters, and the largest holder is always the
+//! first to reach its share.
+//!
+//! | Demand | Examples | Ask | Budget of the lane |
+//! |---|---|---|---|
+//! | Can wait | Prefetch, parked entries, bytes that have not arrived | [`Account::room`] | elastic |
+//! | New | A subscription, a topic, a producer | [`Account::try_charge`] | fixed |
+//! | Owed | An ack, a client's return, what a takeover inherits | [`Account::charge`] | that of its kind |
+//!
+//! A lane has those two budgets, and not one, so that nobody's slowness can ever cause a refusal.
+//! `journal/budgets.md` compares this with the alternatives.
 //!
 //! - [`Buffers`] decides which connections may fill a socket's buffers, and which must wait or be closed.
 //! - [`Gathering`] decides whether a connection's frames wait for others to share their packet.

@@ -161,6 +161,10 @@ impl Timers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BudgetTuning {
+    /// For what stays until a client removes it. Beyond a holder's share, new demand is refused.
+    pub fixed_bytes: usize,
+    /// For what is on its way. Beyond a holder's share, it waits.
+    pub elastic_bytes: usize,
     /// For requests that wait for a takeover, a rival or storage. Beyond it lookups and attaches are told to
     /// try again, and a connection that sends any other such request is closed.
     pub waiting_bytes: usize,
@@ -191,6 +195,8 @@ pub struct BudgetTuning {
 impl Default for BudgetTuning {
     fn default() -> Self {
         Self {
+            fixed_bytes: 512 << 20,
+            elastic_bytes: 256 << 20,
             waiting_bytes: 64 << 20,
             attachment_bytes: 192 << 20,
             subscription_bytes: 256 << 20,

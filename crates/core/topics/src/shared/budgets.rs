@@ -28,6 +28,10 @@ pub struct BudgetStats {
 /// A lane's budgets, each with an account for every namespace.
 #[derive(Debug)]
 pub struct Budgets {
+    /// For what stays until a client removes it.
+    pub fixed: Budget,
+    /// For what is on its way, and can wait.
+    pub elastic: Budget,
     pub(crate) waiting: Budget,
     pub(crate) attachments: Budget,
     pub(crate) subscriptions: Budget,
@@ -41,6 +45,8 @@ pub struct Budgets {
 impl Budgets {
     pub(crate) fn new(tuning: &BudgetTuning) -> Self {
         Self {
+            fixed: Budget::new(tuning.fixed_bytes),
+            elastic: Budget::new(tuning.elastic_bytes),
             waiting: Budget::new(tuning.waiting_bytes),
             attachments: Budget::new(tuning.attachment_bytes),
             subscriptions: Budget::new(tuning.subscription_bytes),
