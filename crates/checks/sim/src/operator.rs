@@ -58,6 +58,7 @@ impl World {
                 continue;
             }
             note!(self.env, "the operator gives up {}", pending.gives_up);
+            self.env.checker.on_loss_accepted(pending.shard);
             at_once(impasse::accept(&self.metadata.store, pending));
         }
         if self.scenario.is_doomed || self.scenario.restores_metadata() {

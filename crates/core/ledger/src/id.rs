@@ -40,7 +40,7 @@ identifier! {
     Epoch(u64), "{}"
 }
 identifier! {
-    /// Numbers a shard's generations from 1. Only giving up a lost history leaves a gap.
+    /// Numbers a shard's generations from 1. Only an accepted loss leaves a gap.
     GenerationId(u64), "{}"
 }
 identifier! {
@@ -98,6 +98,20 @@ impl Epoch {
 }
 
 impl GenerationId {
+    /// How many numbers an accepted loss skips. A shard that rolls every ten seconds takes 21 years to use as many.
+    const SKIPPED: u64 = 1 << 26;
+
+    /// The number at which a shard goes on once an operator has accepted a loss. What was lost may have included later
+    /// generations, whose message IDs must not be used again.
+    pub fn after_loss(self) -> Self {
+        Self(self.0 + Self::SKIPPED)
+    }
+
+    /// How many times the numbering has skipped ahead before this generation.
+    pub fn skips(self) -> u64 {
+        self.0 / Self::SKIPPED
+    }
+
     /// The number of the generation that a roll or a takeover opens after this one.
     pub fn next(self) -> Self {
         Self(self.0 + 1)

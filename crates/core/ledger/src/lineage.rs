@@ -10,10 +10,6 @@ use serde::{Deserialize, Serialize};
 pub use crate::record::Fork;
 use crate::{GenerationId, Key, NodeName, Owner, ShardRecord, SwapId};
 
-/// When a lost history is given up, the numbering goes on this far beyond the newest generation that any
-/// node has reported. A node that is down may know of newer ones, and their message IDs must not be reused.
-const NUMBERS_SKIPPED: u64 = 1 << 20;
-
 /// How a generation is related to the store's history of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Provenance {
@@ -90,7 +86,7 @@ impl Fork {
         if probe::planted(probe::Bug::ReuseGivenUpNumbers) {
             return open.next();
         }
-        GenerationId(self.newest.generation.max(open).0 + NUMBERS_SKIPPED)
+        self.newest.generation.max(open).after_loss()
     }
 
     /// What has happened, and what an operator can do.

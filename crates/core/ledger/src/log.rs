@@ -75,6 +75,7 @@ pub enum LogEvent {
     },
     /// [`Log::closed`] has a new generation.
     Rolled,
-    /// An operator has accepted the loss that was reported, so the topics may go on without that data.
+    /// An operator has accepted the loss that was reported, so the topics may go on without that data. The open
+    /// generation's number has [skipped ahead](GenerationId::after_loss).
     LossAccepted,
 }

@@ -141,6 +141,8 @@ pub enum Bug {
     ServeDespiteFork,
     /// After a lost history is given up, its generation numbers are used again.
     ReuseGivenUpNumbers,
+    /// After an accepted loss, the topics' tags are not raised.
+    ReuseGivenUpTags,
     /// A node drops a generation of another history because no record names it.
     DropForeignGeneration,
     /// A node drops its copy of the generation from which a shard went on after giving up a lost history.

@@ -24,12 +24,13 @@ impl Checker {
         if let Some(shard) = shard {
             self.check_history(broker, shard, command);
         }
-        if let (Command::Message(message), Some(body)) = (command, body) {
+        if let (Command::Message(message), Some(body)) = (command, body)
+            && let Some(index) = self.topic_in(socket, command)
+        {
             let id = message.message_id;
-            self.check_unique(id, body);
-            if let Some(topic) = self.topic_in(socket, command).map(|topic| &mut self.topics[topic]) {
-                topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
-            }
+            self.check_id(index, id, body);
+            let topic = &mut self.topics[index];
+            topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
         }
         if shard.is_some_and(|shard| self.has_strayed(shard)) {
             return;

@@ -1,7 +1,7 @@
 //! The view from inside: every entry that a broker sent to a storage node, every byte that a disk
 //! synced, and who had each shard's open generation when. No client can see these things.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ledger::meta::Swap;
@@ -51,6 +51,8 @@ pub fn has_closed(reigns: &Reigns, key: Key) -> bool {
 pub struct Ledgers {
     /// What a true wall clock shows.
     pub wall_millis: u64,
+    /// The shards for which an operator has accepted a loss.
+    pub have_accepted_loss: BTreeSet<ShardId>,
     replication: Replication,
     written: BTreeMap<(Chain, Position), Written>,
     reigns: Reigns,
@@ -62,6 +64,7 @@ impl Ledgers {
     pub fn new(replication: Replication) -> Self {
         Self {
             wall_millis: 0,
+            have_accepted_loss: BTreeSet::new(),
             replication,
             written: BTreeMap::new(),
             reigns: BTreeMap::new(),
@@ -152,7 +155,9 @@ impl Ledgers {
         }
         let gives_up_a_history = swap.replaces.as_ref().is_some_and(|record| record.fork.is_some());
         ensure!(
-            open == was_open.next() || (gives_up_a_history && open > was_open),
+            open == was_open.next()
+                || (gives_up_a_history && open > was_open)
+                || (open == was_open.after_loss() && self.have_accepted_loss.contains(&shard)),
             Order,
             "shard {shard} goes from generation {was_open} to {open}"
         );

@@ -198,6 +198,10 @@ impl Checker {
         }
     }
 
+    pub fn on_loss_accepted(&mut self, shard: ShardId) {
+        self.ledgers.have_accepted_loss.insert(shard);
+    }
+
     pub fn forgive(&mut self) {
         self.has_forgiven = true;
         (0..self.topics.len()).for_each(|topic| self.forget_topic(topic));
@@ -226,7 +230,7 @@ impl Checker {
         times_forgotten_when_sent: u32,
     ) {
         if id != MessageId::NONE {
-            self.check_unique(id, body);
+            self.check_id(topic, id, body);
         }
         let topic = &mut self.topics[topic];
         ensure!(
@@ -246,14 +250,15 @@ impl Checker {
         }
     }
 
-    /// Clients keep the ids of many topics in one set, and keep them beyond a deletion.
-    fn check_unique(&mut self, id: MessageId, body: &Body) {
+    /// Clients keep the ids of many topics in one set, and keep them beyond a deletion or an accepted loss. A consumer
+    /// that has acked cumulatively discards whatever comes with a lower id.
+    fn check_id(&mut self, topic: usize, id: MessageId, body: &Body) {
+        if self.histories.may_reuse_ids() {
+            return;
+        }
         let first = *self.named.entry((id.ledger, id.entry)).or_insert(body.crc);
-        ensure!(
-            first == body.crc || self.has_forgiven || self.histories.may_reuse_ids(),
-            Order,
-            "{id:?} names two messages"
-        );
+        ensure!(first == body.crc, Order, "{id:?} names two messages");
+        self.topics[topic].check_rising(id.ledger);
     }
 
     /// The topic's last entry, unless it has none left.

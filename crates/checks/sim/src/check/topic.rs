@@ -3,7 +3,7 @@
 //! It only ever grows at its end, and every answer of every broker is compared with it. That one rule
 //! holds the promises of order, of real-time order, and of stable ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
 use message::Metadata;
@@ -60,6 +60,8 @@ pub struct Topic {
     pub deletions: Vec<Deletion>,
     /// The highest id that any consumer has been given.
     pub highest_delivered: (i64, i64),
+    /// The ledger numbers of the ids that clients have been given under this name, in any history.
+    numbers_given: BTreeSet<(GenerationId, i64)>,
 }
 
 pub struct Deletion {
@@ -102,6 +104,16 @@ impl Topic {
             last_since_loss: None,
             deletions: Vec::new(),
             highest_delivered: (-1, -1),
+            numbers_given: BTreeSet::new(),
+        }
+    }
+
+    /// A later generation's ids must be the higher ones, whatever has been deleted or lost between the two.
+    pub fn check_rising(&mut self, ledger: i64) {
+        let generation = topics::generation_of(ledger).unwrap_or_default();
+        if self.numbers_given.insert((generation, ledger)) {
+            let numbers = self.numbers_given.iter().map(|&(_, number)| number);
+            ensure!(numbers.is_sorted(), Order, "{}: the ids fall, in {:?}", self.name, self.numbers_given);
         }
     }
 

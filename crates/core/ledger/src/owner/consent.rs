@@ -29,6 +29,10 @@ impl ConsentRequest {
         false
     }
 
+    pub fn was_given(&self) -> bool {
+        self.accepted.is_some()
+    }
+
     /// When it next wants to ask.
     pub fn deadline(&self) -> Time {
         if self.asking.is_some() { Time::NEVER } else { self.ask_at }

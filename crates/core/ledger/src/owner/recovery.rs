@@ -138,6 +138,11 @@ impl Recovery {
         self.copying.is_some()
     }
 
+    /// Whether the end was decided only by an operator's consent to a loss.
+    pub fn has_given_up(&self) -> bool {
+        self.consent.was_given()
+    }
+
     pub fn fence(&self) -> Fence {
         self.fence
     }

@@ -32,6 +32,8 @@ pub(super) struct Roller {
     record: Versioned<ShardRecord>,
     phase: Phase,
     requested: bool,
+    /// The next generation's number skips ahead, because a loss has been accepted.
+    follows_loss: bool,
     last_attempt: Time,
     next_attempt: Time,
     too_old_at: Time,
@@ -53,6 +55,7 @@ impl Roller {
             record,
             phase,
             requested: false,
+            follows_loss: false,
             last_attempt: now,
             next_attempt: Time::NEVER,
             too_old_at: now + age,
@@ -73,6 +76,11 @@ impl Roller {
 
     pub fn request(&mut self) {
         self.requested = true;
+    }
+
+    pub fn request_after_loss(&mut self) {
+        self.requested = true;
+        self.follows_loss = true;
     }
 
     /// Looks for a reason to roll. It walks the nodes, so it is called on ticks and changes of health.
@@ -159,7 +167,9 @@ impl Roller {
         }
         let open = writer.generation();
         let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.wall);
-        if let Some(swap) = PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, env) {
+        if let Some(swap) =
+            PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, self.follows_loss, env)
+        {
             self.phase = Phase::Swapping(Box::new(swap));
         }
         Ok(())

@@ -33,6 +33,8 @@ pub struct ShardLog {
     trimmer: Trimmer,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
     impasse: Option<(Cause, ConsentRequest)>,
+    /// Once that consent has come: the generation that must be reached before the topics go on.
+    resumes_at: Option<GenerationId>,
     closed: Vec<ClosedGeneration>,
     /// A read of the closed generations, to learn where repair has moved their seats.
     refresh: Option<MetaId>,
@@ -58,6 +60,7 @@ impl ShardLog {
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
             impasse: None,
+            resumes_at: None,
             closed,
             refresh: None,
             waiting: None,
@@ -123,8 +126,13 @@ impl ShardLog {
             let generation = self.writer.generation().id;
             if consent.is_granted(self.shard, Impasse { epoch, generation, cause: cause.clone() }, env) {
                 self.impasse = None;
-                events.push(LogEvent::LossAccepted);
+                self.resumes_at = Some(generation.after_loss());
             }
+        }
+        if self.resumes_at.take_if(|first| *first <= self.writer.generation().id).is_some() {
+            events.push(LogEvent::LossAccepted);
+        } else if self.resumes_at.is_some() {
+            self.roller.request_after_loss();
         }
         if probe::planted(Bug::NoBarrier) {
             self.confirm(events);

@@ -55,10 +55,12 @@ impl PendingSwap {
         current: &Versioned<ShardRecord>,
         tenure: Tenure,
         closed: Option<ClosedGeneration>,
+        follows_loss: bool,
         env: &mut Env,
     ) -> Option<Self> {
         let mut record = current.value.clone();
-        let mut id = record.open_number().next();
+        let mut id =
+            if follows_loss { record.open_number().after_loss() } else { record.open_number().next() };
         // A takeover gets this far with a fork only once an operator has given the other history up.
         if let Some(fork) = record.fork.take() {
             id = fork.first_free_number(record.open_number());

@@ -119,7 +119,9 @@ impl Takeover {
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
             && let parent = closed.as_ref().or(earlier.last()).map(|closed| closed.tenure)
             && let tenure = Tenure::draw(parent, &mut env.rng)
-            && let Some(swap) = PendingSwap::open_next(self.shard, &recovering.claim, tenure, closed, env)
+            && let follows_loss = recovering.recovery.as_ref().is_some_and(|recovery| recovery.has_given_up())
+            && let Some(swap) =
+                PendingSwap::open_next(self.shard, &recovering.claim, tenure, closed, follows_loss, env)
         {
             self.report.copied = env.now.time;
             self.phase = Phase::Opening { swap, earlier: std::mem::take(earlier) };

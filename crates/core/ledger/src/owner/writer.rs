@@ -80,7 +80,7 @@ impl Writer {
 
     /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
     pub fn roll_to(&mut self, generation: OpenGeneration) {
-        assert_eq!(generation.id, self.generation.id.next(), "a roll opens the very next generation");
+        assert!(generation.id > self.generation.id, "a roll opens a later generation");
         let old = std::mem::replace(self, Self::new(self.shard, self.epoch, generation, self.replication));
         self.first_pending = old.first_pending;
         self.never_sent = old.never_sent;

@@ -65,7 +65,7 @@ fn with_consent_it_goes_on_far_beyond_the_forgotten_numbers_and_keeps_what_the_s
     let mut cluster = stopped();
     accept(&mut cluster);
     let record = cluster.record().unwrap().value;
-    assert_eq!((cluster.open_generation(), record.given_up_below.0), (2 + (1 << 20), 2 + (1 << 20)));
+    assert_eq!((cluster.open_generation(), record.given_up_below.0), (2 + (1 << 26), 2 + (1 << 26)));
     assert_eq!((record.fork, cluster.history("new")), (None, vec!["x".into()]));
     cluster.append("new", "z");
     assert_eq!(cluster.confirmed("new").len(), 1);

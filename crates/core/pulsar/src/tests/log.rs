@@ -85,6 +85,11 @@ impl MemoryLog {
         (self.rolls, self.wants_roll) = (self.rolls + 1, false);
     }
 
+    /// Numbers the open generation, which must be empty, as an accepted loss does.
+    pub fn skip_ahead(&mut self) {
+        self.rolls = self.open().after_loss().0 - 1;
+    }
+
     /// Ends each ledger before the first unconfirmed entry that does not `survive`.
     pub fn recover(&mut self, now: WallTime, mut survives: impl FnMut(LedgerId) -> bool) {
         let mut ended = Vec::new();

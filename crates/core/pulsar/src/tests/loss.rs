@@ -4,8 +4,10 @@ use formats::STATE_LEDGER;
 use ledger::log::LogEvent;
 use ledger::meta::Cause;
 use ledger::{LedgerId, Payload};
-use pulsar_wire::SubType;
+use pulsar_wire::{MessageId, Producer, SubType};
+use topics::admin::Verb;
 
+use super::operator::run;
 use super::rig::*;
 
 /// Four messages, of which the first two are acked.
@@ -28,6 +30,7 @@ pub fn salvage(rig: &mut Rig) {
     rig.settle();
     rig.tick(3_600_000);
     assert!(!rig.topics.is_ready() && matches!(rig.log.impasse.take(), Some(Cause::Loss(_))));
+    rig.log.skip_ahead();
     rig.report(Some(LogEvent::LossAccepted));
     rig.settle();
     rig.wait(100);
@@ -66,6 +69,59 @@ fn the_ledger_of_a_topic_whose_name_is_lost_goes_to_no_other_topic() {
     salvage(&mut rig);
     assert_eq!(rig.unacked(), [0; 0]);
     assert_eq!(rig.log.entries(LedgerId(1)).count(), 4);
+}
+
+/// Publishes one message to a topic, which is created if it is new.
+fn publish_to(rig: &mut Rig, topic: &str) -> MessageId {
+    rig.produce(B, Producer { topic: topic.into(), ..producer("p") });
+    rig.tell(B, send("p", rig.log.closed.len() as u64));
+    rig.settle();
+    rig.disconnect(B);
+    rig.receipts(B)[0]
+}
+
+/// The shard goes on as if nothing had been stored after the generations that are in `kept`.
+fn go_on_from(rig: &mut Rig, kept: usize) {
+    rig.log.recover(rig.now.wall, |_| false);
+    for generation in rig.log.closed.split_off(kept) {
+        rig.log.ledgers.retain(|(id, _), _| *id != generation.id);
+    }
+    rig.log.skip_ahead();
+    rig.crash();
+}
+
+#[test]
+fn ids_rise_although_the_topics_of_a_lost_history_come_back_in_another_order() {
+    let mut rig = Rig::new();
+    let before = ["first", "second"].map(|topic| publish_to(&mut rig, topic));
+    go_on_from(&mut rig, 0);
+    let after = ["second", "first"].map(|topic| publish_to(&mut rig, topic));
+    assert!(after.iter().all(|id| id.ledger > before[1].ledger), "{before:?}, and then {after:?}");
+}
+
+#[test]
+fn ids_rise_although_a_topics_deletion_and_its_successor_are_lost_and_the_older_ids_stay() {
+    let mut rig = Rig::new();
+    let kept = rig.fill(1)[0];
+    rig.roll();
+    run(&mut rig, Verb::Delete);
+    rig.heard(FILLER);
+    let lost = rig.fill(1)[0];
+    go_on_from(&mut rig, 1);
+    let new = rig.fill(1)[0];
+    assert!(kept.ledger < lost.ledger && lost.ledger < new.ledger, "{kept:?}, {lost:?} and then {new:?}");
+
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    let delivered: Vec<_> = rig.messages(A).into_iter().map(|(_, message)| message.message_id).collect();
+    assert_eq!(delivered, [kept, new]);
+    assert!(is_receipt(&rig.ask(A, ack(&delivered))));
+    // Java's helper that packs an id into 64 bits drops the tag.
+    for start in [lost, new, MessageId::new(new.ledger % (1 << 36), new.entry)] {
+        rig.consume(B, reader(start), 10);
+        assert_eq!(rig.received(B), [2], "from {start:?}");
+        rig.disconnect(B);
+        rig.crash();
+    }
 }
 
 /// Entries that pass their checksums, each with what the shard must say of it. A commit claims to lie

@@ -6,6 +6,9 @@
 //! The ledger number in a message id is the generation, under a tag that no other topic of the cluster has.
 //! Clients keep the ids of many topics in one set, and lose track of a message whose id is there already.
 //! A shard's tags rise from topic to topic, so ids rise even when a topic is deleted and made anew.
+//!
+//! A loss can take the memory of which tags were given out, so that a topic comes back with a lower one. Generation
+//! numbers skip ahead after an accepted loss, and each skip therefore raises every tag in the generations that follow.
 
 use std::ops::Range;
 
@@ -20,10 +23,20 @@ pub type Offset = u64;
 /// Java's helper that packs an id into 64 bits keeps this many bits of the ledger number, so it drops just the tag.
 const GENERATION_BITS: u32 = 36;
 const TAGS: u64 = 1 << (63 - GENERATION_BITS);
+/// How far one skip raises the tags. With 1,024 shards, it covers 2,048 topics that one shard made and forgot.
+const TAGS_SKIPPED: u64 = TAGS / 64;
+/// Later skips raise nothing, or the tags would wrap around and every topic's ids would fall.
+const SKIPS_MAX: u64 = 32;
 
 /// The generation that the ledger number of a message id names. `None` is before them all.
 pub fn generation_of(ledger: i64) -> Option<GenerationId> {
     u64::try_from(ledger).ok().map(|number| GenerationId(number % (1 << GENERATION_BITS)))
+}
+
+fn ledger_number(tag: u64, generation: GenerationId) -> i64 {
+    let skips =
+        if probe::planted(probe::Bug::ReuseGivenUpTags) { 0 } else { generation.skips().min(SKIPS_MAX) };
+    (((tag + skips * TAGS_SKIPPED) % TAGS) << GENERATION_BITS | generation.0).cast_signed()
 }
 
 /// Where a chain begins. Deleting its older ledgers takes a while, so any that still exist are ignored.
@@ -45,9 +58,9 @@ pub struct Link {
 
 #[derive(Debug, Default)]
 pub struct Chain {
-    tag: i64,
+    tag: u64,
     /// The tag of its shard's first topic.
-    first_tag: i64,
+    first_tag: u64,
     start: Start,
     links: Vec<Link>,
 }
@@ -55,24 +68,19 @@ pub struct Chain {
 impl Chain {
     /// Call it before any id is given out. Every owner comes to the same tag.
     pub fn set_tag(&mut self, ordinal: u32, shard: ShardId, shards: u32) {
-        let tag = |earlier: u32| {
-            // From 1, so that an id without its tag is never taken for an earlier topic's.
-            let number = 1 + u64::from(earlier) * u64::from(shards) + u64::from(shard.0);
-            ((number % TAGS) << GENERATION_BITS).cast_signed()
-        };
-        self.tag = tag(ordinal.saturating_sub(1));
-        self.first_tag = tag(0);
+        // From 1, so that an id without its tag is never taken for an earlier topic's.
+        self.first_tag = 1 + u64::from(shard.0);
+        self.tag = self.first_tag + u64::from(ordinal.saturating_sub(1)) * u64::from(shards);
     }
 
     /// Whether a ledger number has another topic's tag.
     pub fn is_foreign(&self, ledger: i64) -> bool {
-        let tag = ledger >> GENERATION_BITS << GENERATION_BITS;
-        tag >= 0 && tag != self.tag
+        generation_of(ledger).is_some_and(|generation| ledger != self.ledger_number(generation))
     }
 
     /// A generation, as message ids name it.
     pub fn ledger_number(&self, generation: GenerationId) -> i64 {
-        self.tag | generation.0.cast_signed()
+        ledger_number(self.tag, generation)
     }
 
     pub fn id_at(&self, position: Position) -> MessageId {
@@ -160,7 +168,9 @@ impl Chain {
     /// Like [`Self::find`], for a client that names a place rather than an entry. An id that may be a deleted
     /// namesake's comes before all of ours. Any other tag is ignored, since Java's helper drops it.
     pub fn offset_from(&self, ledger: i64, entry: i64) -> Offset {
-        if (self.first_tag..self.tag).contains(&ledger) {
+        let earlier_topics =
+            |generation| ledger_number(self.first_tag, generation)..self.ledger_number(generation);
+        if generation_of(ledger).is_some_and(|generation| earlier_topics(generation).contains(&ledger)) {
             return self.start.offset;
         }
         self.find(ledger, entry).unwrap_or_else(|next| next)

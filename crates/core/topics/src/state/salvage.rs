@@ -3,7 +3,7 @@
 //! Every message that is still stored stays readable. A cursor is never guessed at: offsets depend on
 //! records that may be lost, so a doubtful one goes back to the start, and errs towards redelivery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use formats::{STATE_LEDGER, Unreadable};
 use ledger::{ClosedGeneration, LedgerId, Payload, ShardId};
@@ -158,6 +158,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
             table[ledger].entries.chain.extend(generation.id, extent, generation.closed_at);
         }
     }
+    separate_ordinals(table);
     for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
         topic.entries.checkpoint = topic.entries.chain.end();
@@ -167,6 +168,19 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
             .subscriptions
             .iter_mut()
             .for_each(|subscription| subscription.reset(topic.entries.chain.start().offset));
+    }
+}
+
+/// A topic whose ordinal is lost goes by its ledger id. If that is another topic's ordinal, the two would share ids.
+fn separate_ordinals(table: &mut Table) {
+    let recorded: BTreeSet<_> =
+        table.iter_mut().filter(|topic| topic.ordinal != topic.ledger.0).map(|topic| topic.ordinal).collect();
+    let mut highest = recorded.last().copied().unwrap_or(0).max(table.len() as u32);
+    for topic in
+        table.iter_mut().filter(|topic| topic.ordinal == topic.ledger.0 && recorded.contains(&topic.ordinal))
+    {
+        highest = highest.saturating_add(1);
+        topic.ordinal = highest;
     }
 }
 
@@ -184,5 +198,20 @@ pub fn fits(topic: &Topic) -> bool {
 fn fill_up_to(table: &mut Table, last: LedgerId, namer: LostTopicNamer) {
     while table.len() < last.0 as usize {
         table.add(namer.name(LedgerId(table.len() as u32 + 1)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_topic_whose_ordinal_is_lost_does_not_take_anothers() {
+        let namer = LostTopicNamer { shard: ShardId(0), shards: 1 };
+        let mut table = Table::default();
+        fill_up_to(&mut table, LedgerId(3), namer);
+        table[LedgerId(1)].ordinal = 3;
+        link_chains(&mut table, &[], namer, false);
+        assert_eq!(table.iter_mut().map(|topic| topic.ordinal).collect::<Vec<_>>(), [3, 2, 4]);
     }
 }
