@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build bench test golden fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
+.PHONY: build bench test golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
 .PHONY: help audit pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
@@ -15,6 +15,10 @@ test: tools
 ## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See docs/formats.md.
 golden:
 	UPDATE_GOLDEN=1 cargo test --quiet --workspace --lib golden -- --nocapture
+
+## Rewrite docs/settings.md, after a change to a setting or to its comment.
+settings:
+	UPDATE_SETTINGS=1 cargo test --quiet -p ledgerline --lib reference
 
 ## Write the small data directories of the present format, which the tests must be able to open, afresh.
 fixture: tools

@@ -17,8 +17,10 @@ use super::{eventually, ledgerline, succeed};
 const LOG_LINES_SHOWN: usize = 25;
 
 /// So small that a test's few megabytes reach the generation files, and not only the journal.
-const SMALL_STORAGE: &str =
-    "--set storage:tuning.journal_bytes=4194304 --set storage:tuning.buffer_bytes=524288";
+const SMALL_STORAGE: &str = "--set storage:journal_bytes=4194304 --set storage:memory_bytes=8388608";
+
+/// The least that a broker with one thread accepts, so that a test soon reaches its budgets.
+pub const LEAST_MEMORY: &str = "memory_bytes=201326592";
 
 pub struct Cluster {
     pub dir: PathBuf,

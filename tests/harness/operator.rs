@@ -1,8 +1,9 @@
 //! The commands that an operator types at a running cluster.
 
 use std::process::{Command, Output};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::{Cluster, PATIENCE, ledgerline, succeed};
+use super::{Cluster, PATIENCE, eventually, ledgerline, succeed};
 
 impl Cluster {
     /// Runs a command that takes `--dir`. Returns whether it succeeded, and all that it printed.
@@ -22,6 +23,18 @@ impl Cluster {
     pub fn produce_megabytes(&self, topic: &str, megabytes: usize) {
         let message = "x".repeat(100_000);
         (0..megabytes).for_each(|_| self.produce(topic, &[message.as_str(); 10]));
+    }
+
+    /// Adds subscriptions with long names to a topic, until its shard has written another snapshot of its state.
+    pub fn cause_snapshot(&self, topic: &str) {
+        static NAMES: AtomicUsize = AtomicUsize::new(0);
+        let snapshots = || self.metric("broker", "ledgerline_broker_snapshots_total");
+        let before = snapshots();
+        eventually("a snapshot is written", || {
+            let name = format!("{:01000}", NAMES.fetch_add(1, Ordering::Relaxed));
+            let has_stored_it = self.operate(&format!("subscriptions create {topic} {name}")).0;
+            has_stored_it && snapshots() > before
+        });
     }
 
     /// `flags` begins with the topic, and must say how many messages to wait for.

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use crate::harness::{Answer, Cluster, assert_mentions, eventually};
+use crate::harness::{Answer, Cluster, LEAST_MEMORY, assert_mentions, eventually};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1 --shards 4";
 
@@ -140,8 +140,7 @@ fn values_that_would_not_be_acted_on_are_refused_by_name() {
 
 #[test]
 fn a_namespace_that_reads_no_answers_holds_up_only_itself() {
-    let limits = "--set broker:admin.requests_at_once=1 --set broker:admin.patience_seconds=2";
-    let cluster = Cluster::up(&format!("{SHAPE} {limits}"));
+    let cluster = Cluster::up(&format!("{SHAPE} --set broker:wait_seconds=2"));
     let comes_to = |line: &str, status: u16| {
         eventually(&format!("{line} gives {status}"), || call(&cluster, line, "").status == status);
     };
@@ -151,8 +150,9 @@ fn a_namespace_that_reads_no_answers_holds_up_only_itself() {
     // Far more than the sockets' buffers hold.
     let peek =
         "GET /admin/v2/persistent/public/east/freight/subscription/billing/position/1 HTTP/1.1\r\n\r\n";
-    let mut deaf = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-0"))).unwrap();
-    deaf.write_all(peek.repeat(300).as_bytes()).unwrap();
+    let connect = |_| TcpStream::connect(("127.0.0.1", cluster.http_port("broker-0"))).unwrap();
+    let mut deaf: Vec<_> = (0..32).map(connect).collect();
+    deaf.iter_mut().for_each(|socket| socket.write_all(peek.repeat(300).as_bytes()).unwrap());
     comes_to("GET T/stats", 429);
     assert_eq!(call(&cluster, "GET namespaces/public/default", "").status, 200);
     assert_eq!(call(&cluster, "GET T/partitions", "").status, 200, "its clients' lookups go on");
@@ -162,22 +162,23 @@ fn a_namespace_that_reads_no_answers_holds_up_only_itself() {
 
 #[test]
 fn bodies_and_answers_have_a_largest_size() {
-    let cluster = Cluster::up(&format!("{SHAPE} --set broker:admin.answer_items=10"));
+    let cluster = Cluster::up(&format!("{SHAPE} --set broker:{LEAST_MEMORY}"));
     assert_eq!(call(&cluster, "PUT N", &format!("{}null", " ".repeat(66_000))).status, 413);
     succeeds(&cluster, "PUT N", "");
-    succeeds(&cluster, "PUT T/partitions", "4");
+    succeeds(&cluster, "PUT T/partitions", "1000");
     succeeds(&cluster, "PUT T/subscription/a", "");
     succeeds(&cluster, "GET T/partitioned-stats", "");
-    succeeds(&cluster, "PUT T/subscription/b", "");
-    succeeds(&cluster, "PUT T/subscription/c", "");
-    is_refused(&cluster, "GET T/partitioned-stats", "", "admin.answer_items");
+    for number in 0..12 {
+        succeeds(&cluster, &format!("PUT T/subscription/{number}"), "");
+    }
+    is_refused(&cluster, "GET T/partitioned-stats", "", "one partition at a time");
     succeeds(&cluster, "GET T-partition-0/stats", "");
     succeeds(&cluster, "POST N/clearBacklog", "");
 }
 
 #[test]
 fn encryption_is_not_called_required_while_a_running_broker_may_not_know() {
-    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 2 --set broker:admin.patience_seconds=1");
+    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 2 --set broker:wait_seconds=1");
     succeeds(&cluster, "PUT N", "");
     cluster.pause("broker-1");
     let answer = call(&cluster, "POST N/encryptionRequired", "true");
@@ -225,7 +226,7 @@ fn the_commands_keep_what_they_are_not_told_to_change() {
 
 #[test]
 fn large_answers_that_nobody_reads_do_not_pile_up() {
-    let cluster = Cluster::up(&format!("{SHAPE} --set broker:admin.unsent_bytes=2000000"));
+    let cluster = Cluster::up(SHAPE);
     succeeds(&cluster, "PUT N", "");
     for version in 0..32 {
         let schema =
@@ -236,8 +237,8 @@ fn large_answers_that_nobody_reads_do_not_pile_up() {
     let mut deaf = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-0"))).unwrap();
     deaf.write_all(b"GET /admin/v2/schemas/public/east/freight/schemas HTTP/1.1\r\n\r\n").unwrap();
     deaf.peek(&mut [0]).unwrap();
-    let large = "GET schemas/public/east/freight/schema";
-    is_refused(&cluster, large, "", "admin.unsent_bytes");
+    let large = "GET schemas/public/east/freight/schemas";
+    is_refused(&cluster, large, "", "unread");
     succeeds(&cluster, "GET N", "");
     drop(deaf);
     eventually("there is room again", || call(&cluster, large, "").status == 200);

@@ -41,7 +41,7 @@ fn a_watcher_tells_of_topics_on_a_standalone() {
 #[test]
 fn pattern_consumers_get_a_new_topics_first_message() {
     // So long that only the consumers' coming ends a producer's wait, however slow the machine is.
-    let cluster = Cluster::up(&format!("{SHAPE} --set broker:tuning.inquiries.head_start_millis=600000"));
+    let cluster = Cluster::up(&format!("{SHAPE} --set broker:head_start_millis=600000"));
     let mut java = Client::java(&cluster, "HeadStart");
     eventually("both watchers are counted", || cluster.watchers_of("public/default/ship-0") == 2);
     java.call("noFirstMessageIsMissed");

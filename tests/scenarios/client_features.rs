@@ -1,7 +1,7 @@
 //! What the official Java client can do. The scenarios are the methods of the classes in `java/src`,
 //! and the first four classes were checked against Pulsar 4.2.4.
 
-use crate::harness::{Client, Cluster, ledgerline, succeed};
+use crate::harness::{Client, Cluster, LEAST_MEMORY, ledgerline, succeed};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
@@ -74,7 +74,7 @@ fn key_ranges_properties_table_views_and_forged_batches() {
 
 #[test]
 fn many_delayed_messages_hold_up_no_others_before_or_after_a_takeover() {
-    let mut cluster = Cluster::up(&format!("{SHAPE} --set broker:tuning.topics.delayed_entries_max=1000"));
+    let mut cluster = Cluster::up(&format!("{SHAPE} --set broker:{LEAST_MEMORY}"));
     let mut java = Client::java(&cluster, "ManyDelays");
     java.call("before");
     cluster.restart("broker");

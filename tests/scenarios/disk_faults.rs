@@ -52,7 +52,6 @@ fn a_corrupt_disk_does_not_mislead_recovery() {
 /// The harmed node is the only holder that a reader can reach. It must wait there, and neither skip nor end.
 fn a_reader_waits_for_an_intact_copy(harm: impl Fn(&Cluster, &Snapshot)) {
     let mut cluster = Cluster::init("--meta 1 --storage 5 --brokers 1 --shards 1");
-    cluster.configure("broker", "tuning.topics.tail_cache_bytes=0");
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     let sent: Vec<_> = (0..200).map(|number| format!("{number:09999}")).collect();
     let produce = |cluster: &Cluster, part: &[String]| {
@@ -97,8 +96,7 @@ fn a_corrupt_disk_does_not_mislead_a_reader() {
 /// Another program takes all the space at once, the node's reserve included, and writes really fail.
 #[test]
 fn a_file_system_that_runs_out_serves_recovery_and_reads_and_resumes_with_no_restart() {
-    let mut cluster =
-        Cluster::init("--meta 1 --storage 5 --brokers 1 --set storage:tuning.reserve_bytes=4000000");
+    let mut cluster = Cluster::init("--meta 1 --storage 5 --brokers 1 --set storage:reserve_bytes=4000000");
     cluster.use_small_disks(256);
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     let mut load = Load::start(&cluster);
@@ -128,7 +126,7 @@ fn a_file_system_that_runs_out_serves_recovery_and_reads_and_resumes_with_no_res
 /// The producer sends as fast as it can, so much is on its way when the disks fill.
 #[test]
 fn retention_frees_full_disks_with_no_restart() {
-    let cluster = Cluster::up(&format!("{SHAPE} --shards 1 --set storage:tuning.capacity_bytes=16000000"));
+    let cluster = Cluster::up(&format!("{SHAPE} --shards 1 --set storage:capacity_bytes=16000000"));
     let mut producer = cluster.client("produce").arg("bulk").stdin(Stdio::piped()).spawn().unwrap();
     let mut input = producer.stdin.take().unwrap();
     std::thread::spawn(move || (0..2000).try_for_each(|_| writeln!(input, "{}", "x".repeat(10_000))));
@@ -139,7 +137,7 @@ fn retention_frees_full_disks_with_no_restart() {
 
 #[test]
 fn full_disks_hold_writes_serve_reads_and_resume_with_room() {
-    let mut cluster = Cluster::up(&format!("{SHAPE} --set storage:tuning.capacity_bytes=16000000"));
+    let mut cluster = Cluster::up(&format!("{SHAPE} --set storage:capacity_bytes=16000000"));
     let mut load = Load::start(&cluster);
     let no_quorum_has_room = |cluster: &Cluster| cluster.metric("storage", "ledgerline_storage_full") >= 2.0;
     eventually("the disks are full", || no_quorum_has_room(&cluster));
@@ -148,7 +146,7 @@ fn full_disks_hold_writes_serve_reads_and_resume_with_room() {
     load.read_acknowledged();
     assert!(no_quorum_has_room(&cluster));
 
-    cluster.configure("storage", "tuning.capacity_bytes=1000000000");
+    cluster.configure("storage", "capacity_bytes=1000000000");
     cluster.restart("storage");
     load.finish(&mut cluster);
 }

@@ -12,8 +12,7 @@ use crate::harness::{Cluster, Load, assert_mentions, eventually, ledgerline, suc
 
 const FIXTURE_SHAPE: &str = "--meta 1 --storage 3 --brokers 1 --shards 2";
 /// The balancer might move a shard back by chance, and so hide a broker that never hands one back.
-const TWO_BROKERS_UNBALANCED: &str =
-    "--meta 1 --storage 3 --brokers 2 --shards 4 --set broker:tuning.balance=false";
+const TWO_BROKERS_UNBALANCED: &str = "--meta 1 --storage 3 --brokers 2 --shards 4 --set broker:balance=false";
 const STORAGE_NODES: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 
 /// Puts a fixture's directories in the place of the cluster's own.

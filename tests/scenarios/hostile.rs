@@ -14,7 +14,9 @@ use pulsar_wire::{
     Subscribe, encode,
 };
 
-use crate::harness::{Cluster, OTHER_ADDRESS, RawClient, assert_mentions, eventually, socket_from};
+use crate::harness::{
+    Cluster, LEAST_MEMORY, OTHER_ADDRESS, RawClient, assert_mentions, eventually, socket_from,
+};
 
 const TARGET: &str = "persistent://public/default/target";
 const LARGE: usize = 5_000_000;
@@ -112,7 +114,7 @@ fn subscription(topic: &str, name: &str) -> Subscribe {
 
 #[test]
 fn unfinished_frames_hold_up_only_their_own_tenant_and_are_closed_in_the_end() {
-    let scene = Scene::new(&["limits.stall_seconds=1"]);
+    let scene = Scene::new(&["stall_seconds=1"]);
     let unfinished = &send_frame(0, LARGE)[..LARGE - 1000];
     let ended = AtomicUsize::new(0);
     thread::scope(|scope| {
@@ -146,11 +148,7 @@ impl Drop for HangUp<'_> {
 #[test]
 fn many_honest_clients_send_and_receive_the_largest_messages_at_once() {
     // The budgets hold one such message, and the tenant has forty in each direction.
-    let scene = Scene::new(&[
-        "limits.input_bytes=8000000",
-        "limits.output_bytes=8000000",
-        "limits.stall_seconds=600",
-    ]);
+    let scene = Scene::new(&[LEAST_MEMORY, "stall_seconds=600"]);
     let topic = |number| format!("{TARGET}-{number}");
     thread::scope(|scope| {
         for number in 0..40 {
@@ -259,7 +257,7 @@ fn oversized_partial_acks_kill_neither_the_owner_nor_its_successor() {
 
 #[test]
 fn a_tenant_with_too_many_connections_is_refused_by_name_and_another_is_not() {
-    let scene = Scene::new(&["limits.connections=40"]);
+    let scene = Scene::new(&["connections_max=40"]);
     let _share: Vec<_> = (0..30).map(|_| scene.attacker()).collect();
     match RawClient::over(socket_from(OTHER_ADDRESS, scene.port)).next() {
         Some(Command::Error(error)) => assert_mentions(&error.message, &["127.0.0.2", "limits.connections"]),
@@ -271,7 +269,7 @@ fn a_tenant_with_too_many_connections_is_refused_by_name_and_another_is_not() {
 #[test]
 fn requests_that_overrun_their_time_slice_are_all_answered_in_order() {
     const REQUESTS: u64 = 20_000;
-    let scene = Scene::new(&["limits.time_slice_millis=1"]);
+    let scene = Scene::new(&[]);
     let refused = |request_id| frame(Producer { request_id, ..Producer::default() });
     let requests: Vec<u8> = (0..REQUESTS).flat_map(refused).collect();
     eventually("a turn runs long", || {

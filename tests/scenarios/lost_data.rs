@@ -50,15 +50,29 @@ fn an_open_generation_that_lost_two_disks_waits_for_an_operator() {
     assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
 }
 
+/// Which generation has the newest snapshot of the shard's state.
+#[derive(PartialEq)]
+enum SnapshotIn {
+    First,
+    Last,
+}
+
 /// Message "a" was on three nodes that are now dead, and "b" is on three others.
-fn with_the_first_generation_gone(flags: &str) -> Cluster {
-    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6 {flags}"));
+fn with_the_first_generation_gone(snapshot: SnapshotIn) -> Cluster {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6"));
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     cluster.produce("topic", &["a"]);
+    if snapshot == SnapshotIn::First {
+        // A few quick rolls would bring about another snapshot, unless this one is large.
+        (0..2).for_each(|_| cluster.cause_snapshot("topic"));
+    }
     let first = ["storage-0", "storage-1", "storage-2"];
     first.iter().for_each(|node| cluster.kill(node));
     ["storage-3", "storage-4", "storage-5"].iter().for_each(|node| cluster.start(node));
     cluster.produce("topic", &["b"]);
+    if snapshot == SnapshotIn::Last {
+        cluster.cause_snapshot("topic");
+    }
 
     let (_, listed) = cluster.operate("cluster accept-loss --yes");
     assert_mentions(&listed, &["Only storage-0 may still have", "Nothing is known to be lost"]);
@@ -71,7 +85,7 @@ fn with_the_first_generation_gone(flags: &str) -> Cluster {
 
 #[test]
 fn a_reader_stops_at_lost_entries_until_they_are_given_up() {
-    let cluster = with_the_first_generation_gone("--set broker:tuning.topics.snapshot_gap_bytes=0");
+    let cluster = with_the_first_generation_gone(SnapshotIn::Last);
     let mut reader =
         cluster.client("consume").args(["topic", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
     await_alert(&cluster, &["public/default/topic cannot be read", "storage-0", "accept-loss"]);
@@ -83,8 +97,7 @@ fn a_reader_stops_at_lost_entries_until_they_are_given_up() {
 
 #[test]
 fn a_lost_state_ledger_leaves_the_messages_readable_under_another_name() {
-    // The only snapshot must be the one in the first generation. Two quick rolls would bring about another.
-    let mut cluster = with_the_first_generation_gone("--set broker:tuning.topics.snapshot_gap_bytes=1000000");
+    let mut cluster = with_the_first_generation_gone(SnapshotIn::First);
     await_alert(&cluster, &["the state ledger of shard 0 cannot be read", "accept-loss"]);
     accept(&cluster, "entries of its state ledger");
     accept(&cluster, "reappear as public/default/lost-0-");

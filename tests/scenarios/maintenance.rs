@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, assert_mentions, eventually};
 
-const SHAPE: &str = "--meta 1 --brokers 1 --shards 1 --set storage:reconcile.repair_after_seconds=3600";
+const SHAPE: &str = "--meta 1 --brokers 1 --shards 1 --set storage:repair_after_seconds=3600";
 
 #[track_caller]
 fn assert_not_forgotten(cluster: &Cluster, node: &str, words: &[&str]) {
@@ -15,7 +15,7 @@ fn assert_not_forgotten(cluster: &Cluster, node: &str, words: &[&str]) {
 /// Messages "a" and "b" are in a closed generation on the first three nodes, and the open one is on three others.
 fn with_a_closed_generation() -> Cluster {
     // A checkpoint that was written by a timer, between two of the kills, would not be on all three nodes.
-    let no_timer = "--set broker:tuning.topics.ack_delay_millis=3600000";
+    let no_timer = "--set broker:ack_delay_millis=3600000";
     let mut cluster = Cluster::init(&format!("{SHAPE} --storage 6 {no_timer}"));
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     cluster.produce("topic", &["a", "b"]);

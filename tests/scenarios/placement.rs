@@ -55,9 +55,8 @@ fn no_two_seats_share_a_rack_and_so_a_whole_rack_can_be_lost() {
 
 #[test]
 fn a_node_with_little_room_gets_fewer_seats() {
-    let mut cluster =
-        Cluster::init(&format!("{SHAPE} --storage 6 --set storage:tuning.capacity_bytes=800000000"));
-    cluster.configure("storage-0", "tuning.capacity_bytes=200000000");
+    let mut cluster = Cluster::init(&format!("{SHAPE} --storage 6 --set storage:capacity_bytes=800000000"));
+    cluster.configure("storage-0", "capacity_bytes=200000000");
     cluster.start_all();
     use_many_shards(&cluster);
     let fewest_of_the_others =

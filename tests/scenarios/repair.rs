@@ -5,8 +5,8 @@ use std::os::unix::fs::FileExt;
 
 use crate::harness::{Cluster, Load, assert_mentions, eventually};
 
-const EAGER: &str = "--meta 1 --brokers 2 --shards 8 --set broker:tuning.log.roll_age_seconds=2 \
-                     --set storage:reconcile.repair_after_seconds=1 --set storage:reconcile.sweep_every_seconds=1";
+const EAGER: &str = "--meta 1 --brokers 2 --shards 8 --set broker:roll_age_seconds=2 \
+                     --set storage:repair_after_seconds=1";
 
 fn metric(cluster: &Cluster, node: &str, name: &str) -> u64 {
     cluster.metric(node, &format!("ledgerline_storage_{name}")) as u64
@@ -46,7 +46,7 @@ fn a_silent_node_is_replaced_and_a_second_can_then_be_lost() {
 
 #[test]
 fn a_repair_outlives_its_planner_its_sources_and_its_target() {
-    let slow = "--set storage:reconcile.repair_bytes_per_second=500000";
+    let slow = "--set storage:repair_bytes_per_second=500000";
     let mut cluster = Cluster::init(&format!("--meta 1 --brokers 1 --shards 1 --storage 5 {slow}"));
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     let bulk = "x".repeat(100_000);
@@ -72,17 +72,17 @@ fn a_repair_outlives_its_planner_its_sources_and_its_target() {
 
 #[test]
 fn what_has_the_fewest_copies_is_repaired_first() {
-    let patient =
-        "--set storage:reconcile.repair_after_seconds=3600 --set broker:tuning.topics.snapshot_gap_bytes=0";
+    let patient = "--set storage:repair_after_seconds=3600";
     let mut cluster = Cluster::init(&format!("--meta 1 --brokers 1 --shards 1 --storage 5 {patient}"));
-    cluster.configure("storage-2", "reconcile.repair_bytes_per_second=1");
-    cluster.configure("storage-4", "reconcile.repair_bytes_per_second=2000000");
+    cluster.configure("storage-2", "repair_bytes_per_second=1");
+    cluster.configure("storage-4", "repair_bytes_per_second=2000000");
     ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
     cluster.produce_megabytes("older", 6);
     cluster.start("storage-3");
     cluster.kill("storage-2");
     eventually("the first generation closes", || metric(&cluster, "storage-0", "closed_generations") == 1);
     cluster.produce_megabytes("newer", 6);
+    cluster.cause_snapshot("newer");
     cluster.restart("broker");
     eventually("the second closes", || metric(&cluster, "storage-0", "closed_generations") == 2);
     cluster.kill("broker");
@@ -180,8 +180,7 @@ fn striped_nodes_are_drained_and_give_their_space_back() {
 
 #[test]
 fn a_node_is_forgotten_only_when_it_is_down_and_the_operator_insists() {
-    let mut cluster =
-        Cluster::up(&format!("{EAGER} --storage 4 --set storage:reconcile.repair_after_seconds=3600"));
+    let mut cluster = Cluster::up(&format!("{EAGER} --storage 4 --set storage:repair_after_seconds=3600"));
     let load = load_on(&cluster, "storage-0");
     assert_mentions(&cluster.operate("storage forget storage-0 --yes").1, &["is running", "drain"]);
     cluster.kill("storage-0");
@@ -196,8 +195,7 @@ fn a_node_is_forgotten_only_when_it_is_down_and_the_operator_insists() {
 
 #[test]
 fn a_scrub_finds_rot_that_no_reader_has_met() {
-    let mut cluster =
-        Cluster::up(&format!("{EAGER} --storage 3 --set storage:reconcile.scrub_every_seconds=1"));
+    let mut cluster = Cluster::up(&format!("{EAGER} --storage 3 --set storage:scrub_every_seconds=1"));
     cluster.produce_megabytes("bulk", 10);
     let largest = || {
         let files = fs::read_dir(cluster.data_dir("storage-0")).unwrap().flatten();

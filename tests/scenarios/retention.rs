@@ -57,7 +57,7 @@ fn a_subscription_that_is_stuck_on_half_of_a_generation_does_not_pin_the_other_h
 
 #[test]
 fn a_size_limit_keeps_the_newest_and_holds_for_its_own_namespace_only() {
-    let cluster = Cluster::up(&format!("{ONE_SHARD} --set broker:tuning.log.roll_bytes=1000000"));
+    let cluster = Cluster::up(&format!("{ONE_SHARD} --set broker:roll_bytes=1000000"));
     for topic in ["public/default/limited", "public/other/unlimited"] {
         cluster.produce(topic, &["oldest"]);
         cluster.produce_megabytes(topic, 10);
@@ -74,7 +74,7 @@ fn a_size_limit_keeps_the_newest_and_holds_for_its_own_namespace_only() {
 
 #[test]
 fn only_a_backlog_limit_takes_what_a_subscription_still_needs() {
-    let cluster = Cluster::up(&format!("{ONE_SHARD} --set broker:tuning.log.roll_bytes=1000000"));
+    let cluster = Cluster::up(&format!("{ONE_SHARD} --set broker:roll_bytes=1000000"));
     retain(&cluster, "public/default --age 1s --size 1MB");
     for topic in ["stuck", "canary"] {
         cluster.produce(topic, &["acked", "needed"]);

@@ -172,7 +172,7 @@ fn topic_of_shard(shard: u32) -> String {
 #[test]
 fn shards_that_lost_nothing_carry_on_and_the_others_are_imported_from_the_newer_copy() {
     let mut cluster =
-        Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 2 --set broker:tuning.log.roll_bytes=50000");
+        Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 2 --set broker:roll_bytes=50000");
     let [rolled, spared] = [0, 1].map(topic_of_shard);
     cluster.produce(&rolled, &["a"]);
     cluster.produce(&spared, &["x"]);

@@ -3,9 +3,9 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.pulsar.client.api.*;
 
-/** Far more delayed messages than the brokers keep track of. The harness kills every broker between the two methods. */
+/** Over twice as many delayed messages as the brokers keep track of. The harness kills every broker between the two methods. */
 final class ManyDelays extends Scenarios {
-    private static final int LATE = 20_000, SOON = 3_000, SOON_MILLIS = 3_000;
+    private static final int LATE = 300_000, SOON = 3_000, SOON_MILLIS = 3_000;
     private final String topic = freshTopic();
 
     ManyDelays(PulsarClient client) {

@@ -20,7 +20,7 @@ use crate::harness::disk_history::{Crash, Moment};
 use crate::harness::strace::Call;
 
 /// Each message takes a block of 4 KiB, so the journal's space is used again after 64 of them.
-const SMALL_JOURNAL: &str = "storage:tuning.journal_bytes=262144";
+const SMALL_JOURNAL: &str = "storage:journal_bytes=262144";
 /// Enough to go round that journal three times.
 const MESSAGES: u64 = 200;
 /// A slow disk gives a reply that does not wait for its sync ample time to overtake it.
@@ -28,7 +28,7 @@ const SLOW_DISK: &str = "pwrite64,fdatasync,fsync:delay_enter=5000";
 
 /// Publishes, acks and creates topics in a new directory, through rolls, flushes and the reuse of the journal.
 fn busy_life(bug: Option<Bug>) -> Trial {
-    let settings = [SMALL_JOURNAL, "storage:tuning.chunk_bytes=4096", "broker:tuning.log.roll_bytes=16384"];
+    let settings = [SMALL_JOURNAL, "storage:memory_bytes=1048576", "broker:roll_bytes=16384"];
     let mut trial = Trial::new(&settings);
     let mut client = trial.start(bug, SLOW_DISK);
     client.subscribe(InitialPosition::Earliest).unwrap();
@@ -140,13 +140,13 @@ struct Workload {
 }
 
 const PUBLISHING: Workload = Workload {
-    settings: &[SMALL_JOURNAL, "storage:tuning.chunk_bytes=256"],
+    settings: &[SMALL_JOURNAL, "storage:memory_bytes=65536"],
     files: "/data/storage",
     step: |client, number| client.publish(number).map(drop),
 };
 
 const CREATING_TOPICS: Workload = Workload {
-    settings: &["storage:tuning.journal_bytes=4194304"],
+    settings: &["storage:journal_bytes=4194304"],
     files: "/data/metadata",
     step: Client::create_topic,
 };

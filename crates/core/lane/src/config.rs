@@ -4,7 +4,6 @@ use std::num::NonZeroU32;
 
 use ledger::owner::LogTuning;
 use ledger::{ClusterSettings, Owner, Timeouts};
-use serde::{Deserialize, Serialize};
 
 use topics::TopicTuning;
 
@@ -17,7 +16,7 @@ pub struct LaneConfig {
     pub lane: u16,
     /// What was fixed when the cluster was created.
     pub settings: ClusterSettings,
-    /// What an operator may change.
+    /// What may differ from one run to the next.
     pub tuning: Tuning,
     /// Must differ between runs of a process, since swaps are recognised by numbers drawn from it.
     pub seed: u64,
@@ -25,9 +24,8 @@ pub struct LaneConfig {
     pub secret: [u8; 32],
 }
 
-/// The `tuning` table of a broker's settings. Every size is for one lane.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// A lane's sizes and times. A broker derives them from its settings, and tests choose them freely.
+#[derive(Clone, Debug)]
 pub struct Tuning {
     /// Publishes are not read from their sockets while this much waits to be confirmed.
     pub unconfirmed_bytes: usize,
@@ -80,8 +78,7 @@ impl Tuning {
 }
 
 /// The bounds on what clients may ask the catalogue through one lane.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug)]
 pub struct InquiryTuning {
     /// The memory of all unanswered questions, of which one namespace may use three quarters. A question for
     /// which there is no room is treated as if the metadata store had not answered.

@@ -1,4 +1,4 @@
-//! The four settings from which the timeouts of ownership, failover and storage links follow.
+//! The four values from which the timeouts of ownership, failover and storage links follow.
 //!
 //! No promise depends on any of them. Too short a timeout moves shards and rolls generations needlessly, and too
 //! long a one lengthens the stall after a failure. Give every broker and storage node of a cluster the same values.
@@ -6,17 +6,14 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 /// How long a node's record outlives the node in the metadata store.
 pub const LEASE: Duration = Duration::from_secs(10);
 
 /// With fewer, an owner would be suspected after missing a single heartbeat.
 const MISSED_HEARTBEATS_MIN: u32 = 4;
 
-/// The `timeouts` table of a node's tuning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// When a broker or a storage node counts as failed or slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
     /// How often an owner writes to the seats of each of its shards.
     pub heartbeat_millis: NonZeroU32,
@@ -46,6 +43,20 @@ fn millis(setting: NonZeroU32) -> Duration {
 
 /// Of owners and their successors.
 impl Timeouts {
+    /// The timeouts that follow from a node's two settings: the [silence](Self::silence) after which an owner
+    /// has failed, and the time after which a storage node is [slow](Self::slow).
+    pub fn of_settings(failover_millis: NonZeroU32, slow_storage_millis: NonZeroU32) -> Self {
+        let usual = Self::default();
+        let heartbeat_millis = failover_millis.get() / usual.missed_heartbeats;
+        let heartbeat_millis = NonZeroU32::new(heartbeat_millis).unwrap_or(NonZeroU32::MIN);
+        Self { heartbeat_millis, slow_storage_millis, ..usual }
+    }
+
+    /// The inverse of [`Self::of_settings`].
+    pub fn failover_millis(self) -> NonZeroU32 {
+        NonZeroU32::new(self.silence().as_millis() as u32).unwrap_or(NonZeroU32::MAX)
+    }
+
     /// How often an owner writes to the seats of each of its shards. It is also the pace of all other periodic
     /// work.
     pub fn heartbeat(self) -> Duration {

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use ledger::Timeouts;
-use serde::{Deserialize, Serialize};
 
-/// The `tuning` table of a storage node's configuration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// A storage node derives these from its settings, and tests choose them freely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// The most that the node may store, journal included. Without it, the file system is the limit.
     pub capacity_bytes: Option<u64>,
@@ -35,7 +33,7 @@ pub struct Settings {
     pub slow_sync_millis: u32,
     /// How often the free space is measured, and how soon a write that found no room is tried again.
     pub measure_space_millis: u32,
-    /// When to report that a shard's owner is silent. It should be the same as the brokers' table.
+    /// When to report that a shard's owner is silent. It should be the same as the brokers'.
     pub timeouts: Timeouts,
 }
 

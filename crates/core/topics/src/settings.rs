@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 /// The shortest time that a lane's timers can wait.
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -12,9 +10,8 @@ pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// write or load without stalling the other topics of its shard.
 pub const STORED_BYTE: usize = 8;
 
-/// What an operator can set under `tuning.topics`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// The caches, delays and budgets of a lane's topics.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicTuning {
     /// What a lane keeps for consumers that are a little behind. Beyond it they read from storage.
     pub tail_cache_bytes: usize,
@@ -96,8 +93,7 @@ impl TopicTuning {
 }
 
 /// The durations from which the topics' other waits are derived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timers {
     /// How soon a read looks again for room in the lane's budget. Whatever else has to poll waits a multiple of this.
     pub poll_millis: u64,
@@ -158,8 +154,7 @@ impl Timers {
 }
 
 /// The limits on what clients can make a lane keep. A namespace gets three quarters of each budget at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BudgetTuning {
     /// For what stays until a client removes it. Beyond a holder's share, new demand is refused.
     pub fixed_bytes: usize,

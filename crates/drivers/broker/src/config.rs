@@ -1,47 +1,161 @@
-//! A broker's settings. The keys of its TOML file are these fields.
+//! A broker's settings, and what follows from them for each part of the broker.
+//!
+//! A key is a promise to operators, so there are few. The parts have many more values in their own structs, which
+//! tests and the simulator vary. Here those keep their defaults, or follow from `memory_bytes`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::thread;
 
+use lane::Tuning;
 use lane::traffic::{Limits, Pacing};
-use ledger::NodeName;
-use serde::{Deserialize, Serialize};
+use ledger::{NodeName, Timeouts};
+use metadata::catalogue;
+use schemars::JsonSchema;
+use serde::Deserialize;
+use serde_inline_default::serde_inline_default;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+use crate::memory;
+
+/// The keys of a broker's TOML file. Their comments become `docs/settings.md`.
+#[serde_inline_default]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Unique in the cluster.
+    /// The broker's name, which must be unique in the cluster.
+    #[schemars(with = "String")]
     pub name: NodeName,
-    /// Where to serve clients. Lane `i` listens on this port plus `i`.
+    /// The address on which it serves clients. Each further thread listens on the next port.
     pub listen: SocketAddr,
     /// The host name by which clients reach this broker.
     pub advertise: String,
-    /// Where to serve the console, the admin API, `/ready` and `/metrics`.
+    /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
     /// The client URLs of the etcd members.
+    #[schemars(with = "Vec<String>")]
     pub etcd: metadata::Location,
-    /// The number of lanes.
-    #[serde(default = "default_threads")]
-    pub threads: NonZeroU16,
-    #[serde(default)]
-    pub limits: Limits,
-    /// What one namespace's admin requests may cost.
-    #[serde(default)]
-    pub admin: admin_api::Limits,
-    #[serde(default)]
-    pub catalogue: metadata::catalogue::Limits,
-    #[serde(default)]
-    pub pacing: Pacing,
-    #[serde(default)]
-    pub tuning: lane::Tuning,
+
+    /// How many threads serve topics. Each needs a core and a port. By default there is one for each core, up to 8.
+    threads: Option<NonZeroU16>,
+    /// The most memory that clients can make the broker use. Its threads get equal parts, and every budget, buffer
+    /// and cache follows from that. Nothing is allocated before it is needed. The default is 1.5 GiB for each thread,
+    /// and the least is 192 MiB for each.
+    memory_bytes: Option<usize>,
+    /// The most connections that clients may have. The limit on open files can lower it.
+    #[serde_inline_default(Limits::default().connections)]
+    pub connections_max: usize,
+    /// The size of the largest message. Clients refuse a larger one, or cut it into chunks. It can only be lowered.
+    #[serde_inline_default(Tuning::default().message_bytes_max)]
+    message_bytes_max: usize,
+    /// A Shared or Key_Shared consumer is sent no more while it has this many entries unacked, unless its namespace
+    /// has a limit of its own.
+    #[serde_inline_default(Tuning::default().topics.unacked_entries_max)]
+    pub unacked_entries_max: u32,
+    /// How long an ack that asks for no receipt may wait, so that others share its write. A broker that dies loses
+    /// such acks, and their messages are delivered again.
+    #[serde_inline_default(Tuning::default().topics.ack_delay_millis)]
+    ack_delay_millis: u64,
+    /// How long a producer may stay away and still have its resends recognised, so that they are not stored twice.
+    #[serde_inline_default(Tuning::default().topics.producer_memory_seconds)]
+    deduplication_seconds: u64,
+    /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. Raise it to let
+    /// them catch up sooner, at some cost in the latency of publishes.
+    #[serde_inline_default(Tuning::default().topics.backlog_bytes_per_second)]
+    backlog_bytes_per_second: u64,
+    /// How long a new topic's first producers may wait for the pattern consumers that watch for it. With 0 they
+    /// never wait, and a consumer that starts at `Latest` may miss the first messages.
+    #[serde_inline_default(Tuning::default().inquiries.head_start_millis)]
+    head_start_millis: u64,
+    /// A client that has been silent for this long is pinged, and after twice as long its connection is closed.
+    #[serde_inline_default(Tuning::default().keep_alive_seconds)]
+    keep_alive_seconds: NonZeroU32,
+    /// While others wait for memory, a connection that holds some and moves no byte for this long is closed.
+    #[serde_inline_default(Limits::default().stall_seconds)]
+    stall_seconds: u64,
+    /// How long a lookup, a new producer or consumer, or a request to the admin API may wait, as for a takeover,
+    /// before its client is told to try again. Keep it below the clients' operation timeout.
+    #[serde_inline_default(Tuning::default().hold_seconds)]
+    wait_seconds: u64,
+    /// How long a broker that is told to stop waits for others to take its shards.
+    #[serde_inline_default(Limits::default().handover_seconds)]
+    pub handover_seconds: u64,
+    /// Whether shards are moved between brokers to even out their load.
+    #[serde_inline_default(Tuning::default().balance)]
+    balance: bool,
+    /// Whether a busy thread waits a few milliseconds so that more messages share each packet and each sync.
+    /// Without that, latency is lower and each message costs more processor time.
+    #[serde_inline_default(true)]
+    pacing: bool,
+    /// A shard closes its generation, and opens the next, when that holds this much. Smaller generations let
+    /// retention free space sooner, and take more room in etcd. Its earlier name, `tuning.log.roll_bytes`, works too.
+    #[serde_inline_default(Tuning::default().log.roll_bytes)]
+    #[serde(alias = "tuning.log.roll_bytes")]
+    pub roll_bytes: u64,
+    /// A shard also closes a generation that holds anything when it is about this old.
+    #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
+    roll_age_seconds: u64,
+    /// While etcd holds more than this, only a namespace that has been given a quota of its own gets new topics and
+    /// schemas. That leaves room for what failover must write, since etcd refuses all writes at 8 GiB.
+    #[serde_inline_default(catalogue::Limits::default().store_bytes)]
+    metadata_bytes_max: u64,
+    /// How long a broker may be silent before its shards are taken over. One that dies and closes its connections is
+    /// replaced at once. No promise depends on this. Give all brokers and storage nodes the same value.
+    #[serde_inline_default(Timeouts::default().failover_millis())]
+    failover_millis: NonZeroU32,
+    /// A storage node that takes this long over a write is avoided for a while. No promise depends on this. Give all
+    /// brokers and storage nodes the same value.
+    #[serde_inline_default(Timeouts::default().slow_storage_millis)]
+    slow_storage_millis: NonZeroU32,
 }
 
-/// One for each core, up to a number whose ports are easy to set aside.
-fn default_threads() -> NonZeroU16 {
-    let cores = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    NonZeroU16::new(cores as u16).expect("at least one core")
+impl Config {
+    /// The number of lanes. The default stops at a number whose ports are easy to set aside.
+    pub(crate) fn threads(&self) -> u16 {
+        let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(8) as u16);
+        self.threads.map_or_else(cores, NonZeroU16::get)
+    }
+
+    /// Each lane's part of the memory.
+    pub(crate) fn lane_bytes(&self) -> usize {
+        self.memory_bytes.map_or(memory::LANE_BYTES_DEFAULT, |bytes| bytes / usize::from(self.threads()))
+    }
+
+    pub(crate) fn lane(&self) -> (Tuning, Limits) {
+        let (mut tuning, mut limits) = memory::divide(self.lane_bytes());
+        tuning.message_bytes_max = self.message_bytes_max;
+        tuning.balance = self.balance;
+        tuning.hold_seconds = self.wait_seconds;
+        tuning.keep_alive_seconds = self.keep_alive_seconds;
+        tuning.inquiries.head_start_millis = self.head_start_millis;
+        tuning.timeouts = Timeouts::of_settings(self.failover_millis, self.slow_storage_millis);
+        tuning.log.roll_bytes = self.roll_bytes;
+        tuning.log.roll_age_seconds = self.roll_age_seconds;
+        tuning.topics.unacked_entries_max = self.unacked_entries_max;
+        tuning.topics.ack_delay_millis = self.ack_delay_millis;
+        tuning.topics.producer_memory_seconds = self.deduplication_seconds;
+        tuning.topics.backlog_bytes_per_second = self.backlog_bytes_per_second;
+        limits.stall_seconds = self.stall_seconds;
+        (tuning, limits)
+    }
+
+    pub(crate) fn pacing(&self) -> Pacing {
+        let usual = Pacing::default();
+        if self.pacing { usual } else { Pacing { turn_micros: 0, delivery_micros: 0, ..usual } }
+    }
+
+    pub(crate) fn admin(&self) -> admin_api::Limits {
+        let answer_items = self.lane_bytes() / (24 << 10);
+        admin_api::Limits {
+            patience_seconds: self.wait_seconds,
+            answer_items,
+            ..admin_api::Limits::default()
+        }
+    }
+
+    pub(crate) fn catalogue(&self) -> catalogue::Limits {
+        catalogue::Limits { store_bytes: self.metadata_bytes_max, ..catalogue::Limits::default() }
+    }
 }

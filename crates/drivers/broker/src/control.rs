@@ -24,10 +24,11 @@ use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, threads};
+use crate::{Config, Error, memory, threads};
 
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
+    memory::check(config.lane_bytes())?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(serve(&config));
     // A name lookup may be stuck in the runtime's pool, and is not worth waiting for.
@@ -52,11 +53,11 @@ async fn serve(config: &Config) -> Result<(), Error> {
         started = start(config, http_port, &overview, &desk, console, failures) => started?,
         () = signals.next() => return Ok(()),
     };
-    tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads, "the broker has joined");
+    tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
 
     let until_handed_over = async {
         signals.next().await;
-        let patience = Duration::from_secs(config.limits.handover_seconds);
+        let patience = Duration::from_secs(config.handover_seconds);
         tokio::select! {
             () = shutdown::hand_over(&membership, &overview, patience) => {}
             () = signals.next() => tracing::warn!("told twice to stop; leaving the rest to failover"),
@@ -82,9 +83,10 @@ async fn start(
 ) -> Result<(Client, Service, Membership), Error> {
     let client = config.etcd.connect(None).await?;
     let thread = threads::spawn("catalogue")?;
-    let catalogue = threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue).await?;
+    let catalogue =
+        threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
-    let lanes = (0..config.threads.get()).map(|index| IdleLane::open(config, index, &console));
+    let lanes = (0..config.threads()).map(|index| IdleLane::open(config, index, &console));
     let lanes = lanes.collect::<Result<Vec<_>, _>>()?;
     let handles: Vec<_> = lanes.iter().map(|lane| lane.handle.clone()).collect();
 
@@ -93,7 +95,7 @@ async fn start(
         incarnation: me.incarnation,
         host: config.advertise.as_str().into(),
         port: config.listen.port(),
-        lanes: config.threads.get(),
+        lanes: config.threads(),
         http_port,
         leaving: false,
         build: transport::build::commit().into(),
@@ -101,7 +103,7 @@ async fn start(
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;
     catalogue.joined(membership.clone());
-    let connections_max = config.limits.connections.min(transport::Descriptors::of_process().clients);
+    let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     for lane in lanes {
         let metadata = Metadata { membership: membership.clone(), catalogue: catalogue.clone() };
@@ -147,7 +149,7 @@ impl IdleLane {
     fn open(config: &Config, index: u16, console: &Console) -> Result<Self, Error> {
         let first = config.listen.port();
         let port = first.checked_add(index).filter(|_| first != 0);
-        let port = port.ok_or(Error::Ports { port: first, threads: config.threads.get() })?;
+        let port = port.ok_or(Error::Ports { port: first, threads: config.threads() })?;
         let mut network = Network::new()?;
         network
             .listen(bind("listen", SocketAddr::new(config.listen.ip(), port))?, transport::Callers::Anyone)?;
@@ -165,18 +167,12 @@ impl IdleLane {
         failures: mpsc::Sender<Error>,
     ) -> Result<(), Error> {
         let Self { index, mut network, handle, inbox } = self;
-        let lane = LaneConfig {
-            me,
-            lane: index,
-            settings,
-            tuning: config.tuning.clone(),
-            seed: rand::random(),
-            secret: rand::random(),
-        };
+        let (tuning, limits) = config.lane();
+        let lane =
+            LaneConfig { me, lane: index, settings, tuning, seed: rand::random(), secret: rand::random() };
         let clock = Clock::start();
-        let traffic =
-            Traffic::new(&config.limits, config.pacing, pulsar_wire::DEFAULT_MAX_FRAME, clock.time());
-        let wiring = Wiring::new(config.limits, traffic, metadata, connections, handle);
+        let traffic = Traffic::new(&limits, config.pacing(), pulsar_wire::DEFAULT_MAX_FRAME, clock.time());
+        let wiring = Wiring::new(limits, traffic, metadata, connections, handle);
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
             let token_keys = transport::credentials::installed()

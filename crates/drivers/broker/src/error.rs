@@ -9,6 +9,11 @@ pub enum Error {
     Listen { key: &'static str, address: SocketAddr, error: io::Error },
     #[error("{threads} threads need a port each from {port} up; give `listen` a port that leaves room")]
     Ports { port: u16, threads: u16 },
+    #[error(
+        "`memory_bytes` leaves each thread {lane_bytes} bytes, and a thread needs {lane_bytes_min}; \
+         raise it, or lower `threads`"
+    )]
+    TooLittleMemory { lane_bytes: usize, lane_bytes_min: usize },
     #[error(transparent)]
     Metadata(#[from] metadata::Fatal),
     #[error(transparent)]

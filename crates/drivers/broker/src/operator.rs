@@ -33,7 +33,7 @@ impl Desk {
             started: OnceLock::new(),
             requests: AtomicU64::new(0),
             config: config.clone(),
-            permits: Permits::new(config.admin),
+            permits: Permits::new(config.admin()),
             encrypted: Mutex::default(),
         }
     }
@@ -92,6 +92,6 @@ impl admin_api::Broker for Desk {
     }
 
     fn unacked_entries_max(&self) -> u32 {
-        self.config.tuning.topics.unacked_entries_max
+        self.config.unacked_entries_max
     }
 }

@@ -5,52 +5,57 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use ledger::{ClusterId, ClusterSettings, Replication};
-use serde::{Deserialize, Serialize};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use serde_inline_default::serde_inline_default;
 use transport::browser::Hosts;
 
 use crate::{Error, Recover};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The keys of a member's TOML file. Their comments become `docs/settings.md`.
+#[serde_inline_default]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The member's name, which must be unique in the cluster.
     pub name: String,
-    /// Where etcd serves brokers and storage nodes.
+    /// The address on which etcd serves brokers and storage nodes.
     pub listen: SocketAddr,
-    /// Where etcd serves the other members.
+    /// The address on which etcd serves the other members.
     pub peer_listen: SocketAddr,
-    /// The host by which others reach this one. By default, the address that it listens on.
+    /// The host name by which others reach this member. By default it is the address that it listens on.
     pub advertise: Option<String>,
+    /// The address on which it serves `/ready` and `/metrics`, and answers the other members' supervisors.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
+    /// The directory in which etcd keeps its data.
     pub data_dir: PathBuf,
-    /// Every member's name, this one's too, with the URL of its `http` port. By default, this one alone.
+    /// Every member's name, this one's too, with the URL of its `http` port. By default this member is alone.
     #[serde(default)]
     pub members: BTreeMap<String, String>,
+    /// The etcd program to run. By default it is searched for.
     pub etcd_binary: Option<PathBuf>,
+    /// When members are gone for good, the value that a waiting member's `/ready` suggests. It is good for one start.
+    #[schemars(with = "Option<String>")]
     pub recover: Option<Recover>,
-    /// The directory is a copy of a member's. It is served as a store of its own, which reaches no member.
+    /// Whether the directory is a copy of a member's. It is then served as a store of its own, which reaches no member.
     #[serde(default)]
     pub copy: bool,
 
-    // These take effect only when the cluster is created.
-    #[serde(default = "number::<1024>")]
+    /// How many shards the topics are hashed into. It is fixed when the cluster is created.
+    #[serde_inline_default(1024)]
     pub shards: u32,
-    #[serde(default = "small_number::<3>")]
+    /// How many storage nodes a generation is spread over. It is fixed when the cluster is created.
+    #[serde_inline_default(3)]
     pub seats: u8,
-    #[serde(default = "small_number::<3>")]
+    /// How many of those nodes are sent each entry. It is fixed when the cluster is created.
+    #[serde_inline_default(3)]
     pub write_quorum: u8,
-    #[serde(default = "small_number::<2>")]
+    /// How many of them must have synced an entry before its receipt is sent. It is fixed when the cluster is created.
+    #[serde_inline_default(2)]
     pub ack_quorum: u8,
-}
-
-fn number<const N: u32>() -> u32 {
-    N
-}
-
-fn small_number<const N: u8>() -> u8 {
-    N
 }
 
 impl Config {

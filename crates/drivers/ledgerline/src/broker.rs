@@ -27,7 +27,7 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(::broker::run(args.sources.load(defaults(), args)?)?)
 }
 
-fn defaults() -> toml::Table {
+pub fn defaults() -> toml::Table {
     toml::toml! {
         listen = "127.0.0.1:6650"
         http = "127.0.0.1:8080"

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
+use schemars::JsonSchema;
 use serde::Deserialize;
 use toml::Table;
 
@@ -14,9 +15,11 @@ use crate::interpret::interpret;
 
 const ADDRESS_KEYS: [&str; 3] = ["listen", "http", "peer_listen"];
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 pub struct Exposure {
+    /// This host's folder from `ledgerline security init`. It turns on TLS and authentication on every port.
     credentials: Option<PathBuf>,
+    /// Whether the node may listen beyond loopback without credentials.
     #[serde(default)]
     insecure: bool,
 }

@@ -8,6 +8,8 @@ mod maintenance;
 pub mod manifest;
 mod meta;
 mod process;
+#[cfg(test)]
+mod reference;
 mod rest;
 mod security;
 mod settings;

@@ -40,7 +40,7 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(etcd_supervisor::run(args.sources.load(defaults(), args)?)?)
 }
 
-fn defaults() -> toml::Table {
+pub fn defaults() -> toml::Table {
     toml::toml! {
         listen = "127.0.0.1:2379"
         peer_listen = "127.0.0.1:2380"

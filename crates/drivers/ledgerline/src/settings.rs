@@ -18,11 +18,11 @@ use crate::interpret::interpret;
 /// The flags that every kind of node has. It serializes to those that were given and are keys themselves.
 #[derive(clap::Args, Default, Serialize)]
 pub struct Sources {
-    /// A TOML file whose keys are these flags' names, with `_` for `-`. Flags win over it.
+    /// A TOML file of settings. Each flag here is also a key, with `_` for `-`. Flags win over the file.
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     config: Option<PathBuf>,
-    /// Sets any key, also one that has no flag; write SECTION.KEY for one in a section. Repeatable.
+    /// Sets any key, also one that has no flag. docs/settings.md lists them all. Repeatable.
     #[arg(long, value_name = "KEY=VALUE")]
     #[serde(skip)]
     set: Vec<Setting>,
@@ -79,19 +79,8 @@ pub struct Setting {
 
 impl Setting {
     pub fn apply(&self, table: &mut Table) {
-        put(table, &self.key, self.value.clone());
+        table.insert(self.key.clone(), self.value.clone());
     }
-}
-
-/// A dotted key such as `limits.handover_seconds` leaves the rest of its section alone.
-fn put(table: &mut Table, key: &str, value: Value) {
-    let Some((name, rest)) = key.split_once('.') else {
-        table.insert(key.to_owned(), value);
-        return;
-    };
-    let mut section = table.get(name).and_then(Value::as_table).cloned().unwrap_or_default();
-    put(&mut section, rest, value);
-    table.insert(name.to_owned(), section.into());
 }
 
 impl FromStr for Setting {
@@ -134,13 +123,6 @@ mod tests {
     fn flags_win_over_the_file_and_absent_flags_do_not() {
         let config = load("name = 'a'\nlisten = 'x'\nthreads = 1", &["listen=127.0.0.1:80"]).unwrap();
         assert_eq!(config, Config { name: "a".into(), listen: "127.0.0.1:80".into(), threads: 2 });
-    }
-
-    #[test]
-    fn a_dotted_key_changes_one_key_of_a_section() {
-        let mut table = toml::toml! { limits = { a = 1, b = 2 } };
-        "limits.b=3".parse::<Setting>().unwrap().apply(&mut table);
-        assert_eq!(table, toml::toml! { limits = { a = 1, b = 3 } });
     }
 
     #[test]

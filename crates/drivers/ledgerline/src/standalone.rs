@@ -43,7 +43,7 @@ pub struct Args {
     /// Further host names by which the HTTP port is reached. Other names are refused, to keep web pages out.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     allowed_hosts: Vec<String>,
-    /// Sets a key of the broker or the storage node. Repeatable.
+    /// Sets a key of the broker or the storage node; docs/settings.md lists them. Repeatable.
     #[arg(long, value_name = "ROLE:KEY=VALUE")]
     set: Vec<RoleSetting>,
 }
@@ -120,7 +120,7 @@ impl Args {
                 http = "127.0.0.1:0"
                 advertise = LOOPBACK
                 data_dir = data_dir
-                tuning.journal_bytes = JOURNAL_BYTES
+                journal_bytes = JOURNAL_BYTES
             },
         )
     }

@@ -48,7 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
 }
 
-fn defaults() -> toml::Table {
+pub fn defaults() -> toml::Table {
     toml::toml! {
         listen = "127.0.0.1:3181"
         http = "127.0.0.1:8000"

@@ -44,9 +44,9 @@ struct Args {
     /// The least time between one broker's frames.
     #[arg(long, default_value_t = 250)]
     frame_micros: u64,
-    /// The node's tuning, as TOML.
-    #[arg(long, default_value = "")]
-    tuning: String,
+    /// The least time between the starts of two syncs.
+    #[arg(long, default_value_t = storage_engine::Settings::default().sync_interval_micros)]
+    sync_interval_micros: u64,
     /// Passed by `cargo bench`.
     #[arg(long, hide = true)]
     bench: bool,
@@ -69,7 +69,8 @@ impl Args {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let data = tempfile::tempdir()?;
-    let settings = toml::from_str(&args.tuning)?;
+    let settings =
+        storage_engine::Settings { sync_interval_micros: args.sync_interval_micros, ..Default::default() };
     let setup = Setup {
         cluster: CLUSTER,
         name: "bench".into(),

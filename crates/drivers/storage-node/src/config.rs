@@ -1,37 +1,98 @@
-//! A storage node's configuration.
+//! A storage node's settings, and what follows from them for its engine and for repair.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use ledger::NodeName;
-use serde::{Deserialize, Serialize};
+use ledger::{NodeName, Timeouts};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use serde_inline_default::serde_inline_default;
+use storage_engine::Settings;
+use storage_engine::reconciler::Tuning;
 
-/// A storage node's configuration file, with the overrides from its command line.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The engine states its sizes for a node with this much memory.
+const MEMORY_BYTES_DEFAULT: u64 = 512 << 20;
+
+/// The keys of a storage node's TOML file. Their comments become `docs/settings.md`.
+#[serde_inline_default]
+#[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Unique in the cluster. The data directory remembers it, and refuses any other.
+    /// The node's name, which must be unique in the cluster. The data directory remembers it, and refuses any other.
+    #[schemars(with = "String")]
     pub name: NodeName,
-    /// Where brokers and other storage nodes connect.
+    /// The address on which it serves brokers and other storage nodes.
     pub listen: SocketAddr,
     /// The host name by which others reach this node.
     pub advertise: String,
-    /// Where `/ready`, `/caught-up` and `/metrics` are served.
+    /// The address on which it serves `/ready`, `/caught-up` and `/metrics`.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
-    /// Where the cluster's metadata is.
+    /// The client URLs of the etcd members.
+    #[schemars(with = "Vec<String>")]
     pub etcd: metadata::Location,
-    /// It is created if need be, and locked while the node runs.
+    /// The directory in which the node keeps all its data. It is created if need be, and locked while the node runs.
     pub data_dir: PathBuf,
-    /// Nodes that may fail together share a rack.
-    #[serde(default)]
+    /// Give nodes that may fail together the same rack, and copies are spread over different racks.
     pub rack: Option<String>,
-    /// The sizes of the journal and the buffers.
-    #[serde(default)]
-    pub tuning: storage_engine::Settings,
-    /// The pace of repair and scrubbing.
-    #[serde(default)]
-    pub reconcile: storage_engine::reconciler::Tuning,
+
+    /// The memory that the node is sized for. An eighth holds entries on their way to their files, and an eighth
+    /// caches indexes. The rest is left for connections, reads and repair, which are not counted against it.
+    #[serde_inline_default(MEMORY_BYTES_DEFAULT)]
+    memory_bytes: u64,
+    /// The most that the node may store, its journal included. By default the file system is the limit.
+    capacity_bytes: Option<u64>,
+    /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery.
+    #[serde_inline_default(Settings::default().reserve_bytes)]
+    reserve_bytes: u64,
+    /// The size of the journal. A larger one means fewer syncs of the other files, and a longer start.
+    #[serde_inline_default(Settings::default().journal_bytes)]
+    journal_bytes: u64,
+    /// How long a node may be absent, beyond its lease of ten seconds, before its data is copied to others.
+    #[serde_inline_default(Tuning::default().repair_after_seconds)]
+    repair_after_seconds: u64,
+    /// How fast this node may copy data from others. Faster repair costs publishes some latency.
+    #[serde_inline_default(Tuning::default().repair_bytes_per_second)]
+    repair_bytes_per_second: u64,
+    /// How often the node reads all its data to find and mend damage.
+    #[serde_inline_default(Tuning::default().scrub_every_seconds)]
+    scrub_every_seconds: u64,
+    /// This is the brokers' setting of the same name, and should have the same value.
+    #[serde_inline_default(Timeouts::default().failover_millis())]
+    failover_millis: NonZeroU32,
+    /// This is the brokers' setting of the same name, and should have the same value.
+    #[serde_inline_default(Timeouts::default().slow_storage_millis)]
+    slow_storage_millis: NonZeroU32,
+}
+
+impl Config {
+    pub(crate) fn engine(&self) -> Settings {
+        let usual = Settings::default();
+        let scaled = |bytes: u64| self.memory_bytes / (MEMORY_BYTES_DEFAULT / bytes);
+        Settings {
+            capacity_bytes: self.capacity_bytes,
+            reserve_bytes: self.reserve_bytes,
+            journal_bytes: self.journal_bytes,
+            buffer_bytes: scaled(usual.buffer_bytes),
+            chunk_bytes: scaled(usual.chunk_bytes),
+            index_cache_bytes: scaled(usual.index_cache_bytes),
+            timeouts: Timeouts::of_settings(self.failover_millis, self.slow_storage_millis),
+            ..usual
+        }
+    }
+
+    pub(crate) fn reconciler(&self) -> Tuning {
+        let usual = Tuning::default();
+        Tuning {
+            repair_after_seconds: self.repair_after_seconds,
+            repair_bytes_per_second: self.repair_bytes_per_second,
+            scrub_every_seconds: self.scrub_every_seconds,
+            // Each repair leaves files on the absent node that are no longer its own, so sweeps keep up with them.
+            sweep_every_seconds: usual.sweep_every_seconds.min(self.repair_after_seconds),
+            ..usual
+        }
+    }
 }

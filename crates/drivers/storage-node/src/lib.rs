@@ -46,7 +46,7 @@ use crate::status::NodeStatus;
 
 /// Runs a storage node until a signal ends it. It saves nothing first, since it must survive a crash anyway.
 pub fn run(config: Config) -> Result<(), Error> {
-    let directory = Arc::new(Directory::lock(&config.data_dir, &config.tuning)?);
+    let directory = Arc::new(Directory::lock(&config.data_dir, &config.engine())?);
     let listener = bind(config.listen)?;
     let http = bind(config.http)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -84,7 +84,7 @@ async fn serve(
         name: config.name.clone(),
         incarnation: Incarnation(rand::random()),
         fresh_disk: DiskId(rand::random()),
-        settings: config.tuning,
+        settings: config.engine(),
     };
     status.waiting_for("the journal's replay");
     let opening = tokio::task::spawn_blocking(move || Server::open(directory, setup));

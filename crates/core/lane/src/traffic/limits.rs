@@ -1,10 +1,7 @@
-//! The `limits` table of a broker's settings.
-
-use serde::{Deserialize, Serialize};
+//! The bounds on a lane's sockets.
 
 /// The bounds on a broker's connections, and on what they may hold.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// With more than this waiting for a client, it is sent no more messages.
     pub client_queue_bytes: usize,

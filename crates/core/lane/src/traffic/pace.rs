@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use ledger::Time;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 use topics::ClientId;
 
@@ -33,8 +32,7 @@ const FREQUENT_GRANTS: u32 = 4;
 const FEW_PERMITS: u32 = 64;
 
 /// How long a busy lane waits. Zero turns either kind of waiting off, which buys lower latency with more CPU.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Pacing {
     /// A busy lane begins its turns between a quarter of this and this far apart.
     pub turn_micros: u64,

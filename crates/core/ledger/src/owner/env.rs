@@ -2,15 +2,13 @@
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde::{Deserialize, Serialize};
 
 use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
 use crate::{Now, Replication, ShardId, Timeouts};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug)]
 pub struct LogTuning {
     /// A generation is closed when its ledgers together hold this much.
     pub roll_bytes: u64,

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-/// The `reconcile` table of a storage node's configuration.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+/// The pace of repair and scrubbing.
+#[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How long a node may be absent, once its lease has ended, before its seats are repaired.
     pub repair_after_seconds: u64,

@@ -114,7 +114,7 @@ fn check_keys(role: Role, mut config: Table) -> Result<()> {
     }
 }
 
-/// Running `init` again may add nodes or change their tuning. Other etcd members, or other quorums,
+/// Running `init` again may add nodes or change their settings. Other etcd members, or other quorums,
 /// would be another cluster on top of this one's data.
 fn check_same_cluster(dir: &Path, layout: &Layout, configs: &[Table]) -> Result<()> {
     let first_meta = config_file(dir, &layout.places[0]);
@@ -300,9 +300,26 @@ mod tests {
     #[test]
     fn a_misspelt_key_is_refused_before_anything_is_written() {
         let dir = tempfile::tempdir().unwrap();
-        let refusal = init(dir.path(), "--set storage:tuning.jornal_bytes=1").err().unwrap();
+        let refusal = init(dir.path(), "--set storage:jornal_bytes=1").err().unwrap();
         assert!(format!("{refusal:#}").contains("`jornal_bytes`"));
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn a_key_of_an_earlier_build_is_refused_by_its_whole_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let refusal = init(dir.path(), "--set broker:tuning.topics.read_bytes=1").err().unwrap();
+        let refusal = format!("{refusal:#}");
+        let parts = ["`tuning.topics.read_bytes`", "`memory_bytes`", "docs/settings.md"];
+        assert!(parts.iter().all(|part| refusal.contains(part)), "{refusal}");
+    }
+
+    #[test]
+    fn roll_bytes_keeps_its_earlier_name() {
+        let dir = tempfile::tempdir().unwrap();
+        init(dir.path(), "--set broker:tuning.log.roll_bytes=2000").unwrap();
+        let written = fs::read_to_string(dir.path().join("broker-0/config.toml")).unwrap();
+        assert_eq!(interpret::<broker::Config>(written.parse().unwrap()).unwrap().roll_bytes, 2000);
     }
 
     #[test]

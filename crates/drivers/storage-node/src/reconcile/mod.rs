@@ -52,7 +52,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         hub: server.hub.clone(),
         tasks: server.tasks(),
         incarnation: seat.incarnation,
-        tuning: config.reconcile,
+        tuning: config.reconciler(),
         report: Mutex::new(Report { progress: Progress::default(), last_task: Instant::now() }),
     });
     let (inputs, inbox) = mpsc::unbounded_channel();
@@ -70,7 +70,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     });
     let driver = Driver {
         name: seat.node.clone(),
-        reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconcile),
+        reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconciler()),
         shared: shared.clone(),
         etcd: etcd.clone(),
         next_questions: Instant::now(),

@@ -2,11 +2,8 @@
 
 use std::num::NonZeroU32;
 
-use serde::{Deserialize, Serialize};
-
 /// Every limit is for one broker. Work beyond a limit waits in a queue, unless the limit says otherwise.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// One namespace may use one part in this many of each of the next four limits.
     pub namespace_share: NonZeroU32,

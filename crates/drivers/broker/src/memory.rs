@@ -1,0 +1,70 @@
+//! How a lane's part of `memory_bytes` is divided.
+//!
+//! Each crate states its sizes for a lane of the default size, and all of them grow and shrink in proportion.
+//! They add up to less than the whole, because the allocator, connections and snapshots need memory too.
+
+use lane::Tuning;
+use lane::traffic::Limits;
+
+use crate::Error;
+
+pub const LANE_BYTES_DEFAULT: usize = 1536 << 20;
+/// With less, a message of the largest size would not fit in the buffers of a lane's connections.
+const LANE_BYTES_MIN: usize = LANE_BYTES_DEFAULT / 8;
+
+pub fn check(lane_bytes: usize) -> Result<(), Error> {
+    if lane_bytes < LANE_BYTES_MIN {
+        return Err(Error::TooLittleMemory { lane_bytes, lane_bytes_min: LANE_BYTES_MIN });
+    }
+    Ok(())
+}
+
+pub fn divide(lane_bytes: usize) -> (Tuning, Limits) {
+    let scale = |size: &mut usize| {
+        *size = (*size as u128 * lane_bytes as u128 / LANE_BYTES_DEFAULT as u128) as usize;
+    };
+    let (mut tuning, mut limits) = (Tuning::default(), Limits::default());
+    parts(&mut tuning, &mut limits).into_iter().for_each(scale);
+    scale(&mut tuning.topics.delayed_entries_max);
+    scale(&mut limits.link_queue_bytes);
+    (tuning, limits)
+}
+
+/// The bytes that clients can make a lane hold, all at the same time.
+fn parts<'a>(tuning: &'a mut Tuning, limits: &'a mut Limits) -> Vec<&'a mut usize> {
+    vec![
+        &mut limits.input_bytes,
+        &mut limits.output_bytes,
+        &mut tuning.unconfirmed_bytes,
+        &mut tuning.inquiries.bytes,
+        &mut tuning.topics.tail_cache_bytes,
+        &mut tuning.topics.read_budget_bytes,
+        &mut tuning.topics.producer_memory_bytes,
+        &mut tuning.topics.budgets.waiting_bytes,
+        &mut tuning.topics.budgets.attachment_bytes,
+        &mut tuning.topics.budgets.subscription_bytes,
+        &mut tuning.topics.budgets.topic_bytes,
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_leave_an_eighth_of_any_lane_for_what_is_not_counted() {
+        for lane_bytes in [LANE_BYTES_MIN, LANE_BYTES_DEFAULT, 1 << 40] {
+            let (mut tuning, mut limits) = divide(lane_bytes);
+            let total: usize = parts(&mut tuning, &mut limits).into_iter().map(|size| *size).sum();
+            assert!((lane_bytes / 2..=lane_bytes / 8 * 7).contains(&total), "{total} of {lane_bytes}");
+        }
+    }
+
+    #[test]
+    fn the_smallest_lane_has_room_for_the_largest_message() {
+        let (tuning, limits) = divide(LANE_BYTES_MIN);
+        let least = limits.input_bytes.min(limits.output_bytes).min(limits.link_queue_bytes / 2);
+        assert!(least / 4 * 3 > tuning.message_bytes_max);
+        assert!(check(LANE_BYTES_MIN).is_ok() && check(LANE_BYTES_MIN - 1).is_err());
+    }
+}
