@@ -20,7 +20,7 @@ const LOG_LINES_SHOWN: usize = 25;
 const SMALL_STORAGE: &str = "--set storage:journal_bytes=4194304 --set storage:memory_bytes=8388608";
 
 /// The least that a broker with one thread accepts, so that a test soon reaches its budgets.
-pub const LEAST_MEMORY: &str = "memory_bytes=201326592";
+pub const LEAST_MEMORY: &str = "memory_bytes=268435456";
 
 pub struct Cluster {
     pub dir: PathBuf,

@@ -243,7 +243,7 @@ fn oversized_partial_acks_kill_neither_the_owner_nor_its_successor() {
             attacker.ask(Ack { consumer_id, ids: ids.collect(), request_id: Some(1), ..Ack::default() });
         }
     }
-    let stored = || scene.cluster.metric("broker-0", "ledgerline_broker_subscription_bytes");
+    let stored = || scene.cluster.metric("broker-0", "ledgerline_broker_elastic_bytes");
     assert!(scene.cluster.peak_memory("broker-0") < MEMORY_MAX);
     eventually("the acks are charged for", || stored() >= f64::from(190 << 20));
 

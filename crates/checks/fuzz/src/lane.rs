@@ -38,12 +38,10 @@ pub fn client_commands_at_the_limits(choices: &mut Choices) {
     const SUBSCRIPTIONS: u64 = 48;
     let mut tuning = tuning(choices);
     tuning.topics.budgets = BudgetTuning {
-        waiting_bytes: 16 << 10,
-        attachment_bytes: 12 << 10,
-        subscription_bytes: BudgetTuning::subscription_bytes_for(SUBSCRIPTIONS as usize),
+        fixed_bytes: 160 << 10,
+        elastic_bytes: 16 << 10,
         subscriptions_per_topic: 2,
         consumers_per_subscription: 2,
-        standbys_per_shard: 1,
         ..BudgetTuning::default()
     };
     let mut rig = Rig::new(tuning);

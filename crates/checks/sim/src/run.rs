@@ -6,7 +6,6 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 
 use probe::Bug;
-use topics::BudgetTuning;
 
 use crate::check::{Promise, Violation};
 use crate::dice::Dice;
@@ -14,8 +13,8 @@ use crate::fault::Fault;
 use crate::scenario::Scenario;
 use crate::world::World;
 
-/// A workload's three subscriptions and its reader, and the auditor's reader.
-const SUBSCRIPTIONS_PER_TOPIC_MAX: usize = 5;
+/// So small that a few entries fill a namespace's share, and a few gaps between acks overdraw it.
+const SHORT_OF_MEMORY_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Run {
@@ -23,7 +22,7 @@ pub struct Run {
     pub bug: Option<Bug>,
     /// Only these faults, in place of the ones that the seed would draw.
     pub faults: Option<&'static [Fault]>,
-    /// Whether a lane has memory for little more than the subscriptions themselves. No seed comes near the default.
+    /// Whether a lane has memory for only a few unacked entries and gaps between acks. No seed comes near the default.
     pub is_short_of_memory: bool,
     /// Whether rounds of dispatch are cut short all the time, and attaches often wait for another turn.
     pub is_short_of_steps: bool,
@@ -77,9 +76,7 @@ impl Run {
             scenario = Scenario { faults: faults.into(), drill: None, is_doomed: false, ..scenario };
         }
         if self.is_short_of_memory {
-            let subscriptions = scenario.topics.len() * SUBSCRIPTIONS_PER_TOPIC_MAX;
-            scenario.tuning.topics.budgets.subscription_bytes =
-                BudgetTuning::subscription_bytes_for(subscriptions);
+            scenario.tuning.topics.budgets.elastic_bytes = SHORT_OF_MEMORY_BYTES << (self.seed % 4);
         }
         if self.is_short_of_steps {
             scenario.tuning.topics.budgets.steps_per_turn = 8;

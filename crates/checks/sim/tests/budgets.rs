@@ -1,4 +1,4 @@
-//! The promises while a namespace has used up its memory for subscriptions, under the seeds' usual faults.
+//! The promises while a namespace has used up its memory for unacked entries and acks, under the seeds' usual faults.
 
 use std::collections::BTreeMap;
 

@@ -60,9 +60,9 @@ impl<K: Ord> Budget<K> {
         Self { totals: Arc::new(totals), accounts: BTreeMap::new(), prune_at: 0 }
     }
 
-    /// The same budget for holders of another kind, whose names mean nothing here.
-    pub fn for_other_holders<Other>(&self) -> Budget<Other> {
-        Budget { totals: Arc::clone(&self.totals), accounts: BTreeMap::new(), prune_at: 0 }
+    /// The same budget with accounts of its own, so that one holder's demands of different kinds each get a share.
+    pub fn with_new_accounts(&self) -> Self {
+        Self { totals: Arc::clone(&self.totals), accounts: BTreeMap::new(), prune_at: 0 }
     }
 
     /// A holder's account. It lasts while a copy of it or a charge to it does.
@@ -104,12 +104,6 @@ struct Balance {
 /// One holder's part of a [`Budget`]. Its clones are the same account.
 #[derive(Clone, Debug)]
 pub struct Account(Arc<Balance>);
-
-impl PartialEq for Account {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
 
 impl Account {
     /// The sum of its charges.
@@ -158,12 +152,13 @@ impl Account {
         free.saturating_mul(SHARE_OF_FREE).saturating_sub(self.held()) / (SHARE_OF_FREE + 1)
     }
 
-    /// Whether it is beyond its share of a budget that is used up. Only what is owed can lead here. A client may
-    /// claim to be owed something, or ask for replies and never read them, and this is where that ends.
+    /// Whether it would be beyond its share even if the budget were half as large again. Only what is owed can lead
+    /// here. A client can claim to be returning, or ack what it was never sent, and this is where that ends.
     #[inline]
     pub fn is_overdrawn(&self) -> bool {
         let totals = &self.0.totals;
-        totals.used.load(Relaxed) > totals.limit && self.held() > 0 && self.room() == 0
+        let free = totals.limit.saturating_add(totals.limit / 2).saturating_sub(totals.used.load(Relaxed));
+        self.held() > free.saturating_mul(SHARE_OF_FREE) && self.room() == 0
     }
 
     /// Whether its share has room for `more`.

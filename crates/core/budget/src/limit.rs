@@ -17,32 +17,20 @@ pub enum Limit {
     /// A tenant's part of one turn of a lane.
     #[strum(to_string = "limits.time_slice_millis")]
     TimeSlice,
-    /// Requests that wait for a takeover, a rival or storage.
-    #[strum(to_string = "tuning.topics.budgets.waiting_bytes")]
-    WaitingBytes,
-    /// Attached producers and consumers.
-    #[strum(to_string = "tuning.topics.budgets.attachment_bytes")]
-    AttachmentBytes,
-    /// Subscriptions, their acks, and the entries that their consumers hold.
-    #[strum(to_string = "tuning.topics.budgets.subscription_bytes")]
-    SubscriptionBytes,
-    /// Topics that clients have used.
-    #[strum(to_string = "tuning.topics.budgets.topic_bytes")]
-    TopicBytes,
+    /// A holder's share of one of a lane's budgets.
+    #[strum(to_string = "memory_bytes")]
+    Memory,
     /// The topics of one shard.
-    #[strum(to_string = "tuning.topics.budgets.topics_per_shard")]
+    #[strum(to_string = "topics_per_shard")]
     TopicsPerShard,
     /// The subscriptions and readers of one topic.
-    #[strum(to_string = "tuning.topics.budgets.subscriptions_per_topic")]
+    #[strum(to_string = "subscriptions_per_topic")]
     SubscriptionsPerTopic,
     /// The consumers of one subscription.
-    #[strum(to_string = "tuning.topics.budgets.consumers_per_subscription")]
+    #[strum(to_string = "consumers_per_subscription")]
     ConsumersPerSubscription,
-    /// A namespace's producers and consumers that wait for a rival in one shard.
-    #[strum(to_string = "tuning.topics.budgets.standbys_per_shard")]
-    StandbysPerShard,
     /// A namespace's part of the dispatch and the attaches of one turn.
-    #[strum(to_string = "tuning.topics.budgets.steps_per_turn")]
+    #[strum(to_string = "steps_per_turn")]
     StepsPerTurn,
 }
 

@@ -66,17 +66,6 @@ impl Default for Tuning {
     }
 }
 
-impl Tuning {
-    /// Derives every size from the memory of one lane. The defaults are those of 1 GiB.
-    pub fn set_memory(&mut self, lane_bytes: usize) {
-        self.topics.budgets.fixed_bytes = lane_bytes / 2;
-        self.topics.budgets.elastic_bytes = lane_bytes / 4;
-        self.topics.read_budget_bytes = lane_bytes / 8;
-        self.topics.tail_cache_bytes = lane_bytes / 16;
-        self.unconfirmed_bytes = lane_bytes / 32;
-    }
-}
-
 /// The bounds on what clients may ask the catalogue through one lane.
 #[derive(Clone, Copy, Debug)]
 pub struct InquiryTuning {

@@ -67,8 +67,10 @@ fn server(port: &mut Port) -> Server {
     let settings =
         ClusterSettings { id: ClusterId(1), shards: 1, replication: Replication::new(1, 1, 1).unwrap() };
     let me = Owner { name: "me".into(), incarnation };
+    let mut tuning = Tuning::default();
+    tuning.topics.budgets.elastic_bytes = 32 << 20;
     let mut server = Server::new(
-        LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0, secret: [0; 32] },
+        LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] },
         None,
         Now::default(),
     );
@@ -160,7 +162,7 @@ fn one_namespaces_held_requests_leave_room_for_anothers() {
         batch(server, port, (0..1000).map(|id| ask(neighbour, "persistent://neighbour/ns/t", id)));
         assert!(port.answered.contains(&flooder), "nothing was refused");
         assert!(!port.answered.contains(&neighbour), "the neighbour was refused");
-        assert!(server.lane.stats().budgets.waiting_bytes <= Tuning::default().topics.budgets.waiting_bytes);
+        assert!(server.lane.stats().budgets.elastic_bytes <= 64 << 20);
     }
 }
 

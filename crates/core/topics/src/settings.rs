@@ -156,32 +156,18 @@ impl Timers {
 /// The limits on what clients can make a lane keep. A namespace gets three quarters of each budget at most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BudgetTuning {
-    /// For what stays until a client removes it. Beyond a holder's share, new demand is refused.
+    /// For what stays until a client removes it: topics, subscriptions, producers and consumers.
     pub fixed_bytes: usize,
-    /// For what is on its way. Beyond a holder's share, it waits.
+    /// For what grows while somebody is slow: the entries that consumers hold, the gaps between their acks, and
+    /// requests that wait for a takeover or for storage.
     pub elastic_bytes: usize,
-    /// For requests that wait for a takeover, a rival or storage. Beyond it lookups and attaches are told to
-    /// try again, and a connection that sends any other such request is closed.
-    pub waiting_bytes: usize,
-    /// For attached producers and consumers, which take about 400 bytes each. Beyond it attaches are told to
-    /// try again.
-    pub attachment_bytes: usize,
-    /// For subscriptions, their acks and the entries that their consumers hold. Beyond it no subscription is
-    /// created, and those with many unacked entries get no new ones until they have acked some.
-    pub subscription_bytes: usize,
-    /// For topics, which take 1 KiB each and eight times their name. Beyond it no topic is used for the first time.
-    pub topic_bytes: usize,
     /// The most topics of one shard. Clients can choose a topic's shard by its name, and each closed generation's
     /// record lists the shard's topics and must fit in one request to etcd.
     pub topics_per_shard: usize,
-    /// The most that a report on one topic says of its producers, and again of its subscriptions and their consumers.
-    pub report_bytes: usize,
     /// The most subscriptions and readers of one topic. Every publish visits them all.
     pub subscriptions_per_topic: usize,
     /// The most consumers of one subscription. A delivery or an ack may visit them all.
     pub consumers_per_subscription: usize,
-    /// The most attaches of one namespace that may wait in one shard for a rival to leave.
-    pub standbys_per_shard: usize,
     /// How many entries a namespace's subscriptions may be offered in one turn of a lane. Large entries, long lists
     /// of consumers and attaches count as several. The rest waits for the next turn.
     pub steps_per_turn: usize,
@@ -192,15 +178,9 @@ impl Default for BudgetTuning {
         Self {
             fixed_bytes: 512 << 20,
             elastic_bytes: 256 << 20,
-            waiting_bytes: 64 << 20,
-            attachment_bytes: 192 << 20,
-            subscription_bytes: 256 << 20,
-            topic_bytes: 256 << 20,
             topics_per_shard: 100_000,
-            report_bytes: 16 << 20,
             subscriptions_per_topic: 10_000,
             consumers_per_subscription: 2_000,
-            standbys_per_shard: 1_024,
             steps_per_turn: 100_000,
         }
     }

@@ -116,7 +116,7 @@ const BACKLOG_AGE: &str = "oldestBacklogMessageAgeSeconds";
 /// The answer to a question about what a report has left out.
 fn too_crowded() -> Failure {
     let reason = "the topic has too many clients to describe; ask with `excludePublishers` if they are producers, \
-                  ask for its internalStats, or raise the brokers' tuning.topics.budgets.report_bytes";
+                  or ask for its internalStats";
     Failure::new(axum::http::StatusCode::UNPROCESSABLE_ENTITY, reason)
 }
 

@@ -41,8 +41,8 @@ pub struct Config {
     /// How many threads serve topics. Each needs a core and a port. By default there is one for each core, up to 8.
     threads: Option<NonZeroU16>,
     /// The most memory that clients can make the broker use. Its threads get equal parts, and every budget, buffer
-    /// and cache follows from that. Nothing is allocated before it is needed. The default is 1.5 GiB for each thread,
-    /// and the least is 192 MiB for each.
+    /// and cache follows from that. Nothing is allocated before it is needed. The default is 2 GiB for each thread,
+    /// and the least is 256 MiB for each.
     memory_bytes: Option<usize>,
     /// The most connections that clients may have. The limit on open files can lower it.
     #[serde_inline_default(Limits::default().connections)]

@@ -1,14 +1,15 @@
 //! How a lane's part of `memory_bytes` is divided.
 //!
 //! Each crate states its sizes for a lane of the default size, and all of them grow and shrink in proportion.
-//! They add up to less than the whole, because the allocator, connections and snapshots need memory too.
+//! They add up to less than the whole, because what is owed may overdraw a budget, and because the allocator,
+//! connections and snapshots need memory too.
 
 use lane::Tuning;
 use lane::traffic::Limits;
 
 use crate::Error;
 
-pub const LANE_BYTES_DEFAULT: usize = 1536 << 20;
+pub const LANE_BYTES_DEFAULT: usize = 2 << 30;
 /// With less, a message of the largest size would not fit in the buffers of a lane's connections.
 const LANE_BYTES_MIN: usize = LANE_BYTES_DEFAULT / 8;
 
@@ -40,10 +41,8 @@ fn parts<'a>(tuning: &'a mut Tuning, limits: &'a mut Limits) -> Vec<&'a mut usiz
         &mut tuning.topics.tail_cache_bytes,
         &mut tuning.topics.read_budget_bytes,
         &mut tuning.topics.producer_memory_bytes,
-        &mut tuning.topics.budgets.waiting_bytes,
-        &mut tuning.topics.budgets.attachment_bytes,
-        &mut tuning.topics.budgets.subscription_bytes,
-        &mut tuning.topics.budgets.topic_bytes,
+        &mut tuning.topics.budgets.fixed_bytes,
+        &mut tuning.topics.budgets.elastic_bytes,
     ]
 }
 
@@ -52,11 +51,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_parts_leave_an_eighth_of_any_lane_for_what_is_not_counted() {
+    fn the_parts_leave_a_quarter_of_any_lane_for_what_is_not_counted() {
         for lane_bytes in [LANE_BYTES_MIN, LANE_BYTES_DEFAULT, 1 << 40] {
             let (mut tuning, mut limits) = divide(lane_bytes);
             let total: usize = parts(&mut tuning, &mut limits).into_iter().map(|size| *size).sum();
-            assert!((lane_bytes / 2..=lane_bytes / 8 * 7).contains(&total), "{total} of {lane_bytes}");
+            assert!((lane_bytes / 2..=lane_bytes / 4 * 3).contains(&total), "{total} of {lane_bytes}");
         }
     }
 

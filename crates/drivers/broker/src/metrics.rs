@@ -55,9 +55,8 @@ const GAUGES: &[Row<usize>] = &[
     ("delayed_entries_tracked", "Delayed entries that are kept track of one by one", |r| r.lane.topics.delayed_entries),
     ("input_bytes",       "Bytes set aside for unfinished frames",       |r| r.sockets.input_bytes),
     ("output_bytes",      "Bytes that clients have not read yet",        |r| r.sockets.output_bytes),
-    ("waiting_bytes",     "Bytes charged for requests that wait",        |r| r.lane.budgets.waiting_bytes),
-    ("attachment_bytes",  "Bytes charged for producers and consumers",   |r| r.lane.budgets.attachment_bytes),
-    ("subscription_bytes", "Bytes charged for subscriptions and acks",   |r| r.lane.budgets.subscription_bytes),
+    ("fixed_bytes",       "Bytes charged for topics and their clients",  |r| r.lane.budgets.fixed_bytes),
+    ("elastic_bytes",     "Bytes charged for prefetch, acks and waits",  |r| r.lane.budgets.elastic_bytes),
     ("producer_memory_bytes", "Bytes of producers' names and fingerprints", |r| r.lane.topics.producer_memory_bytes),
     ("read_bytes",        "Bytes held for reads from storage nodes",     |r| r.lane.topics.read_bytes),
 ];

@@ -10,7 +10,6 @@ mod stats;
 
 use std::mem;
 
-use budget::Budget;
 use ledger::meta::{MetaId, MetaReply};
 use ledger::protocol::Reply;
 use ledger::{NodeName, Now, ShardId, Time};
@@ -78,11 +77,6 @@ impl Lane {
             closed: Vec::new(),
             tuning: config.tuning,
         }
-    }
-
-    /// The lane's budget for what can wait, for the buffers of its connections.
-    pub fn elastic_budget(&self) -> Budget {
-        self.shards.shared.budgets.elastic.for_other_holders()
     }
 
     /// Takes the driver's time, and returns the lane's own, which stands still while the process is paused.

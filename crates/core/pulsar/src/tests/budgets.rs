@@ -63,27 +63,27 @@ fn with_bits(id: MessageId, words: usize) -> AckId {
 
 #[test]
 fn partial_acks_stop_at_the_budget_and_a_successor_loads_all_that_were_taken() {
-    let mut rig = rig(|budgets| budgets.subscription_bytes = 8 * MIB);
+    let mut rig = rig(|budgets| budgets.elastic_bytes = 5 * MIB);
     let ids = rig.fill(200);
     rig.consume(A, subscribe(SubType::Exclusive), 0);
     let oversized = Ack { ids: ids.iter().map(|&id| with_bits(id, 1 << 14)).collect(), ..ack(&[]) };
-    assert_refused(&rig.ask(A, oversized), ServerError::NotAllowed, Limit::SubscriptionBytes);
+    assert_refused(&rig.ask(A, oversized), ServerError::ServiceNotReady, Limit::Memory);
     rig.wait(100);
-    let held = used(&rig).subscription_bytes;
+    let held = used(&rig).elastic_bytes;
     assert!((5 * MIB..=7 * MIB).contains(&held), "{held}");
     assert!(rig.shared.stats().state_bytes < 2 * MIB as u64);
 
     let inside_a_batch = Seek { message_id: Some(with_bits(ids[0], 1 << 14)), ..Seek::default() };
-    assert_refused(&rig.ask(A, inside_a_batch), ServerError::NotAllowed, Limit::SubscriptionBytes);
+    assert_refused(&rig.ask(A, inside_a_batch), ServerError::ServiceNotReady, Limit::Memory);
 
     rig.crash();
-    assert_eq!(used(&rig).subscription_bytes, held);
+    assert_eq!(used(&rig).elastic_bytes, held);
     assert_neighbour_is_served(&mut rig);
 }
 
 #[test]
 fn an_honest_consumer_that_leaves_holes_is_held_back_and_loses_no_ack() {
-    let mut rig = rig(|budgets| budgets.subscription_bytes = MIB);
+    let mut rig = rig(|budgets| budgets.elastic_bytes = MIB);
     rig.consume(A, subscribe(SubType::Shared), u32::MAX);
     let mut acked = 0;
     let mut received = Vec::new();
@@ -102,10 +102,10 @@ fn an_honest_consumer_that_leaves_holes_is_held_back_and_loses_no_ack() {
             _ => true,
         });
         assert!(is_receipt(&heard));
-        assert!(used(&rig).subscription_bytes < MIB);
+        assert!(used(&rig).elastic_bytes < MIB);
     }
     assert!(acked < 10_000, "deliveries were never held back");
-    assert!(used(&rig).limits_hit.of(Limit::SubscriptionBytes) > 0);
+    assert!(used(&rig).limits_hit.of(Limit::Memory) > 0);
     assert_neighbour_is_served(&mut rig);
 
     // Its successor delivers the holes again, and acking them lets the rest through.
@@ -126,12 +126,12 @@ fn an_honest_consumer_that_leaves_holes_is_held_back_and_loses_no_ack() {
 
 #[test]
 fn acks_of_entries_that_were_never_sent_are_refused_but_one_that_closes_a_hole_is_not() {
-    let mut rig = rig(|budgets| budgets.subscription_bytes = 16 << 10);
+    let mut rig = rig(|budgets| budgets.elastic_bytes = 12 << 10);
     let ids = rig.fill(60_000);
     rig.consume(A, subscribe(SubType::Shared), 0);
     let scattered: Vec<_> = ids.iter().copied().skip(1).step_by(200).collect();
-    assert_refused(&rig.ask(A, ack(&scattered)), ServerError::NotAllowed, Limit::SubscriptionBytes);
-    assert!(used(&rig).subscription_bytes < 15 << 10);
+    assert_refused(&rig.ask(A, ack(&scattered)), ServerError::ServiceNotReady, Limit::Memory);
+    assert!(used(&rig).elastic_bytes < 15 << 10);
 
     // Without a receipt to carry the error, the consumer is told to subscribe again.
     let heard = rig.ask(A, Ack { request_id: None, ..ack(&scattered) });
@@ -139,7 +139,7 @@ fn acks_of_entries_that_were_never_sent_are_refused_but_one_that_closes_a_hole_i
 
     rig.consume(A, subscribe(SubType::Shared), 0);
     assert!(is_receipt(&rig.ask(A, ack(&ids))));
-    assert!(used(&rig).subscription_bytes < 2 << 10);
+    assert!(used(&rig).elastic_bytes < 2 << 10);
 }
 
 fn numbered(number: u64, name_bytes: usize) -> Subscribe {
@@ -155,16 +155,20 @@ fn ask_until_refused<C: Into<Command>>(rig: &mut Rig, request: impl Fn(u64) -> C
 
 #[test]
 fn subscriptions_are_limited_by_memory_however_they_are_made() {
-    let mut rig = rig(|budgets| budgets.subscription_bytes = MIB);
+    let mut rig = rig(|budgets| budgets.fixed_bytes = MIB);
     let (made, refusal) = ask_until_refused(&mut rig, |number| numbered(number, 1000));
-    assert_refused(&refusal, ServerError::NotAllowed, Limit::SubscriptionBytes);
-    let reader = Subscribe { durable: Some(false), ..numbered(made, 1000) };
-    assert_refused(&rig.ask(A, reader), ServerError::ServiceNotReady, Limit::SubscriptionBytes);
+    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::Memory);
+    let initial = Producer { initial_subscription: Some("i".repeat(1000)), ..producer("p") };
+    assert_refused(&rig.ask(B, initial), ServerError::ServiceNotReady, Limit::Memory);
+
+    // A reader may be one that returns, so readers are stopped later.
+    let reader = |number| Subscribe { durable: Some(false), ..numbered(made + number, 1000) };
+    let (_, refusal) = ask_until_refused(&mut rig, reader);
+    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::Memory);
+    assert!(used(&rig).fixed_bytes < MIB * 5 / 4);
     let labels = vec![KeyValue { key: "note".into(), value: "n".repeat(1010) }];
     let labelled = Subscribe { subscription_properties: labels, ..numbered(0, 1000) };
-    assert_refused(&rig.ask(A, labelled), ServerError::NotAllowed, Limit::SubscriptionBytes);
-    let initial = Producer { initial_subscription: Some("i".repeat(1000)), ..producer("p") };
-    assert_refused(&rig.ask(B, initial), ServerError::NotAllowed, Limit::SubscriptionBytes);
+    assert_refused(&rig.ask(A, labelled), ServerError::ServiceNotReady, Limit::Memory);
     assert_neighbour_is_served(&mut rig);
 
     rig.crash();
@@ -191,20 +195,21 @@ fn a_topics_subscriptions_and_a_subscriptions_consumers_are_limited_in_number() 
 
 #[test]
 fn producers_are_limited_by_memory_and_refunded_when_they_go() {
-    let mut rig = rig(|budgets| budgets.attachment_bytes = MIB);
+    let mut rig = rig(|budgets| budgets.fixed_bytes = MIB);
     let properties = vec![KeyValue::default(); 1000];
     let labelled = |producer_id| Producer { producer_id, properties: properties.clone(), ..producer("") };
+    assert_neighbour_is_served(&mut rig);
     let (attached, refusal) = ask_until_refused(&mut rig, labelled);
-    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::AttachmentBytes);
+    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::Memory);
     rig.produce(A, labelled(attached - 1));
     assert_neighbour_is_served(&mut rig);
     rig.disconnect(A);
-    assert_eq!(used(&rig).attachment_bytes, 0);
+    assert_eq!(ask_until_refused(&mut rig, labelled).0, attached);
 }
 
 #[test]
-fn standbys_keep_little_of_their_requests_and_are_limited_in_number() {
-    let mut rig = rig(|budgets| budgets.standbys_per_shard = 10);
+fn standbys_keep_little_of_their_requests_and_are_limited_by_memory() {
+    let mut rig = rig(|budgets| budgets.fixed_bytes = 64 << 10);
     rig.produce(B, producer("leader"));
     let standby = |producer_id| Producer {
         producer_id,
@@ -213,19 +218,19 @@ fn standbys_keep_little_of_their_requests_and_are_limited_in_number() {
         ..producer("")
     };
     let (waiting, refusal) = ask_until_refused(&mut rig, standby);
-    assert_eq!(waiting, 10);
-    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::StandbysPerShard);
-    assert!(used(&rig).waiting_bytes < 256 << 10);
+    assert!((5..20).contains(&waiting), "{waiting}");
+    assert_refused(&refusal, ServerError::ServiceNotReady, Limit::Memory);
+    assert!(used(&rig).elastic_bytes < 256 << 10);
     assert_neighbour_is_served(&mut rig);
     rig.disconnect(A);
-    assert_eq!(used(&rig).waiting_bytes, 0);
+    assert_eq!(used(&rig).elastic_bytes, 256, "only the gaps between the neighbour's acks are left");
 }
 
 #[test]
 fn while_storage_is_silent_only_the_connection_that_floods_is_closed() {
     let long_list = Redeliver { ids: vec![MessageId::EARLIEST; 1000], ..Redeliver::default() };
     for flood in [Command::from(GetLastMessageId::default()), ack(&[]).into(), long_list.into()] {
-        let mut rig = rig(|budgets| budgets.waiting_bytes = MIB);
+        let mut rig = rig(|budgets| budgets.elastic_bytes = MIB * 3 / 4);
         rig.consume(A, subscribe(SubType::Shared), 0);
         rig.consume(NEIGHBOUR, Subscribe { topic: NEIGHBOURS_TOPIC.into(), ..subscribe(SubType::Shared) }, 0);
         let mut sent = 0;
@@ -234,13 +239,13 @@ fn while_storage_is_silent_only_the_connection_that_floods_is_closed() {
             sent += 1;
             assert!(sent < 5000, "the flood goes on");
         }
-        assert!(used(&rig).waiting_bytes < MIB);
+        assert!(used(&rig).elastic_bytes < MIB);
         (0..300).for_each(|_| rig.tell(NEIGHBOUR, GetLastMessageId::default()));
         assert_eq!(rig.shared.hang_up, [A]);
 
         rig.settle();
         assert_eq!(rig.heard(NEIGHBOUR).len(), 300);
-        assert_eq!(used(&rig).waiting_bytes, 0);
+        assert_eq!(used(&rig).elastic_bytes, 0);
     }
 }
 

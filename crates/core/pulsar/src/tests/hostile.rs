@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use budget::Limit;
-use pulsar_wire::{AccessMode, Command, Flow, Producer, ServerError, SubType, Subscribe};
+use pulsar_wire::{AccessMode, Command, Flow, KeyValue, Producer, ServerError, SubType, Subscribe};
 use records::TopicName;
 
 use super::rig::*;
@@ -119,7 +119,7 @@ fn a_reader_that_leaves_one_hole_keeps_no_list_of_its_acks() {
 
 #[test]
 fn consumers_that_never_ack_their_batches_stay_within_the_budget() {
-    let mut rig = rig(|budgets| budgets.subscription_bytes = MIB);
+    let mut rig = rig(|budgets| budgets.elastic_bytes = MIB);
     for client in clients(0..200) {
         rig.consume(client, own_subscription(client), u32::MAX);
     }
@@ -151,7 +151,7 @@ fn reads_of_tiny_entries_leave_no_memory_behind() {
 
 #[test]
 fn a_producers_name_is_charged_while_it_is_attached() {
-    let mut rig = rig(|budgets| budgets.attachment_bytes = MIB);
+    let mut rig = rig(|budgets| budgets.fixed_bytes = MIB);
     let mut attach = |client: ClientId| error_in(&rig.ask(client, producer(&format!("{:01000}", client.0))));
     let refusals: Vec<_> = clients(0..1000).filter_map(&mut attach).collect();
     assert!(refusals.len() > 850, "{}", refusals.len());
@@ -162,7 +162,7 @@ fn a_producers_name_is_charged_while_it_is_attached() {
 fn attached_producers_keep_no_more_fingerprints_than_the_budgets_allow() {
     let mut rig = Rig::tuned(|tuning| {
         tuning.producer_memory_bytes = 32 << 10;
-        tuning.budgets.attachment_bytes = 128 << 10;
+        tuning.budgets.fixed_bytes = 256 << 10;
     });
     let names: Vec<_> =
         clients(0..200).map(|client| rig.produce(client, producer("")).producer_name).collect();
@@ -177,12 +177,15 @@ fn attached_producers_keep_no_more_fingerprints_than_the_budgets_allow() {
 #[test]
 fn a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover() {
     let by_count = |budgets: &mut BudgetTuning| budgets.topics_per_shard = 40;
-    let by_bytes = |budgets: &mut BudgetTuning| budgets.topic_bytes = 54_000;
-    for (mut rig, limit) in [(rig(by_count), Limit::TopicsPerShard), (rig(by_bytes), Limit::TopicBytes)] {
+    let by_bytes = |budgets: &mut BudgetTuning| budgets.fixed_bytes = 54_400;
+    for (mut rig, limit, error) in [
+        (rig(by_count), Limit::TopicsPerShard, ServerError::NotAllowed),
+        (rig(by_bytes), Limit::Memory, ServerError::ServiceNotReady),
+    ] {
         let on = |number| Producer { topic: format!("{TOPIC}-{number}"), ..Producer::default() };
         (10..40).for_each(|number| drop(rig.produce(A, on(number))));
         rig.crash();
-        assert_eq!(error_in(&rig.ask(A, on(40))), Some(ServerError::NotAllowed));
+        assert_eq!(error_in(&rig.ask(A, on(40))), Some(error));
         let subscribe = Verb::Subscribe { name: "s".into(), start: MessageId::LATEST, properties: [].into() };
         let outcome = administer(&mut rig, TOPIC, subscribe);
         assert!(matches!(outcome, Outcome::Refused(reason) if reason.contains(&limit.to_string())));
@@ -197,11 +200,16 @@ fn a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover
 
 #[test]
 fn a_report_on_a_crowded_topic_is_cut_short_and_says_so() {
-    let mut rig = rig(|budgets| budgets.report_bytes = 10_000);
-    for (numbers, listed) in [(0..20, 20), (20..100, 1)] {
+    let mut rig = rig(|budgets| budgets.consumers_per_subscription = 5000);
+    let properties = vec![KeyValue { key: "note".into(), value: "n".repeat(4000) }];
+    for (numbers, listed) in [(0..3000, 3000), (3000..4500, 1)] {
         for client in clients(numbers) {
-            rig.produce(client, producer(""));
-            rig.consume(client, subscribe(SubType::Shared), 0);
+            rig.produce(client, Producer { properties: properties.clone(), ..producer("") });
+            rig.consume(
+                client,
+                Subscribe { properties: properties.clone(), ..subscribe(SubType::Shared) },
+                0,
+            );
         }
         let Outcome::Report(report) = administer(&mut rig, TOPIC, Verb::Inspect { barrier: true }) else {
             panic!()

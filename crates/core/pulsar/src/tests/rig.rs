@@ -210,6 +210,14 @@ impl Rig {
         self.take_over(|_| false);
     }
 
+    /// The same, and the successor is a broker with other settings.
+    pub fn crash_to(&mut self, tune: impl FnOnce(&mut TopicTuning)) {
+        self.shared = Self::tuned(tune).shared;
+        self.outbox = Outbox::default();
+        self.claim(|_| false);
+        self.settle();
+    }
+
     pub fn frames(&mut self, client: ClientId) -> Vec<Frame> {
         self.outbox.frames.remove(&client).unwrap_or_default()
     }

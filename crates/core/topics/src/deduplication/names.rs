@@ -458,7 +458,7 @@ impl Names {
     /// may take half as much as the budget for attachments, and beyond that each keeps only its newest.
     fn assured(&self, tuning: &TopicTuning) -> usize {
         let held = self.charge.as_ref().map_or(0, |charge| charge.account().held());
-        if held < tuning.producer_memory_bytes.max(tuning.budgets.attachment_bytes / 2) {
+        if held < tuning.producer_memory_bytes.max(tuning.budgets.fixed_bytes / 4) {
             tuning.fingerprints_assured()
         } else {
             1

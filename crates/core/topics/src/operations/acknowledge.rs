@@ -1,6 +1,5 @@
 //! What an attached consumer sends: permits, acks, requests for redelivery, and questions.
 
-use budget::Limit;
 use ledger::log::Log;
 
 use super::detach;
@@ -14,9 +13,6 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::ACK_SET_WORDS_MAX;
 use crate::topic::Intake;
-
-const NO_ROOM_FOR_ACK: &str = "the namespace has no memory left for more gaps between acks; acknowledge its oldest \
-                               messages first, or raise the brokers' tuning.topics.budgets.subscription_bytes";
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
 pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u32) {
@@ -69,7 +65,7 @@ fn apply_ack(
         return Err(RefusalKind::NotAllowed.because("a shared subscription takes individual acks only"));
     }
     let mut outcome = Ok(());
-    let mut lacks_room = false;
+    let (mut is_any_dropped, mut is_whole_dropped) = (false, false);
     for EntryPart { id, unacked } in entries {
         match chain.find(id.ledger, id.entry) {
             _ if chain.is_foreign(id.ledger) => {
@@ -85,7 +81,8 @@ fn apply_ack(
                 if subscription.has_room_for_ack(offset, unacked) {
                     subscription.ack(offset, unacked);
                 } else {
-                    lacks_room = true;
+                    is_any_dropped = true;
+                    is_whole_dropped |= unacked.is_empty();
                 }
             }
             // Entry -1 is how clients name the place before a ledger.
@@ -107,15 +104,16 @@ fn apply_ack(
     if has_work || topic.producers.intake == Intake::Closed {
         shard.agenda.wake(topic.ledger);
     }
-    if lacks_room {
+    if is_any_dropped {
         probe::reached("ack: refused for want of memory");
-        cx.shared.budgets.limits_hit.count(Limit::SubscriptionBytes);
-        if ack.request_id.is_none() {
-            // The client wants no receipt, so it cannot be told of the refusal. Evicting it has these messages
-            // delivered again, which makes it repeat the ack.
+        // Without a receipt the client cannot be told. Evicting it has the entries delivered again, which makes it
+        // repeat the ack. A part of a batch needs none of that, since the ack of the whole batch follows.
+        if is_whole_dropped && ack.request_id.is_none() {
             detach::evict(shard, address, cx);
         }
-        return Err(RefusalKind::NotAllowed.because(NO_ROOM_FOR_ACK));
+        let reason =
+            "the namespace has far too many gaps between its acks; acknowledge its oldest messages first";
+        return Err(cx.shared.budgets.out_of_memory(reason));
     }
     outcome
 }

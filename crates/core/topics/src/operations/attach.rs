@@ -1,14 +1,14 @@
 //! Attaching, as far as it is the same for producers and consumers.
 
-use budget::Limit;
 use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, detach, rivals};
-use crate::api::{Access, Attach, Event, Events, Handle, NAME_BYTES_MAX, RefusalKind, Role};
+use crate::api::{Access, Attach, Event, Events, Handle, NAME_BYTES_MAX, Role};
+use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Party, VISITS_PER_STEP, Wait, WaitingAttach};
+use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
 use crate::subscription::STORED_BYTE;
 use crate::topic::Obstacle;
 
@@ -35,13 +35,32 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
         Role::Consumer(_) => 0,
     };
     let bytes = ATTACHMENT_BYTES + attach.kept_bytes() + name_bytes;
-    match cx.shared.budgets.charge_attachment(attach.topic.namespace(), bytes) {
-        Ok(charge) => try_attach(shard, WaitingAttach { reserved: Some(charge), ..waiting }, cx),
-        Err(refusal) => {
-            detach::detach(shard, attach.address, cx);
-            waiting.refuse(refusal, cx.events);
-        }
+    let namespace = attach.topic.namespace();
+    if let Err(refusal) = cx.shared.budgets.admit(namespace, bytes, demand_of(shard, attach, cx.shared)) {
+        detach::detach(shard, attach.address, cx);
+        return waiting.refuse(refusal, cx.events);
     }
+    waiting.reserved = Some(cx.shared.budgets.fixed.account(namespace).charge(bytes));
+    try_attach(shard, waiting, cx);
+}
+
+/// Clients do not say whether they were attached before, so any that may have been counts as returning.
+fn demand_of(shard: &Shard, attach: &Attach, shared: &Shared) -> Demand {
+    let Some(topic) = shard.table.find(&attach.topic).map(|ledger| &shard.table[ledger]) else {
+        return Demand::New;
+    };
+    let is_return = match &attach.role {
+        Role::Producer(options) => options.name.as_deref().is_some_and(|name| {
+            let subject = shared.connections.subject(attach.address.client);
+            Naming::of(name).is_generated() || topic.producers.names.find(name, &subject).is_some()
+        }),
+        // A subscription that is not stored is made anew whenever its consumer comes back.
+        Role::Consumer(options) => {
+            !(options.durable && topic.name.is_persistent())
+                || topic.subscriptions.named(&options.subscription).is_some()
+        }
+    };
+    if is_return { Demand::Returning } else { Demand::New }
 }
 
 /// Tries again the attaches that wait for rivals.
@@ -71,16 +90,10 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
         shard.keep_until_answered(waiting.charge);
         return;
     };
-    let is_new = waiting.wait != Wait::Rival;
     match obstacle {
         Obstacle::Refused(refusal) => rivals::refuse_attach(shard, waiting, refusal, cx),
-        Obstacle::Queued | Obstacle::Rivals(..) if is_new && !rivals::has_room_to_wait(&waiting, cx) => {
-            let reason = "too many producers and consumers of this namespace wait for a rival; try again";
-            let message = cx.shared.budgets.refusal(Limit::StandbysPerShard, reason);
-            rivals::refuse_attach(shard, waiting, RefusalKind::TryAgain.because(message), cx);
-        }
         Obstacle::Queued => {
-            if is_new {
+            if waiting.wait != Wait::Rival {
                 cx.events.emit(waiting.attach.address, Event::ProducerQueued(waiting.attach.request_id));
             }
             cx.waitlist.push(waiting, Wait::Rival);
@@ -114,7 +127,9 @@ fn accept(
             });
         }
         Role::Consumer(options) => {
-            let (key, consumer) = attach_consumer::admit_consumer(shard, &waiting.attach, options, cx)?;
+            let demand = demand_of(shard, &waiting.attach, cx.shared);
+            let (key, consumer) =
+                attach_consumer::admit_consumer(shard, &waiting.attach, options, demand, cx)?;
             let kind = options.kind;
             let handle = enrol(shard, waiting, key.ledger, Party::Consumer(key.id), cx);
             attach_consumer::add_consumer(shard, key, consumer.with_handle(handle), kind, cx);

@@ -11,8 +11,8 @@ use crate::api::{
 };
 use crate::entries::{Chain, Offset};
 use crate::shard::Shard;
-use crate::shared::{Context, SubscriptionKey};
-use crate::subscription::{Consumer, KeyRanges, Properties, Search, Subscription};
+use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, Subscription};
 use crate::topic::Obstacle;
 
 /// Checks a consumer, and finds or creates its subscription.
@@ -20,6 +20,7 @@ pub fn admit_consumer(
     shard: &mut Shard,
     attach: &Attach,
     request: &ConsumerOptions,
+    demand: Demand,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(SubscriptionKey, Consumer), Obstacle> {
     // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
@@ -42,10 +43,7 @@ pub fn admit_consumer(
     }
     let existing = topic.subscriptions.named(&request.subscription);
     if !properties.is_empty() && existing.is_none_or(|subscription| subscription.properties.is_empty()) {
-        cx.shared
-            .budgets
-            .check_subscription_memory(topic.name.namespace(), Subscription::base_bytes(properties.bytes()))
-            .map_err(|message| no_room_error(request).because(message))?;
+        cx.shared.budgets.admit(topic.name.namespace(), properties.bytes() * STORED_BYTE, demand)?;
     }
     let partition = topic.name.partition_index();
     let unacked_max = topic.subscriptions.unacked_max(&cx.shared.tuning);
@@ -60,9 +58,7 @@ pub fn admit_consumer(
             SubscriptionKey { ledger, id: subscription.id }
         }
         None => {
-            shard.table[ledger]
-                .check_room_for_subscription(&request.subscription, cx.shared)
-                .map_err(|message| no_room_error(request).because(message))?;
+            topic.check_room_for_subscription(&request.subscription, demand, cx.shared)?;
             let start = start_of(request, &topic.entries.chain);
             let key =
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
@@ -115,11 +111,6 @@ pub fn welcome_consumer(
         cx.events.emit(address, Event::Active(subscription.active() == Some(handle)));
     }
     shard.agenda.wake(key.ledger);
-}
-
-/// A reader's subscription is made anew at each reconnection, and a refusal then must not end it for good.
-fn no_room_error(request: &ConsumerOptions) -> RefusalKind {
-    if request.durable { RefusalKind::NotAllowed } else { RefusalKind::TryAgain }
 }
 
 fn validate(request: &ConsumerOptions) -> Result<(), Obstacle> {

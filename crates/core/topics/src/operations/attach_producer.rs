@@ -12,7 +12,7 @@ use crate::api::{
 };
 use crate::deduplication::{HashKey, Naming};
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Party, Producer};
+use crate::shared::{Attached, Context, Demand, Party, Producer};
 use crate::stored::Record;
 use crate::topic::{AccessGrant, Obstacle};
 
@@ -38,9 +38,7 @@ pub fn admit_producer(
     }
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     if let Some(name) = request.initial_subscription.as_deref() {
-        shard.table[ledger]
-            .check_room_for_subscription(name, cx.shared)
-            .map_err(|message| RefusalKind::NotAllowed.because(message))?;
+        shard.table[ledger].check_room_for_subscription(name, Demand::New, cx.shared)?;
     }
     let encryption = cx.shared.policies.check_encryption(&shard.table[ledger].name, request.encrypts);
     encryption.map_err(|message| RefusalKind::NotAllowed.because(message))?;

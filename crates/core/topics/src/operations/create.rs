@@ -5,7 +5,7 @@ use ledger::log::Log;
 use records::TopicName;
 
 use crate::api::admin::Outcome;
-use crate::api::{Event, Events, Refusal, RefusalKind};
+use crate::api::{Event, Events, Refusal};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -22,10 +22,7 @@ pub fn topic_for(
     if let Some(ledger) = shard.table.find(name) {
         return Ok(ledger);
     }
-    shard
-        .topic_budget
-        .check(name, &mut cx.shared.budgets)
-        .map_err(|message| RefusalKind::NotAllowed.because(message))?;
+    shard.topic_budget.check(name, &mut cx.shared.budgets)?;
     let ledger = shard.table.create(name.clone());
     let topic = &mut shard.table[ledger];
     topic.ttl_seconds = cx.shared.policies.retention_of(name).and_then(|retention| retention.ttl_seconds);
@@ -55,7 +52,7 @@ pub fn create_subscription(
         if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.end()) };
     let mut subscription = Subscription::new(id, name.into(), durable);
     subscription.reset(start);
-    subscription.charge_to(&cx.shared.budgets.subscriptions.account(topic.name.namespace()));
+    subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
     topic.subscriptions.add(subscription);
     if durable {
         shard.writer.record(ledger, &Record::Subscribed(id, name.into()), cx.now);
@@ -88,8 +85,7 @@ pub fn set_properties(
     if subscription.durable {
         shard.writer.record(key.ledger, &Record::Properties(key.id, properties.pairs()), cx.now);
     }
-    subscription.properties = properties;
-    subscription.update_charge();
+    subscription.set_properties(properties);
 }
 
 /// Removes a subscription that has no consumers, if it is still there.

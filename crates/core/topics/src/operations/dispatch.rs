@@ -40,6 +40,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         alarm: Time::NEVER,
         deliveries: 0,
         has_expired_any: false,
+        has_full_window: false,
         steps: 0,
     };
     let mut found = Vec::new();

@@ -12,7 +12,7 @@ use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::Offset;
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Context, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{Asker, Properties, STORED_BYTE};
 use crate::topic::{Intake, Topic};
@@ -158,7 +158,7 @@ fn subscribe(
     if topic.subscriptions.named(name).is_some() {
         return Err(Outcome::SubscriptionExists);
     }
-    topic.check_room_for_subscription(name, cx.shared).map_err(Outcome::Refused)?;
+    topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
     let start = topic.entries.chain.offset_from(start.ledger, start.entry);
     let key = create::create_subscription(shard, ledger, name, true, start, cx);
@@ -233,7 +233,9 @@ fn admit_properties(
 ) -> Result<Properties, String> {
     let properties = Properties::of(properties).map_err(|error| error.to_string())?;
     if !properties.is_empty() {
-        shared.budgets.check_subscription_memory(topic.name.namespace(), properties.bytes() * STORED_BYTE)?;
+        let admitted =
+            shared.budgets.admit(topic.name.namespace(), properties.bytes() * STORED_BYTE, Demand::New);
+        admitted.map_err(|refusal| refusal.to_string())?;
     }
     Ok(properties)
 }

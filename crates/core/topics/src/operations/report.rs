@@ -13,6 +13,8 @@ use crate::topic::Topic;
 
 /// What a producer, a subscription or a consumer takes in a report, beside its name and properties.
 const ITEM_BYTES: usize = 256;
+/// The most that a report says of a topic's producers, and again of its subscriptions and their consumers.
+const LIST_BYTES_MAX: usize = 16 << 20;
 
 /// What a producer or a consumer adds to a report.
 fn weigh(handle: Handle, name: &str, shared: &Shared) -> usize {
@@ -39,12 +41,11 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
         }
     });
     let handle_of = |address| shard.roster.get(address).expect("a name's producer is attached");
-    let bytes_max = shared.tuning.budgets.report_bytes;
     let producers =
         topic.producers.names.attached().map(|(address, name)| weigh(handle_of(address), &name.text, shared));
-    let omits_producers = producers.sum::<usize>() > bytes_max;
+    let omits_producers = producers.sum::<usize>() > LIST_BYTES_MAX;
     let omits_consumers =
-        topic.subscriptions.iter().map(|each| each.weigh(shared)).sum::<usize>() > bytes_max;
+        topic.subscriptions.iter().map(|each| each.weigh(shared)).sum::<usize>() > LIST_BYTES_MAX;
     let attached = topic.producers.names.attached().take(if omits_producers { 1 } else { usize::MAX });
     let last = Some(topic.entries.chain.id_before(topic.entries.chain.end()))
         .filter(|&id| id != MessageId::EARLIEST);

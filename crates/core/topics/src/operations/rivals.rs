@@ -68,10 +68,3 @@ pub fn is_any_alive(
     }
     false
 }
-
-/// Every standby is tried again whenever anything in the shard detaches, so their number costs time.
-pub fn has_room_to_wait(newcomer: &WaitingAttach, cx: &Context<impl Log, impl Events>) -> bool {
-    let account = newcomer.charge.account();
-    let standbys = cx.waitlist.standbys().iter().filter(|standby| standby.charge.account() == account);
-    standbys.count() < cx.shared.tuning.budgets.standbys_per_shard
-}

@@ -3,7 +3,6 @@
 //! Clients depend on the order: every consumer is sent away, the cursor moves, and only then is the
 //! seek answered.
 
-use budget::Limit;
 use ledger::WallTime;
 use ledger::log::Log;
 
@@ -13,7 +12,7 @@ use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
-use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search, ack_set_bytes};
+use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search};
 
 /// Begins a consumer's seek.
 pub fn seek(
@@ -31,11 +30,9 @@ pub fn seek(
         _ if subscription.search.as_ref().is_some_and(|search| search.asker.is_some()) => {
             refuse(RefusalKind::ConsumerBusy.because("another seek of this subscription is under way"));
         }
-        SeekTarget::Entry(part) if !subscription.has_room_for(ack_set_bytes(part.unacked.len())) => {
+        SeekTarget::Entry(part) if !part.unacked.is_empty() && subscription.is_overdrawn() => {
             let reason = "the namespace has no memory left for a place inside a batch; seek to the batch";
-            refuse(
-                RefusalKind::NotAllowed.because(cx.shared.budgets.refusal(Limit::SubscriptionBytes, reason)),
-            );
+            refuse(cx.shared.budgets.out_of_memory(reason));
         }
         SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => {
             let (offset, unacked) = match chain.find(part.id.ledger, part.id.entry) {

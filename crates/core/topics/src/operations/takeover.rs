@@ -107,8 +107,9 @@ impl Phase {
             if topic.life == Life::Live {
                 topic.charge = Some(shard.topic_budget.take(&topic.name, &mut cx.shared.budgets));
             }
-            let account = cx.shared.budgets.subscriptions.account(topic.name.namespace());
-            topic.subscriptions.iter_mut().for_each(|subscription| subscription.charge_to(&account));
+            for subscription in topic.subscriptions.iter_mut() {
+                subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
+            }
             if topic.entries.restore_lost_times() {
                 shard.writer.touch(topic.ledger, cx.now);
             }

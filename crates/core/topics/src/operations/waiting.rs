@@ -1,7 +1,7 @@
 //! Charging for the requests that wait for storage, such as acks that want a receipt.
 //!
 //! While storage is healthy they are answered within milliseconds. While it is not, a client could queue them
-//! without end. They have taken effect already and cannot be refused, so a namespace that is over its share
+//! without end. They have taken effect already and cannot be refused, so a namespace that is overdrawn
 //! loses the connection that sent the last one.
 
 use budget::Limit;
@@ -53,11 +53,10 @@ pub fn charge_if_waiting(
     let namespace = shard.table[ledger].name.namespace();
     let budgets = &mut cx.shared.budgets;
     let account = budgets.waiting.account(namespace);
-    let is_over = !account.admits(bytes);
-    if is_over {
-        budgets.limits_hit.count(Limit::WaitingBytes);
+    if account.is_overdrawn() {
+        budgets.limits_hit.count(Limit::Memory);
         if budgets.log_rate.allows(cx.now.time) {
-            let limit = Limit::WaitingBytes;
+            let limit = Limit::Memory;
             tracing::warn!(namespace, %limit, "too many requests wait for storage; closing a connection");
         }
         detach::hang_up(shard, address.client, cx);

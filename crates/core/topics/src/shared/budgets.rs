@@ -1,8 +1,7 @@
-//! The memory that clients can make a lane keep, shared among namespaces.
+//! The memory that clients can make a lane keep, shared among namespaces by the rule of the crate `budget`.
 //!
-//! There are several budgets and not one, because each is how a namespace gets out of trouble with the next: to
-//! ack what its subscriptions hold, a consumer must be able to attach, and to attach it must be able to wait.
-//! Crate `budget` has the rule by which each is shared.
+//! What grows because somebody is slow is in one budget, and what new demand is measured against is in the other. So
+//! no backlog, however long, can be the reason for a refusal.
 
 use budget::{Budget, Charge, Limit, LimitCounts, LogRate};
 use ledger::Time;
@@ -15,27 +14,32 @@ use crate::settings::BudgetTuning;
 /// What is used of a lane's budgets, and how often its limits were hit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BudgetStats {
-    /// Of [`BudgetTuning::waiting_bytes`].
-    pub waiting_bytes: usize,
-    /// Of [`BudgetTuning::attachment_bytes`].
-    pub attachment_bytes: usize,
-    /// Of [`BudgetTuning::subscription_bytes`].
-    pub subscription_bytes: usize,
+    /// Of [`BudgetTuning::fixed_bytes`].
+    pub fixed_bytes: usize,
+    /// Of [`BudgetTuning::elastic_bytes`].
+    pub elastic_bytes: usize,
     /// Since the lane started.
     pub limits_hit: LimitCounts,
+}
+
+/// Who asks for memory that stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Demand {
+    /// Something that did not exist before.
+    New,
+    /// A client that may have been attached before its topic moved or its connection broke.
+    Returning,
 }
 
 /// A lane's budgets, each with an account for every namespace.
 #[derive(Debug)]
 pub struct Budgets {
-    /// For what stays until a client removes it.
-    pub fixed: Budget,
-    /// For what is on its way, and can wait.
-    pub elastic: Budget,
+    pub(crate) fixed: Budget,
+    /// These three are one budget, the elastic one. A namespace has a share for each, so that its consumers'
+    /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
+    pub(crate) loans: Budget,
+    pub(crate) gaps: Budget,
     pub(crate) waiting: Budget,
-    pub(crate) attachments: Budget,
-    pub(crate) subscriptions: Budget,
-    pub(crate) topics: Budget,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -44,13 +48,12 @@ pub struct Budgets {
 
 impl Budgets {
     pub(crate) fn new(tuning: &BudgetTuning) -> Self {
+        let elastic = Budget::new(tuning.elastic_bytes);
         Self {
             fixed: Budget::new(tuning.fixed_bytes),
-            elastic: Budget::new(tuning.elastic_bytes),
-            waiting: Budget::new(tuning.waiting_bytes),
-            attachments: Budget::new(tuning.attachment_bytes),
-            subscriptions: Budget::new(tuning.subscription_bytes),
-            topics: Budget::new(tuning.topic_bytes),
+            loans: elastic.with_new_accounts(),
+            gaps: elastic.with_new_accounts(),
+            waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),
             log_rate: LogRate::default(),
@@ -60,40 +63,39 @@ impl Budgets {
     /// For the metrics.
     pub fn stats(&self) -> BudgetStats {
         BudgetStats {
-            waiting_bytes: self.waiting.used(),
-            attachment_bytes: self.attachments.used(),
-            subscription_bytes: self.subscriptions.used(),
+            fixed_bytes: self.fixed.used(),
+            elastic_bytes: self.loans.used(),
             limits_hit: self.limits_hit,
         }
     }
 
-    /// Charges for a request that has to wait.
+    /// Charges for a request that has to wait. That is owed, since it is the broker that is not ready.
     pub fn charge_waiting(&mut self, namespace: &str, bytes: usize) -> Result<Charge, Refusal> {
-        self.waiting.account(namespace).try_charge(bytes).ok_or_else(|| {
-            let reason = format!("too many requests of {namespace} are waiting here; try again");
-            RefusalKind::TryAgain.because(self.refusal(Limit::WaitingBytes, &reason))
-        })
+        let account = self.waiting.account(namespace);
+        if account.is_overdrawn() {
+            return Err(
+                self.out_of_memory(&format!("too many requests of {namespace} are waiting here; try again"))
+            );
+        }
+        Ok(account.charge(bytes))
     }
 
-    /// Charges for a producer or a consumer.
-    pub(crate) fn charge_attachment(&mut self, namespace: &str, bytes: usize) -> Result<Charge, Refusal> {
-        self.attachments.account(namespace).try_charge(bytes).ok_or_else(|| {
-            let reason =
-                format!("{namespace} has too many producers and consumers on this broker; close some");
-            RefusalKind::TryAgain.because(self.refusal(Limit::AttachmentBytes, &reason))
-        })
-    }
-
-    /// Whether a namespace's subscriptions may take this much more. The error is what to tell whoever asked.
-    pub(crate) fn check_subscription_memory(&mut self, namespace: &str, bytes: usize) -> Result<(), String> {
-        if self.subscriptions.account(namespace).admits(bytes) {
+    /// Whether a namespace may keep `bytes` more. A client that returns is owed its place, and may go beyond the share.
+    pub(crate) fn admit(&mut self, namespace: &str, bytes: usize, demand: Demand) -> Result<(), Refusal> {
+        let account = self.fixed.account(namespace);
+        if account.admits(bytes) || (demand == Demand::Returning && !account.is_overdrawn()) {
             return Ok(());
         }
-        let reason = format!(
-            "the subscriptions of {namespace} have used up its share of this broker's memory; delete some, \
-             acknowledge their oldest messages"
-        );
-        Err(self.refusal(Limit::SubscriptionBytes, &reason))
+        Err(self.out_of_memory(&format!(
+            "the topics, subscriptions, producers and consumers of {namespace} have used up its share of this \
+             broker's memory; remove some, add brokers"
+        )))
+    }
+
+    /// Others may leave at any moment, so it is worth trying again.
+    pub(crate) fn out_of_memory(&mut self, reason: &str) -> Refusal {
+        self.limits_hit.count(Limit::Memory);
+        RefusalKind::TryAgain.because(format!("{reason}, or raise the brokers' {}", Limit::Memory))
     }
 
     /// Whether an attach to this topic may be carried out `now`, or its namespace has had its steps.
@@ -105,9 +107,9 @@ impl Budgets {
         has_steps
     }
 
-    /// Counts that `limit` was hit, and returns a message that names its setting.
+    /// Counts that a fixed limit was hit, and returns a message that names it.
     pub(crate) fn refusal(&mut self, limit: Limit, reason: &str) -> String {
         self.limits_hit.count(limit);
-        format!("{reason}, or raise the brokers' {limit}")
+        format!("{reason} (this is the limit {limit})")
     }
 }

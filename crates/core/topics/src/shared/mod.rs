@@ -20,7 +20,7 @@ use self::attachments::Attachments;
 pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey};
 use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
-pub use self::budgets::{BudgetStats, Budgets};
+pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::context::Context;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::latencies::Latencies;

@@ -30,7 +30,7 @@ impl Acked {
         self.len
     }
 
-    /// What it costs in the budget for subscriptions. A word takes as much memory as a run.
+    /// What it costs in its namespace's budget. A word takes as much memory as a run.
     pub fn footprint(&self) -> usize {
         (self.runs.len() + self.words.len()) * RANGE_BYTES
     }

@@ -41,7 +41,7 @@ impl Cursor {
         self.partial.get(offset)
     }
 
-    /// What its acks cost in the budget for subscriptions.
+    /// What its acks cost in its namespace's budget.
     #[inline]
     pub fn footprint(&self) -> usize {
         self.above.footprint() + self.partial.footprint()

@@ -43,11 +43,13 @@ impl Subscription {
             // Some that have only just been held back may be due already.
             self.send_due(round);
         }
+        // An ack may make room for what is parked, and so may any other subscription.
+        self.sharing.may_unpark |= std::mem::take(&mut round.has_full_window);
         self.await_delays(round);
         self.fetchers_mut().for_each(|fetcher| fetcher.window.shrink_if_sparse());
         // Otherwise only acks change what it holds, and they see to the charge themselves.
         if self.is_shared() {
-            self.update_charge();
+            self.update_charges();
         }
         if self.oldest_unsent() < round.chain.end() {
             self.await_permits(round);
@@ -74,7 +76,10 @@ impl Subscription {
                 return false;
             };
             self.sharing.unpark(offset);
-            if !self.skip_lost(offset, &entry, round) {
+            if self.skip_lost(offset, &entry, round) {
+                // That frees memory, so one that was passed over may now have to go first.
+                from = 0;
+            } else {
                 self.send(taker, offset, slot, &entry, round);
             }
             round.steps += self.steps_for(&entry);
@@ -94,7 +99,7 @@ impl Subscription {
                 return;
             }
             let Some(anyone) = self.pick_consumer(None, round) else { return };
-            if self.waits_for_memory(offset, round) {
+            if !self.has_room_for_gap(offset, round) {
                 return;
             }
             if self.is_shared()

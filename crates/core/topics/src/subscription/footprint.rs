@@ -1,77 +1,122 @@
-//! What a subscription may still do when its namespace has had its share of memory.
+//! What a subscription is charged, and what it may still do when its namespace is short of memory.
 //!
-//! Nothing that was acked is ever forgotten, so the bound is kept in two steps. First, a subscription with many
-//! unacked entries gets no new ones; acking those that it has frees the room again. An honest consumer never
-//! gets further than that. But a client can ack entries that it was never sent, so in the second step an ack
-//! that would make the cursor larger is refused.
+//! An ack is owed, so it is the deliveries that wait. A subscription may hold as many entries, or as many gaps between
+//! its acks, as its namespace still has room for. So the largest stop first, and those that keep acking end up with
+//! equal parts. Every consumer keeps a window however little room is left, or a hung one would stop the others.
 //!
-//! What a successor loads is charged whether or not it fits, because it must never fail to load.
+//! A client can also ack what it was never sent, or send far more bits than a batch has messages. That is stopped
+//! only once the gaps alone have overdrawn the budget, long after deliveries have stopped adding to them.
 
-use budget::Pressure;
+use budget::Charge;
 
-use super::Subscription;
-use super::costs::{PENDING_ENTRY_BYTES, RANGE_BYTES, STEP_BYTES, ack_set_bytes};
+use super::costs::{Charges, PENDING_ENTRY_BYTES, RANGE_BYTES, STEP_BYTES, STORED_BYTE, ack_set_bytes};
+use super::{Properties, Subscription};
 use crate::entries::Offset;
-use crate::settings::BudgetTuning;
+use crate::shared::Budgets;
 
-/// What a subscription may hold in acks, and in pending entries, when its namespace is full. The one that takes
-/// the memory is held back, and its small neighbours are not.
-const ALLOWANCE_WHEN_FULL: usize = 64 << 10;
-/// The same when it is overdrawn: enough to keep moving, and too little to add up.
-const ALLOWANCE_WHEN_OVERDRAWN: usize = 2 * RANGE_BYTES;
+/// What a consumer is owed. Clients send their acks ten times a second, so this lets it do over a thousand entries
+/// a second.
+const WINDOW_BYTES: usize = 128 * PENDING_ENTRY_BYTES;
+/// The same once such windows have overdrawn the budget: enough to keep moving, and too little to add up.
+const WINDOW_BYTES_MIN: usize = 8 * PENDING_ENTRY_BYTES;
 
 impl Subscription {
-    /// Whether the entry at `offset` must wait before it is sent for the first time. An entry that lies in a
-    /// hole between acks does not wait because of the holes, since its ack is what closes one.
-    #[inline]
-    pub(super) fn is_held_back(&self, offset: Offset) -> bool {
-        let pending = self.sharing.pending() * PENDING_ENTRY_BYTES;
-        if pending.max(self.cursor.footprint()) <= ALLOWANCE_WHEN_OVERDRAWN {
-            return false;
-        }
-        let allowance = match self.pressure_with(0) {
-            Pressure::Low | Pressure::High => return false,
-            Pressure::Full => ALLOWANCE_WHEN_FULL,
-            Pressure::Overdrawn => ALLOWANCE_WHEN_OVERDRAWN,
-        };
-        let is_in_a_hole = || offset < self.cursor.acked_end();
-        pending > allowance || (self.cursor.footprint() > allowance && !is_in_a_hole())
+    /// What a subscription costs before it has any acks, if its name and properties have `text_bytes`.
+    pub fn base_bytes(text_bytes: usize) -> usize {
+        size_of::<Self>() + text_bytes * STORED_BYTE
     }
 
-    /// Whether all of an entry but the messages in `unacked` may be acked.
+    /// Charges it to its namespace from now on, whether or not there is room: a successor must never fail to load.
+    pub fn charge_to(&mut self, namespace: &str, budgets: &mut Budgets) {
+        self.charges = Some(Charges {
+            base: budgets.fixed.account(namespace).charge(self.own_bytes()),
+            loans: budgets.loans.account(namespace).charge(self.loan_bytes()),
+            gaps: budgets.gaps.account(namespace).charge(self.gap_bytes()),
+        });
+    }
+
+    /// Replaces what the application has labelled it with.
+    pub fn set_properties(&mut self, properties: Properties) {
+        self.properties = properties;
+        let bytes = self.own_bytes();
+        self.charges.iter_mut().for_each(|charges| charges.base.set(bytes));
+    }
+
+    /// Brings the charges for its entries and its acks up to date.
+    #[inline]
+    pub(super) fn update_charges(&mut self) {
+        let (loans, gaps) = (self.loan_bytes(), self.gap_bytes());
+        if let Some(charges) = &mut self.charges {
+            charges.loans.set(loans);
+            charges.gaps.set(gaps);
+        }
+    }
+
+    /// Panics unless it is charged for what it holds.
+    pub(super) fn check_charges(&self) {
+        let charged = self.charges.as_ref().map(|it| [&it.base, &it.loans, &it.gaps].map(Charge::amount));
+        assert_eq!(charged, Some([self.own_bytes(), self.loan_bytes(), self.gap_bytes()]));
+    }
+
+    /// Whether a consumer that holds this many entries may be lent another. The parked ones count as one consumer's.
+    #[inline]
+    pub(super) fn may_lend(&self, entries: usize) -> bool {
+        let part = entries * PENDING_ENTRY_BYTES;
+        part < WINDOW_BYTES_MIN
+            || self.charges.as_ref().is_none_or(|it| may_grow(&it.loans, self.loan_bytes(), part))
+    }
+
+    /// Whether the entry at `offset` may be sent although its ack could add a gap. One that lies in a gap always may,
+    /// since its ack is what closes that.
+    #[inline]
+    pub(super) fn may_risk_gap(&self, offset: Offset) -> bool {
+        let bytes = self.cursor.footprint();
+        bytes < WINDOW_BYTES_MIN
+            || self.charges.as_ref().is_none_or(|it| may_grow(&it.gaps, self.gap_bytes(), bytes))
+            || offset < self.cursor.acked_end()
+    }
+
+    /// Whether all of an entry but the messages in `unacked` may be acked. An ack that adds next to nothing always may.
     #[inline]
     pub fn has_room_for_ack(&self, offset: Offset, unacked: &[i64]) -> bool {
-        if unacked.is_empty() && offset <= self.cursor.floor() {
-            return true;
-        }
-        let growth = RANGE_BYTES.max(ack_set_bytes(unacked.len()));
         let cursor = &self.cursor;
-        if self.pressure_with(growth) < Pressure::Overdrawn || cursor.is_acked(offset) {
+        let is_whole = unacked.is_empty();
+        if (is_whole && offset <= cursor.floor()) || !self.is_overdrawn() || cursor.is_acked(offset) {
             return true;
         }
-        let shrinks_a_batch = cursor.ack_set(offset).is_some();
-        let extends_a_range =
-            offset == cursor.floor() || cursor.is_acked(offset - 1) || cursor.is_acked(offset + 1);
-        shrinks_a_batch
-            || (unacked.is_empty() && (extends_a_range || self.sharing.is_pending(offset)))
-            || cursor.footprint() + growth <= ALLOWANCE_WHEN_OVERDRAWN
+        let extends_a_range = || cursor.is_acked(offset - 1) || cursor.is_acked(offset + 1);
+        cursor.ack_set(offset).is_some()
+            || (is_whole && (extends_a_range() || self.sharing.is_pending(offset)))
+            || cursor.footprint() + RANGE_BYTES.max(ack_set_bytes(unacked.len())) <= WINDOW_BYTES_MIN
     }
 
-    /// Whether its namespace is within its share even with `more`.
-    pub fn has_room_for(&self, more: usize) -> bool {
-        more == 0 || self.pressure_with(more) < Pressure::Full
+    /// Whether its namespace has far more gaps between acks than deliveries can explain.
+    #[inline]
+    pub fn is_overdrawn(&self) -> bool {
+        self.charges.as_ref().is_some_and(|charges| charges.gaps.account().is_overdrawn())
+    }
+
+    fn own_bytes(&self) -> usize {
+        Self::base_bytes(self.name.len() + self.properties.bytes())
     }
 
     #[inline]
-    fn pressure_with(&self, more: usize) -> Pressure {
-        self.charge.as_ref().map_or(Pressure::Low, |charge| charge.account().pressure_with(more))
+    fn loan_bytes(&self) -> usize {
+        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES)
+            .next_multiple_of(STEP_BYTES)
+    }
+
+    #[inline]
+    fn gap_bytes(&self) -> usize {
+        (self.cursor.footprint() + self.postponed.bytes() * STORED_BYTE).next_multiple_of(STEP_BYTES)
     }
 }
 
-impl BudgetTuning {
-    /// The least `subscription_bytes` with which one namespace can make `count` subscriptions with short names.
-    pub fn subscription_bytes_for(count: usize) -> usize {
-        const NAME_BYTES: usize = 16;
-        (count * Subscription::base_bytes(NAME_BYTES).next_multiple_of(STEP_BYTES)).div_ceil(3) * 4
-    }
+/// Whether a subscription that holds `bytes`, of which `part` are one consumer's, may be given more. It may have
+/// grown since `charge` was last brought up to date, and that comes off the room.
+#[inline]
+fn may_grow(charge: &Charge, bytes: usize, part: usize) -> bool {
+    let account = charge.account();
+    bytes + bytes.saturating_sub(charge.amount()) < account.room()
+        || (part < WINDOW_BYTES && !account.is_overdrawn())
 }

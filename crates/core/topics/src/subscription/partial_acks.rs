@@ -17,7 +17,7 @@ pub struct PartialAcks {
 }
 
 impl PartialAcks {
-    /// What the sets cost in the budget for subscriptions.
+    /// What the sets cost in its namespace's budget.
     pub fn footprint(&self) -> usize {
         self.footprint
     }

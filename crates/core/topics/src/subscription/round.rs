@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use budget::Limit;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 use records::TopicName;
@@ -29,6 +30,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub alarm: Time,
     pub deliveries: u64,
     pub has_expired_any: bool,
+    /// Whether a consumer of the subscription that is being served was passed over for want of memory.
+    pub has_full_window: bool,
     /// The steps that it has taken (see `shared/effort.rs`), and after how many it must stop.
     pub steps: usize,
     pub steps_max: usize,
@@ -38,6 +41,14 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     /// Asks for another round after `wait` at the latest.
     pub fn wake_after(&mut self, wait: Duration) {
         self.alarm = self.alarm.min(self.cx.now.time + wait);
+    }
+
+    /// Notes that something waits for memory. Nothing announces that some is free, so another round must look.
+    #[cold]
+    pub fn await_memory(&mut self) {
+        probe::reached("dispatch: held back for want of memory");
+        self.cx.shared.budgets.limits_hit.count(Limit::Memory);
+        self.wake_after(self.cx.shared.tuning.timers.memory_poll());
     }
 
     /// Whether the rest must wait for another round, which then follows by itself.

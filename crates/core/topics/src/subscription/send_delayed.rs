@@ -47,7 +47,7 @@ impl Subscription {
             && let Some((offset, slot)) = self.next_due(round)
             && !self.is_clogged(round)
             && let Some(anyone) = self.pick_consumer(None, round)
-            && !self.waits_for_memory(offset, round)
+            && self.has_room_for_gap(offset, round)
             && let Some(delays) = &mut self.delays
         {
             let Some(entry) = delays.fetcher.get(offset, round.tail) else {
@@ -100,7 +100,7 @@ impl Subscription {
         let is_many = |delays: &&Delays| delays.len() >= BLOCK_ENTRIES.min(tuning.delayed_entries_max as u64);
         let stretches = self.delays.as_deref().filter(is_many).map(|delays| self.stretches(delays));
         self.postponed.replace_before(self.next.max(self.cursor.floor()), stretches.unwrap_or_default());
-        self.update_charge();
+        self.update_charges();
     }
 
     /// The index's stretches, without the parts in which undelayed entries are unacked.

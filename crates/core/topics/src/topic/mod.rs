@@ -21,8 +21,9 @@ pub use self::room::TopicBudget;
 use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
+use crate::api::{Refusal, RefusalKind};
 use crate::entries::{Entries, Offset};
-use crate::shared::{BusyTopic, Laggard, Shared, SubscriptionKey, TopTen};
+use crate::shared::{BusyTopic, Demand, Laggard, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -77,16 +78,23 @@ impl Topic {
         !self.entries.tail.is_empty() || fetchers.any(|fetcher| !fetcher.window.is_empty())
     }
 
-    /// Whether it may have a subscription of this name. The error is what to tell whoever asked.
-    pub fn check_room_for_subscription(&self, name: &str, shared: &mut Shared) -> Result<(), String> {
+    /// Whether it may have a subscription of this name.
+    pub fn check_room_for_subscription(
+        &self,
+        name: &str,
+        demand: Demand,
+        shared: &mut Shared,
+    ) -> Result<(), Refusal> {
         if self.subscriptions.named(name).is_some() {
             return Ok(());
         }
         if self.subscriptions.len() >= shared.tuning.budgets.subscriptions_per_topic {
+            // Some clients give up for good on any other refusal, and that must not end a running reader.
+            let kind = if demand == Demand::New { RefusalKind::NotAllowed } else { RefusalKind::TryAgain };
             let reason = format!("{} has too many subscriptions and readers; delete some", self.name);
-            return Err(shared.budgets.refusal(Limit::SubscriptionsPerTopic, &reason));
+            return Err(kind.because(shared.budgets.refusal(Limit::SubscriptionsPerTopic, &reason)));
         }
-        shared.budgets.check_subscription_memory(self.name.namespace(), Subscription::base_bytes(name.len()))
+        shared.budgets.admit(self.name.namespace(), Subscription::base_bytes(name.len()), demand)
     }
 
     /// Enters it, and its subscriptions, for the lane's top ten.

@@ -6,7 +6,8 @@
 use budget::{Budget, Charge, Limit};
 use records::TopicName;
 
-use crate::shared::Budgets;
+use crate::api::{Refusal, RefusalKind};
+use crate::shared::{Budgets, Demand};
 use crate::subscription::STORED_BYTE;
 
 /// A topic, its place in the shard's table, and the writer's state for its ledger.
@@ -29,24 +30,20 @@ impl TopicBudget {
         Self(Budget::new(count))
     }
 
-    /// Whether there is room for a new topic. The error is what to tell whoever asked for it.
-    pub fn check(&mut self, name: &TopicName, budgets: &mut Budgets) -> Result<(), String> {
+    /// Whether there is room for a new topic.
+    pub fn check(&mut self, name: &TopicName, budgets: &mut Budgets) -> Result<(), Refusal> {
         let namespace = name.namespace();
-        if !budgets.topics.account(namespace).admits(bytes_of(name)) {
-            let reason = format!("{namespace} has too many topics on this broker; delete some, add brokers");
-            return Err(budgets.refusal(Limit::TopicBytes, &reason));
-        }
         if !self.0.account(namespace).admits(1) {
             let reason = format!("{namespace} has too many topics in this one's shard; choose another name");
-            return Err(budgets.refusal(Limit::TopicsPerShard, &reason));
+            return Err(RefusalKind::NotAllowed.because(budgets.refusal(Limit::TopicsPerShard, &reason)));
         }
-        Ok(())
+        budgets.admit(namespace, bytes_of(name), Demand::New)
     }
 
     /// Charges for a topic whether or not there is room, since a successor must load all that it inherits.
     pub fn take(&mut self, name: &TopicName, budgets: &mut Budgets) -> TopicCharge {
         TopicCharge {
-            _in_lane: budgets.topics.account(name.namespace()).charge(bytes_of(name)),
+            _in_lane: budgets.fixed.account(name.namespace()).charge(bytes_of(name)),
             _in_shard: self.0.account(name.namespace()).charge(1),
         }
     }
