@@ -167,3 +167,23 @@ fn a_fast_clock_whose_messages_are_gone_does_not_draw_a_seek_back() {
     let now = rig.now.wall.0;
     assert_eq!(seek(&mut rig, now), Some(3));
 }
+
+#[test]
+fn an_owner_whose_confirmation_took_longer_than_the_time_to_live_delivers_only_after_a_barrier() {
+    for (millis, is_delivered_at_once) in [(900, true), (1_500, false)] {
+        let mut rig = rig();
+        let retention = Retention { ttl_seconds: Some(1), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(retention));
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        rig.produce(B, producer("p"));
+        rig.wait(10_000);
+        rig.tell(B, send("p", 0));
+        rig.tick(millis);
+        rig.confirm_one();
+        // A successor may have had the shard for all that time.
+        let at_once = rig.received(A);
+        assert_eq!(!at_once.is_empty(), is_delivered_at_once);
+        rig.settle();
+        assert_eq!([at_once, rig.received(A)].concat(), [0]);
+    }
+}

@@ -5,6 +5,7 @@
 //! that comes from memory waits behind one, because a broker that has been deposed can get no barrier confirmed.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ledger::log::{Log, Ticket};
 use ledger::{GenerationId, LedgerId, Time};
@@ -97,6 +98,10 @@ pub struct Pending {
     queue: VecDeque<(Ticket, Confirmation, Action)>,
     asked: Confirmation,
     arrived: Confirmation,
+    /// The broker is known to have owned the shard at this time, or later.
+    owned_at: Time,
+    /// A confirmation that will bring that time up to date, and when it was asked for.
+    renewal: Option<(Confirmation, Time)>,
     publishes: usize,
     finished_requests: u64,
 }
@@ -109,6 +114,15 @@ impl Pending {
 
     pub fn has_arrived(&self, confirmation: Confirmation) -> bool {
         confirmation <= self.arrived
+    }
+
+    /// The confirmation to wait for, unless the broker is known to have owned the shard within `span` before `now`.
+    pub fn renewal_within(&mut self, span: Duration, now: Time) -> Option<Confirmation> {
+        if let Some((_, asked_at)) = self.renewal.take_if(|(renewal, _)| *renewal <= self.arrived) {
+            self.owned_at = self.owned_at.max(asked_at);
+        }
+        let next = self.next();
+        (self.owned_at + span < now).then(|| self.renewal.get_or_insert((next, now)).0)
     }
 
     /// How many actions wait, other than publishes, which the lane bounds by their bytes.
@@ -154,7 +168,8 @@ impl Pending {
         let (ticket, confirmation, action) = self.queue.pop_front()?;
         assert!(self.arrived <= confirmation, "confirmations arrive in order");
         self.arrived = confirmation;
-        if matches!(action, Action::Publish(_)) {
+        if let Action::Publish(publish) = &action {
+            self.owned_at = self.owned_at.max(publish.arrived);
             self.publishes -= 1;
         } else {
             self.finished_requests += 1;

@@ -1,5 +1,7 @@
 //! Giving the topics that are awake a round of dispatch, and taking cached entries back from stalled consumers.
 
+use std::time::Duration;
+
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
@@ -31,6 +33,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         chain: &topic.entries.chain,
         tail: &topic.entries.tail,
         timeline: &topic.entries.timeline,
+        ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: topic.expired_end(cx.now.wall),
         is_persistent: topic.name.is_persistent(),
         steps_max: cx.shared.budgets.effort.left(|| topic.name.namespace(), cx.now.time).max(steps_min),

@@ -13,7 +13,7 @@ use super::round::Round;
 use super::send::key_slot_of;
 use crate::api::{Events, SubscriptionKind};
 use crate::entries::CachedEntry;
-use crate::log::Action;
+use crate::log::{Action, Confirmation};
 use crate::shared::VISITS_PER_STEP;
 
 /// One read for parked entries reaches this far for more of them.
@@ -37,7 +37,7 @@ impl Subscription {
             round.has_expired_any = true;
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;
-        if self.send_parked(round) {
+        if !self.waits_for_renewal(round) && self.send_parked(round) {
             self.send_due(round);
             self.send_new(round);
             // Some that have only just been held back may be due already.
@@ -54,6 +54,20 @@ impl Subscription {
         if self.oldest_unsent() < round.chain.end() {
             self.await_permits(round);
         }
+    }
+
+    /// An entry is dated when its confirmation arrives, which may be long after a successor has taken the shard and let
+    /// the entry expire. So an owner that has not been sure of its shard for a whole time to live first passes a barrier.
+    fn waits_for_renewal(&mut self, round: &mut Round<impl Log, impl Events>) -> bool {
+        let may_send =
+            || self.durable && !self.consumers.is_empty() && self.cursor.floor() < round.chain.end();
+        let ttl = round.ttl.filter(|_| may_send());
+        let renewal = ttl.and_then(|ttl| round.pending.renewal_within(ttl, round.cx.now.time));
+        if let Some(renewal) = renewal {
+            probe::reached("dispatch: makes sure of the shard, for a time to live");
+            self.wake_at(renewal, round);
+        }
+        renewal.is_some()
     }
 
     /// Returns false while it waits for a read, or for more steps.
@@ -153,7 +167,13 @@ impl Subscription {
     /// Asks to be woken when permits that are needed become usable.
     fn await_permits(&mut self, round: &mut Round<impl Log, impl Events>) {
         let awaited = self.consumers.iter().filter_map(|consumer| consumer.permits.awaited()).min();
-        if let Some(confirmation) = awaited.filter(|&confirmation| confirmation > self.awaited) {
+        if let Some(confirmation) = awaited {
+            self.wake_at(confirmation, round);
+        }
+    }
+
+    fn wake_at(&mut self, confirmation: Confirmation, round: &mut Round<impl Log, impl Events>) {
+        if confirmation > self.awaited {
             self.awaited = confirmation;
             round.pending.after(confirmation, round.cx.log, Action::Wake(round.ledger));
         }

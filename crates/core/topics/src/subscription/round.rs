@@ -19,6 +19,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub chain: &'a Chain,
     pub tail: &'a Window,
     pub timeline: &'a Timeline,
+    /// The topic's time to live.
+    pub ttl: Option<Duration>,
     /// The entries before this have outlived their time to live.
     pub expired_end: Offset,
     /// If not, its clients need not ack, so an entry counts as acked once it is sent.
