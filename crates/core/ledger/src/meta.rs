@@ -21,7 +21,8 @@ pub struct MetaId(pub u64);
 pub enum MetaRequest {
     /// Answered with [`MetaReply::Shard`].
     ReadShard(ShardId),
-    /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs.
+    /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs or a node
+    /// has [changed](Swap::can_count_on).
     Swap(Swap),
     /// Stops the shard if the generation that a storage node has reported is not in its lineage. Answered with
     /// [`MetaReply::Shard`].
@@ -84,6 +85,23 @@ pub struct Swap {
     pub record: ShardRecord,
     /// The record of the generation that this closes, if there is one and it has entries.
     pub closed: Option<ClosedGeneration>,
+    /// The new generation's seats and the closed one's extra holders, each with the record that the sender expects it
+    /// to have.
+    pub nodes: Vec<(NodeName, StorageRecord)>,
+}
+
+impl Swap {
+    /// Whether the swap may apply, now that these records have been `found` for its `nodes`.
+    ///
+    /// A node that restarts looks for the records that name it, and then calls itself caught up. So no record may come
+    /// to count on it afterwards for a disk that it has lost, or for a copy that it took before that restart.
+    pub fn can_count_on(&self, found: &[StorageRecord]) -> bool {
+        let is_unchanged = |((node, expected), found): (&(NodeName, StorageRecord), &StorageRecord)| {
+            let has_copy = self.closed.as_ref().is_some_and(|closed| closed.has_extra_holder(node));
+            !found.has_lost(expected.disk) && (!has_copy || found.incarnation == expected.incarnation)
+        };
+        found.len() == self.nodes.len() && self.nodes.iter().zip(found).all(is_unchanged)
+    }
 }
 
 /// Takes ledgers out of a closed generation, while the shard is still at `epoch`. A generation

@@ -26,7 +26,7 @@ pub trait Store {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Txn {
     pub guards: Vec<(String, Revision)>,
-    /// What some of the guarded keys must hold as well.
+    /// What some keys must hold as well.
     pub contents: Vec<(String, Vec<u8>)>,
     pub then: Vec<Op>,
     pub otherwise: Vec<Op>,
@@ -82,9 +82,18 @@ impl Txn {
     }
 
     /// A guard on the record itself too, since a store that has gone backwards uses its revisions again.
-    pub(crate) fn unchanged(mut self, key: String, revision: Revision, record: &impl Record) -> Self {
-        self.contents.push((key.clone(), encode(record)));
-        self.guarded(key, revision)
+    pub(crate) fn unchanged(self, key: String, revision: Revision, record: &impl Record) -> Self {
+        self.holding(key.clone(), record).guarded(key, revision)
+    }
+
+    /// A guard on a record at any revision. It adds to a transaction that has some guard by revision.
+    pub(crate) fn holding(mut self, key: String, record: &impl Record) -> Self {
+        self.contents.push((key, encode(record)));
+        self
+    }
+
+    pub(crate) fn guarded_keys(&self) -> impl Iterator<Item = &String> {
+        self.guards.iter().map(|(key, _)| key).chain(self.contents.iter().map(|(key, _)| key))
     }
 
     pub fn or_else(mut self, op: Op) -> Self {

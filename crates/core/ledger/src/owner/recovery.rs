@@ -31,8 +31,14 @@ pub(super) struct Recovery {
 struct Copying {
     /// Its `recovered` keeps only the entries that lacked an ack quorum. Every copy holds all of them.
     decision: Decision,
-    done_by: Vec<Holder>,
+    done_by: Vec<Seat>,
     substitute_at: Time,
+}
+
+impl Copying {
+    fn is_done_by(&self, holder: &Holder) -> bool {
+        self.done_by.iter().any(|run| run.holder() == *holder)
+    }
 }
 
 impl Recovery {
@@ -196,7 +202,7 @@ impl Recovery {
         }
         let mut takers = Vec::new();
         for (name, node) in env.nodes.iter() {
-            let Some(holder) = node.holder().filter(|holder| !copying.done_by.contains(holder)) else {
+            let Some(holder) = node.holder().filter(|holder| !copying.is_done_by(holder)) else {
                 continue;
             };
             let is_seat = self.generation.seats.iter().flatten().any(|seat| seat.holder() == holder);
@@ -215,17 +221,23 @@ impl Recovery {
         }
     }
 
-    pub fn on_copied(&mut self, holder: Holder) {
-        if let Some(copying) = self.copying.as_mut().filter(|copying| !copying.done_by.contains(&holder)) {
-            copying.done_by.push(holder);
+    pub fn on_copied(&mut self, run: &Seat) {
+        if let Some(copying) = self.copying.as_mut().filter(|copying| !copying.is_done_by(&run.holder())) {
+            copying.done_by.push(run.clone());
         }
+    }
+
+    /// The nodes that have synced the recovered entries, as they were when they said so.
+    pub fn copied_to(&self) -> &[Seat] {
+        self.copying.as_ref().map_or(&[], |copying| &copying.done_by)
     }
 
     /// `None` until every recovered entry is on Qa disks. Then it holds the record that closes the generation,
     /// unless that has no entries.
     pub fn outcome(&self, env: &Env) -> Option<Option<ClosedGeneration>> {
         let Copying { decision, done_by, .. } = self.copying.as_ref()?;
-        let extra = extra_holders(self.replication, &self.generation.seats, &decision.recovered, done_by)?;
+        let done_by: Vec<_> = done_by.iter().map(Seat::holder).collect();
+        let extra = extra_holders(self.replication, &self.generation.seats, &decision.recovered, &done_by)?;
         Some(self.generation.close(decision.ends.clone(), extra, env.now.wall))
     }
 }

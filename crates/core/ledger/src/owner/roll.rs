@@ -168,7 +168,7 @@ impl Roller {
         let open = writer.generation();
         let closed = open.close(writer.confirmed_ends(), Vec::new(), env.now.wall);
         if let Some(swap) =
-            PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, self.follows_loss, env)
+            PendingSwap::open_next(self.shard, &self.record, open.tenure, closed, &[], self.follows_loss, env)
         {
             self.phase = Phase::Swapping(Box::new(swap));
         }

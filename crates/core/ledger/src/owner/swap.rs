@@ -8,7 +8,8 @@ use rand::RngExt;
 use super::Env;
 use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use crate::{
-    ClosedGeneration, OpenGeneration, Revision, ShardId, ShardRecord, SwapId, Tenure, Time, Versioned,
+    ClosedGeneration, OpenGeneration, Revision, Seat, ShardId, ShardRecord, StorageRecord, StorageState,
+    SwapId, Tenure, Time, Versioned,
 };
 
 #[derive(Debug)]
@@ -30,18 +31,28 @@ pub(super) enum Outcome {
 }
 
 impl PendingSwap {
+    /// `runs` are the storage nodes that the new records count on, as this broker has met them.
     pub fn start(
         shard: ShardId,
         current: Option<&Versioned<ShardRecord>>,
         mut record: ShardRecord,
         closed: Option<ClosedGeneration>,
+        runs: &[Seat],
         env: &mut Env,
     ) -> Self {
         record.written_by = SwapId(env.rng.random());
         let expected = current.map_or(Revision::ABSENT, |current| current.revision);
         let replaces = current.map(|current| current.value.clone().into());
+        let with_record = |&Seat { ref node, disk, incarnation }| {
+            let watched = env.nodes.get(node)?.record.clone();
+            // The store must judge a lost node, since the watch may still show the loss of an earlier disk.
+            let state =
+                if watched.state == StorageState::Lost { StorageState::Active } else { watched.state };
+            Some((node.clone(), StorageRecord { disk, incarnation, state, ..watched }))
+        };
+        let nodes = runs.iter().filter_map(with_record).collect();
         let mut pending = Self {
-            swap: Swap { shard, expected, replaces, record, closed },
+            swap: Swap { shard, expected, replaces, record, closed, nodes },
             attempt: Attempt::Due(env.now.time),
         };
         pending.flush(env);
@@ -55,6 +66,7 @@ impl PendingSwap {
         current: &Versioned<ShardRecord>,
         tenure: Tenure,
         closed: Option<ClosedGeneration>,
+        copied_to: &[Seat],
         follows_loss: bool,
         env: &mut Env,
     ) -> Option<Self> {
@@ -66,8 +78,11 @@ impl PendingSwap {
             id = fork.first_free_number(record.open_number());
             record.given_up_below = id.max(fork.newest.generation.next());
         }
-        record.open = Some(OpenGeneration { id, tenure, seats: env.choose_seats()? });
-        Some(Self::start(shard, Some(current), record, closed, env))
+        let seats = env.choose_seats()?;
+        let is_extra = |run: &&Seat| closed.iter().any(|closed| closed.extra_holders.contains(&run.holder()));
+        let runs: Vec<_> = seats.iter().flatten().chain(copied_to.iter().filter(is_extra)).cloned().collect();
+        record.open = Some(OpenGeneration { id, tenure, seats });
+        Some(Self::start(shard, Some(current), record, closed, &runs, env))
     }
 
     pub fn flush(&mut self, env: &mut Env) {

@@ -78,7 +78,7 @@ impl Takeover {
         let epoch = before.epoch.next();
         let recovered = before.open.as_ref().map(|open| open.key(shard));
         let claim = ShardRecord { epoch, owner: me, ..before };
-        let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, env));
+        let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, &[], env));
         Self { shard, epoch, phase, recovered, report: TakeoverReport::default() }
     }
 
@@ -119,9 +119,17 @@ impl Takeover {
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
             && let parent = closed.as_ref().or(earlier.last()).map(|closed| closed.tenure)
             && let tenure = Tenure::draw(parent, &mut env.rng)
+            && let copied_to = recovering.recovery.as_ref().map_or(&[][..], |recovery| recovery.copied_to())
             && let follows_loss = recovering.recovery.as_ref().is_some_and(|recovery| recovery.has_given_up())
-            && let Some(swap) =
-                PendingSwap::open_next(self.shard, &recovering.claim, tenure, closed, follows_loss, env)
+            && let Some(swap) = PendingSwap::open_next(
+                self.shard,
+                &recovering.claim,
+                tenure,
+                closed,
+                copied_to,
+                follows_loss,
+                env,
+            )
         {
             self.report.copied = env.now.time;
             self.phase = Phase::Opening { swap, earlier: std::mem::take(earlier) };
@@ -209,7 +217,7 @@ impl Takeover {
         if let Phase::Recovering(Recovering { recovery: Some(recovery), .. }) = &mut self.phase
             && reply.fence == recovery.fence()
         {
-            recovery.on_copied(holder.holder());
+            recovery.on_copied(holder);
         }
     }
 

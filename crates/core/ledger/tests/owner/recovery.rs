@@ -193,6 +193,50 @@ fn a_node_that_was_emptied_after_it_answered_is_one_copy_and_not_two() {
 }
 
 #[test]
+fn no_close_counts_a_copy_on_a_node_that_has_restarted_since_it_took_it() {
+    for is_emptied in [true, false] {
+        let mut cluster = with_x_on(&["a"]);
+        cluster.start("d");
+        cluster.kill("b");
+        cluster.hold_only(COPIES, "new", &["c"]);
+        cluster.claim("new");
+        cluster.hold_only(SWAPS, "new", &[META]);
+        cluster.wait(200);
+        assert_eq!(cluster.held(SWAPS), [META], "d has taken the copy");
+        // No record names d, so it has nothing to catch up with. A restart may have been on an old disk.
+        if is_emptied {
+            cluster.restart_on("d", MemoryDisk::default())
+        } else {
+            cluster.start("d")
+        }
+        cluster.release("new", &[META]);
+        assert!(cluster.loss("new").is_some() && cluster.closed().is_empty());
+
+        cluster.claim("next");
+        cluster.kill("a");
+        assert_eq!(cluster.history("next"), ["x"]);
+    }
+}
+
+#[test]
+fn no_generation_opens_with_a_seat_on_a_disk_that_is_gone() {
+    type Mishap = fn(&mut Cluster);
+    let mishaps: [(Mishap, bool); 3] = [
+        (|cluster| cluster.restart_on("a", MemoryDisk::default()), false),
+        (|cluster| cluster.set_state("a", StorageState::Lost), false),
+        (|cluster| cluster.start("a"), true),
+    ];
+    for (mishap, opens) in mishaps {
+        let mut cluster = Cluster::serving();
+        cluster.hold_only(SWAPS, "old", &[META]);
+        cluster.roll("old");
+        mishap(&mut cluster);
+        cluster.release("old", &[META]);
+        assert_eq!((cluster.open_generation() > 1, cluster.is_serving("old")), (opens, opens));
+    }
+}
+
+#[test]
 fn a_claim_that_was_given_up_does_no_harm_when_it_applies_late() {
     let mut cluster = with_x_on(&["a", "b"]);
     cluster.hold_only(SWAPS, "new", &[META]);

@@ -39,7 +39,7 @@ impl Batch {
         // etcd judges every guard before it runs any operation, and refuses two writes of one key.
         let writes_clash = txn.written_keys().any(|key| self.written.contains(key));
         let guards_clash = txn.written_keys().any(|key| self.guarded.contains(key))
-            || txn.guards.iter().any(|(key, _)| self.written.contains(key));
+            || txn.guarded_keys().any(|key| self.written.contains(key));
         let clashes = writes_clash || (guards_clash && !probe::planted(probe::Bug::BatchGuardClash));
         // An expired lease fails the whole batch, and must not take a swap with it.
         self.txns.is_empty() || (fits && !clashes && self.leased == is_leased(txn))
@@ -51,7 +51,7 @@ impl Batch {
         self.largest_child = self.largest_child.max(child);
         self.bytes += txn.bytes();
         self.written.extend(txn.written_keys().map(String::from));
-        self.guarded.extend(txn.guards.iter().map(|(key, _)| key.clone()));
+        self.guarded.extend(txn.guarded_keys().cloned());
         self.leased = is_leased(&txn);
         self.txns.push(txn);
     }

@@ -34,6 +34,7 @@ async fn contract(store: &impl Store) {
     a_swap_applies_only_at_its_revision(store).await;
     only_the_owner_trims(store).await;
     a_swap_applies_only_to_the_record_that_it_read(store).await;
+    a_swap_gives_a_seat_to_a_node_that_has_restarted_but_not_to_a_lost_disk(store).await;
     a_lost_disk_stays_lost(store).await;
     policies_and_loads_are_read_back(store).await;
 }
@@ -65,11 +66,25 @@ async fn a_swap_applies_only_to_the_record_that_it_read(store: &impl Store) {
                 replaces,
                 record: shard_record(9),
                 closed: None,
+                nodes: Vec::new(),
             }),
         )
     };
     assert!(matches!(replace(2).await, MetaReply::Shard(Some(_))));
     assert!(matches!(replace(1).await, MetaReply::Swapped(_)));
+}
+
+async fn a_swap_gives_a_seat_to_a_node_that_has_restarted_but_not_to_a_lost_disk(store: &impl Store) {
+    let restarted = StorageRecord { incarnation: Incarnation(9), ..storage_record(2) };
+    cluster::register_storage(store, "seat", restarted).await.unwrap();
+    let with_seat_on = |disk| {
+        let MetaRequest::Swap(swap) = swap(4, Revision::ABSENT, 1, None) else { panic!() };
+        let nodes = vec![("seat".into(), storage_record(disk))];
+        ask(store, MetaRequest::Swap(ledger::meta::Swap { nodes, ..swap }))
+    };
+    assert_eq!(with_seat_on(1).await, MetaReply::Shard(None));
+    assert!(matches!(with_seat_on(2).await, MetaReply::Swapped(_)));
+    assert!(matches!(with_seat_on(2).await, MetaReply::Shard(Some(_))));
 }
 
 async fn only_the_owner_trims(store: &impl Store) {

@@ -28,6 +28,7 @@ pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGen
         replaces: None,
         record: shard_record(epoch),
         closed,
+        nodes: Vec::new(),
     })
 }
 
