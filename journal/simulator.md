@@ -81,12 +81,6 @@ doubtful resend stored on a timeout alone, and Go's numbers trusted like Java's.
 so both were wrong together. The official clients found them. It now plays those habits too, and each fails within 100 seeds
 without its fix.
 
-**One limit that it found is still there**, in about 1 of 6,000 seeds. An owner that has not yet heard of a disk's loss can
-give that disk a seat, even after the node is back and has caught up. If a second seat's disk is then lost, and the owner
-fails before it has rolled, the recovery sees two losses and waits for `cluster accept-loss`, although nothing is missing.
-Closing it would take a guard on the storage records in every swap. The simulated operator accepts the loss in exactly this
-case, and the checks go on at full strength, so it is shown to cost no message.
-
 ## Where the simulator was wrong
 
 Each of these failed seeds, and was changed in the simulator and not in the product.
@@ -102,12 +96,29 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | demanded a start on a disk that was both empty and full | there is no room for an identity, and the node says so | that one refusal is allowed while the disk is full |
 | kept a bad sector bad when it was written to | real disks remap it | a write remaps it, and loses the rest of the sector |
 | demanded that the *first* seed to fail with a planted bug show a wrong answer | a bug that loses data sometimes wedges a shard first | the search goes on until some seed shows one, within the same 50,000 |
-| held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | keys are not judged under such a limit |
+| held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | a message does not hold its key once the limit may have skipped it |
 | demanded that the balancer rest while consumers still sought and asked again | their load did change | the traffic ends first |
 | demanded an ack quorum of copies after a move from a node that was declared lost | that node is the one bad disk, and its copy is forfeit | one copy fewer is demanded in just that move |
 | demanded copies of entries that an operator had given up | | they are left out |
 | did not count a write that only a backup had kept | the restored disk does hold it, durably | a restored backup reports what it kept |
+| counted only the copies on nodes that a restored record named | the holders that the store has forgotten keep theirs, and a released seat may have had a spare copy from outside its share | it counts those too, before and after, and checks that they delete nothing |
+| demanded that retention empty a topic whose name was lost | a subscription had survived with it, and no client knew to ack there | the operator removes such subscriptions, and then the same is demanded |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
+
+## Where it excused too much
+
+A check may excuse only what a promise excuses. These excuses went further, and were narrowed.
+
+| It excused | Now |
+|---|---|
+| every topic of the cluster, once any shard's loss was accepted | only that shard's topics |
+| an ID that named two messages after an accepted loss, and IDs that fell | neither; see [the bug](bugs/ids-fell-after-a-loss.md) |
+| a shard that needed `accept-loss` because a seat had gone to a lost disk | no such seat is allowed; see [the bug](bugs/close-counted-an-emptied-node.md) |
+| the loss of every earlier message, after an operator had skipped one or expired a few | only those within the count or before the time, and only until a seek |
+| retention deleting any unacked message from before a subscription's creation or last seek | only those before the first that the subscription has since delivered |
+| a key held by two consumers, or an early end of a topic, under any backlog limit | only for messages that the limit could have skipped |
+| whatever a deposed owner said about the end of a topic | nothing |
+| a time to live that began anew whenever the message's generation closed | only if no ack's receipt has shown that its time was saved |
 
 ## What it does not cover
 

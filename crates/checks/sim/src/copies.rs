@@ -116,7 +116,13 @@ impl World {
             self.env.checker.has_restored()
                 && (!is_released || (is_extra && self.env.checker.has_stale_vouches(key)))
         };
-        let holders: BTreeSet<_> = old.iter().copied().filter(keeps_its_copy).chain(new).collect();
+        // So do the holders that the store has forgotten altogether.
+        let is_forgotten =
+            |node: &usize| self.env.checker.has_forgotten_holder(key, Host::Storage(*node).name());
+        let forgotten: Vec<_> = (0..self.storage.len()).filter(is_forgotten).collect();
+        let holders: BTreeSet<_> =
+            old.iter().copied().filter(keeps_its_copy).chain(new).chain(forgotten.iter().copied()).collect();
+        let old: BTreeSet<_> = old.into_iter().chain(forgotten).collect();
         let mut disks: Vec<_> = holders.into_iter().map(|node| self.inspect(node)).collect();
         // A restored record may name holders that have since been released.
         let is_restored = self.env.checker.has_restored();

@@ -13,6 +13,7 @@ use ledger::{
 use metadata::{MemoryStore, at_once};
 use records::catalogue;
 
+use crate::check::ensure;
 use crate::dice::Dice;
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
@@ -66,8 +67,6 @@ pub struct Metadata {
     write_quorum: usize,
     /// The chance that a caller hears "unknown" from a store that is up.
     pub flakiness: f64,
-    /// The generations that were opened with a seat on a disk that was already lost.
-    pub born_lame: Vec<Key>,
     /// Copies of the store, each with the one broker that uses it.
     pub copies: BTreeMap<Incarnation, MemoryStore>,
     /// The broker that is running on a copy now.
@@ -111,7 +110,6 @@ impl Metadata {
             dice,
             write_quorum: settings.replication.write_quorum(),
             flakiness,
-            born_lame: Vec::new(),
             copies: BTreeMap::new(),
             rehearsing: None,
             watches: BTreeMap::new(),
@@ -191,11 +189,8 @@ impl Metadata {
         env.checker.on_swap(swap);
         let open = env.checker.open_generation(swap.shard);
         let is_lost = |seat: &Seat| self.storage(&seat.node).is_some_and(|node| node.has_lost(seat.disk));
-        if open != was_open
-            && swap.record.open.iter().flat_map(|open| open.seats.iter().flatten()).any(is_lost)
-        {
-            self.born_lame.push(open);
-        }
+        let mut seats = swap.record.open.iter().flat_map(|open| open.seats.iter().flatten());
+        ensure!(open == was_open || !seats.any(is_lost), Durable, "{open} opens with a seat on a lost disk");
         if let Some(closed) = &swap.closed {
             if closed.seats.contains(&None) {
                 probe::reached("generation: closed with an empty seat");

@@ -1,14 +1,18 @@
 //! Beyond the promise. More disks are lost than it allows for, and the cluster must then stop rather
 //! than mislead anyone. An operator accepts the loss, and it must go on with what is left.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::reconcile::{Answer, Question};
-use ledger::{ClosedGeneration, Key, Ranges, Versioned};
+use ledger::{ClosedGeneration, Key, Ranges, ShardId, Versioned};
 use metadata::{at_once, impasse};
+use records::TopicName;
+use topics::admin::{Request, Verb};
 
 use crate::disk::Platter;
 use crate::host::Host;
+use crate::scenario::NAMESPACE;
 use crate::storage::Storage;
 use crate::trace::note;
 use crate::world::World;
@@ -35,35 +39,58 @@ impl World {
         }
     }
 
-    /// Within the promise there is one thing to accept, and it must cost nothing. An owner that has not
-    /// heard of a disk's loss may still give it a seat, even after its node has caught up. If a second
-    /// seat then goes the same way, and the owner too, the recovery sees two losses.
+    /// Within the promise there is nothing to accept, so a shard that asks then stays stuck, and the run fails.
     pub fn attend_to_alerts(&mut self) {
         if self.env.now() - self.nemesis.calm_at < Duration::from_secs(3) || self.nemesis.is_restoring {
             return;
         }
         for pending in at_once(impasse::pending(&self.metadata.store)) {
-            let key = self.env.checker.open_generation(pending.shard);
             if self.scenario.is_doomed {
                 probe::reached("operator: accepts a shard's loss");
-                self.env.checker.forgive();
+                self.env.checker.forgive(pending.shard);
             } else if self.env.checker.has_strayed(pending.shard) {
                 probe::reached("operator: gives up a history that the store has lost");
                 if self.metadata.shard(pending.shard).is_some_and(|record| record.fork.is_some()) {
                     self.env.checker.on_history_given_up(pending.shard);
                 }
-            } else if self.metadata.born_lame.contains(&key) {
-                probe::reached("operator: accepts a loss of nothing, for a seat given to a lost disk");
             } else {
                 continue;
             }
             note!(self.env, "the operator gives up {}", pending.gives_up);
+            if pending.gives_up.contains("topics whose names are lost") {
+                self.salvaged.insert(pending.shard);
+            }
             self.env.checker.on_loss_accepted(pending.shard);
             at_once(impasse::accept(&self.metadata.store, pending));
         }
         if self.scenario.is_doomed || self.scenario.restores_metadata() {
             self.give_up_holes();
         }
+    }
+
+    /// What retention has still to delete. A topic whose name was lost may have subscriptions that no client will come
+    /// back to, and those rightly keep its messages until the operator removes them.
+    pub fn untrimmed(&mut self) -> Option<String> {
+        let lack = self.env.checker.first_untrimmed()?;
+        let (checker, shards) = (&self.env.checker, self.scenario.settings.shards);
+        let mut topics = BTreeSet::new();
+        for (key, closed) in checker.closed().iter().filter(|(key, _)| self.salvaged.contains(&key.shard)) {
+            for ledger in closed.ledgers.keys() {
+                let mut names =
+                    (0..).map(|nth| format!("persistent://{NAMESPACE}/lost-{}-{ledger}-{nth}", key.shard));
+                topics.extend(names.find(|name| ShardId::of_topic(name, shards) == key.shard));
+            }
+        }
+        let subscriptions = checker.subscription_names();
+        for topic in topics.iter().map(|topic| TopicName::parse(topic).expect("the name is well formed")) {
+            for name in &subscriptions {
+                for broker in &mut self.brokers {
+                    let verb = Verb::Unsubscribe { name: name.into(), force: false };
+                    broker.administer(&mut self.env, Request { topic: topic.clone(), verb }, shards);
+                }
+            }
+        }
+        Some(lack)
     }
 
     /// As the command does: has every named node scrub a generation, and gives up what none of them has.
@@ -85,7 +112,7 @@ impl World {
                 probe::reached("operator: gives up entries that no holder has");
                 note!(self.env, "the operator gives up {:?} of {key}", after.lost);
                 if self.scenario.is_doomed {
-                    self.env.checker.forgive();
+                    self.env.checker.forgive(key.shard);
                 }
                 self.env.checker.on_rewrite(*key, &after);
                 let rewrite = Question::Rewrite {

@@ -1,10 +1,10 @@
 //! One simulated cluster with its clients: who gets each event, and the life of each process.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use std::time::Duration;
 
-use ledger::StorageState;
+use ledger::{ShardId, StorageState};
 use records::Retention;
 
 use crate::broker::Broker;
@@ -43,6 +43,8 @@ pub struct World {
     pub workload: Workload,
     pub leases: Leases,
     pub under_scrutiny: Vec<Scrutiny>,
+    /// The shards of whose state the operator has given up a part.
+    pub salvaged: BTreeSet<ShardId>,
 }
 
 impl World {
@@ -70,6 +72,7 @@ impl World {
             events: 0,
             leases: Leases::default(),
             under_scrutiny: Vec::new(),
+            salvaged: BTreeSet::new(),
             scenario,
             env,
             metadata,
@@ -120,7 +123,7 @@ impl World {
         self.clients.push(self.workload.auditor(self.clients.len(), &mut self.env, &self.scenario));
         self.clients.iter_mut().for_each(Client::wind_down);
         self.demand("after the last power cut", Self::unserved);
-        self.demand("with all acked", |world| world.env.checker.first_untrimmed());
+        self.demand("with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
     }

@@ -1,5 +1,7 @@
 //! The checks on an operator's requests about topics.
 
+use std::collections::BTreeSet;
+
 use ledger::Incarnation;
 use message::Body;
 use pulsar_wire::{Message, MessageId};
@@ -7,7 +9,7 @@ use topics::admin::{Outcome, Request, RequestId, Verb};
 
 use super::answers::Line;
 use super::subscription::Messages;
-use super::topic::{Deletion, position_of};
+use super::topic::{Deletion, Stored, position_of};
 use super::{Asked, Checker, Label, ensure, violated};
 use crate::network::Socket;
 
@@ -20,11 +22,20 @@ impl Checker {
         self.subscriptions.keys().filter(move |(of, _)| *of == topic).map(|(_, name)| name.as_str())
     }
 
+    /// Every name that a consumer has subscribed under, in any topic.
+    pub fn subscription_names(&self) -> BTreeSet<String> {
+        self.attachments.values().filter_map(|attachment| attachment.subscription.clone()).collect()
+    }
+
     pub fn may_be_terminated(&self, topic: usize) -> bool {
         self.topics[topic].may_be_terminated
     }
 
     pub fn on_admin_request(&mut self, id: RequestId, request: &Request) {
+        if matches!(request.verb, Verb::Unsubscribe { .. }) {
+            // It is asked only of topics whose names were lost, which no client uses.
+            return;
+        }
         let (now, topic) = (self.step(), self.topic_named(&request.topic.to_string()));
         match &request.verb {
             Verb::Delete => {
@@ -43,10 +54,25 @@ impl Checker {
                 self.await_answer(CONSOLE, id.0, Asked::Terminate { topic });
             }
             Verb::PeekUnacked { .. } => self.await_answer(CONSOLE, id.0, Asked::Peek { topic }),
-            Verb::Skip { name, .. } | Verb::Expire { name, .. } => {
-                self.subscriptions.get_mut(&(topic, name.to_string())).expect("it was listed").skipped_at =
-                    now;
-                if matches!(request.verb, Verb::Skip { entries: u64::MAX, .. }) {
+            Verb::Expire { name, before } => {
+                let log = &self.topics[topic].log;
+                let is_old = |stored: &Stored| !self.has_true_clocks || stored.written_millis < before.0;
+                let end = log.iter().position(|stored| !is_old(stored)).unwrap_or(log.len());
+                self.subscriptions
+                    .get_mut(&(topic, name.to_string()))
+                    .expect("it was listed")
+                    .skip(now, log, end);
+            }
+            Verb::Skip { name, entries } => {
+                let log = &self.topics[topic].log;
+                let subscription =
+                    self.subscriptions.get_mut(&(topic, name.to_string())).expect("it was listed");
+                // An entry that the broker must deliver is unacked there too, so the skip cannot reach further.
+                let mut unacked =
+                    (0..log.len()).filter(|&ordinal| subscription.protects(ordinal, &log[ordinal]));
+                let end = unacked.nth(*entries as usize).unwrap_or(log.len());
+                subscription.skip(now, log, end);
+                if *entries == u64::MAX {
                     self.await_answer(
                         CONSOLE,
                         id.0,
@@ -127,14 +153,14 @@ impl Checker {
         topic.terminated_at.get_or_insert(self.now);
         let Some(name) = attachment.subscription.clone() else { return };
         let subscription = &self.subscriptions[&(attachment.topic, name)];
-        // What a backlog limit has skipped may not be known yet.
-        let may_skip = self.retention.is_some_and(|retention| retention.backlog_bytes.is_some());
-        let is_fresh = self.ledgers.reigned_after(topic.shard, line.broker, self.now);
+        let topic = &self.topics[attachment.topic];
         let is_owed = |(ordinal, stored)| {
-            attachment.is_owed(Some(subscription), ordinal, stored) && subscription.protects(ordinal, stored)
+            attachment.is_owed(Some(subscription), ordinal, stored)
+                && subscription.protects(ordinal, stored)
+                && !self.is_beyond_backlog_limit(topic, ordinal)
         };
         ensure!(
-            may_skip || !is_fresh || !topic.log.iter().enumerate().any(is_owed),
+            !topic.log.iter().enumerate().any(is_owed),
             Redelivery,
             "{} ends for {:?} before all is acked",
             topic.name,
@@ -160,11 +186,9 @@ impl Checker {
             "{} delivers another's message",
             topic.name
         );
-        for deletion in topic
-            .deletions
-            .iter()
-            .filter(|deletion| deletion.done_at < attachment.requested_at && !self.has_forgiven)
-        {
+        for deletion in topic.deletions.iter().filter(|deletion| {
+            deletion.done_at < attachment.requested_at && !self.forgiven.contains(&topic.shard)
+        }) {
             ensure!(
                 written_at > deletion.asked_at,
                 RightAnswer,

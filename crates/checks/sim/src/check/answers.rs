@@ -202,11 +202,17 @@ impl Checker {
             "{name}: {position:?} goes to a consumer of other keys"
         );
         let is_by_key = attachment.kind == SubType::KeyShared;
+        let (subscription_name, requested_at) = (attachment.subscription.clone(), attachment.requested_at);
         if let Some(overtaken) = attachment.overtaken(topic, subscription, message, ordinal) {
             let skipped = topic.log[overtaken].position;
             let gap = format!("{name}: {:?} gets {position:?} without {skipped:?}", attachment.subscription);
             ensure!(skipped.generation < position.generation, Order, "{gap}");
             self.expire(index, overtaken).unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
+        }
+        if let Some(subscription) =
+            subscription_name.and_then(|name| self.subscriptions.get_mut(&(index, name)))
+        {
+            subscription.note_delivery(ordinal, requested_at);
         }
         if is_by_key {
             self.check_key_is_free(line, message.consumer_id, ordinal);
@@ -263,6 +269,7 @@ impl Checker {
             Asked::Ack { consumer_id, covered } => {
                 let attachment = &self.attachments[&(line.socket, consumer_id)];
                 let key = (attachment.topic, attachment.subscription.clone().expect("only those are noted"));
+                self.topics[key.0].note_saved(asked_at);
                 let subscription = self.subscriptions.get_mut(&key).expect("it has attached");
                 if subscription.is_steady_since(asked_at) {
                     for (ordinal, messages) in covered {

@@ -110,8 +110,8 @@ pub struct Checker {
     retention: Option<Retention>,
     /// The closed generations' records, as they stand.
     closed: BTreeMap<Key, ClosedGeneration>,
-    /// An operator has accepted a loss, so the true logs and cursors are no longer known.
-    has_forgiven: bool,
+    /// An operator has accepted a loss of these shards' disks, so their true logs and cursors are no longer known.
+    forgiven: BTreeSet<ShardId>,
     /// The brokers that were started on a copy of the metadata store.
     rehearsers: Vec<Incarnation>,
 }
@@ -140,7 +140,7 @@ impl Checker {
             is_short_of_names: scenario.is_short_of_names(),
             is_by_number: scenario.is_by_number,
             closed: BTreeMap::new(),
-            has_forgiven: false,
+            forgiven: BTreeSet::new(),
             rehearsers: Vec::new(),
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
@@ -202,9 +202,13 @@ impl Checker {
         self.ledgers.have_accepted_loss.insert(shard);
     }
 
-    pub fn forgive(&mut self) {
-        self.has_forgiven = true;
-        (0..self.topics.len()).for_each(|topic| self.forget_topic(topic));
+    pub fn forgive(&mut self, shard: ShardId) {
+        self.forgiven.insert(shard);
+        for topic in 0..self.topics.len() {
+            if self.topics[topic].shard == shard {
+                self.forget_topic(topic);
+            }
+        }
     }
 
     /// From now on its log and cursors are not known.
@@ -245,7 +249,7 @@ impl Checker {
             topic.name,
             body.metadata()
         );
-        if self.has_forgiven && topic.times_forgotten == times_forgotten_when_sent {
+        if self.forgiven.contains(&topic.shard) && topic.times_forgotten == times_forgotten_when_sent {
             topic.last_since_loss = topic.last_since_loss.max(position_of(id.ledger, id.entry));
         }
     }

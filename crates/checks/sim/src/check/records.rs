@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use ledger::meta::{Swap, Trim};
-use ledger::{ClosedGeneration, Key, LedgerId, Position, Seat, ShardId};
+use ledger::{ClosedGeneration, GenerationId, Key, LedgerId, NodeName, Position, Seat, ShardId};
 use records::Retention;
 use storage_engine::Maintenance;
 
-use super::topic::{Ordinal, Topic};
+use super::topic::{Ordinal, Stored, Topic};
 use super::{Checker, ensure, violated};
 use crate::host::Host;
 
@@ -19,6 +19,11 @@ impl Checker {
     /// Whether the generation is part of the history that the metadata store now has.
     pub fn has_opened(&self, key: Key) -> bool {
         self.ledgers.has_opened(key)
+    }
+
+    /// Whether a restore has made the store forget that the node holds the generation. It must then keep its copy.
+    pub fn has_forgotten_holder(&self, key: Key, node: NodeName) -> bool {
+        self.histories.has_forgotten(key, node)
     }
 
     pub fn open_generation(&self, shard: ShardId) -> Key {
@@ -78,7 +83,7 @@ impl Checker {
     /// in the state ledger, and a client can see it before the metadata store does. Fails if retention
     /// could not rightly have let them go.
     pub(super) fn expire(&mut self, index: usize, ordinal: Ordinal) -> Result<(), String> {
-        let topic = &mut self.topics[index];
+        let topic = &self.topics[index];
         let generation = topic.log[ordinal].position.generation;
         let has_limit =
             |policy: &Retention| policy.age_seconds.or(policy.bytes).or(policy.backlog_bytes).is_some();
@@ -91,20 +96,12 @@ impl Checker {
         if self.has_true_clocks && retention.age_seconds.is_some_and(|limit| age_millis < limit * 1000) {
             return Err(format!("it is only {age_millis} ms old"));
         }
-        let open = self.ledgers.open_generation(topic.shard);
-        // An entry of the open generation may be confirmed although no client has heard of it.
-        let unclosed = (0..)
-            .map_while(|entry| self.ledgers.written(topic.chain()?, Position { generation: open, entry }));
-        let closed = topic.log[end..]
-            .iter()
-            .filter(|stored| stored.position.generation < open)
-            .map(|stored| &stored.payload);
-        let left: usize =
-            closed.chain(unclosed.map(|written| &written.payload)).map(|payload| payload.bytes.len()).sum();
-        if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| (left as u64) < limit) {
+        let left = self.bytes_after(&self.topics[index], generation);
+        if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| left < limit) {
             return Err(format!("that would leave only {left} bytes"));
         }
-        for (ordinal, stored) in topic.log[..end].iter_mut().enumerate().filter(|(_, stored)| !stored.trimmed)
+        for (ordinal, stored) in
+            self.topics[index].log[..end].iter_mut().enumerate().filter(|(_, stored)| !stored.trimmed)
         {
             let mut subscriptions = self
                 .subscriptions
@@ -116,6 +113,25 @@ impl Checker {
             stored.trimmed = true;
         }
         Ok(())
+    }
+
+    /// The most that the topic may hold in later generations.
+    fn bytes_after(&self, topic: &Topic, generation: GenerationId) -> u64 {
+        let open = self.ledgers.open_generation(topic.shard);
+        // An entry of the open generation may be confirmed although no client has heard of it.
+        let unclosed = (0..)
+            .map_while(|entry| self.ledgers.written(topic.chain()?, Position { generation: open, entry }));
+        let is_between = |stored: &&Stored| (generation.next()..open).contains(&stored.position.generation);
+        let closed = topic.log.iter().filter(is_between).map(|stored| &stored.payload);
+        closed.chain(unclosed.map(|written| &written.payload)).map(|payload| payload.bytes.len() as u64).sum()
+    }
+
+    /// Whether a backlog limit may have made the subscriptions skip this entry. Nothing on the wire shows when it does.
+    pub(super) fn is_beyond_backlog_limit(&self, topic: &Topic, ordinal: Ordinal) -> bool {
+        let generation = topic.log[ordinal].position.generation;
+        let limit = self.retention.and_then(|retention| retention.backlog_bytes);
+        generation < self.ledgers.open_generation(topic.shard)
+            && limit.is_some_and(|limit| self.bytes_after(topic, generation) >= limit)
     }
 
     /// Once all is acked, an age limit must leave no message in any record. A wrong clock could delay that.

@@ -49,16 +49,14 @@ impl Checker {
     }
 
     pub(super) fn check_key_is_free(&mut self, line: Line, consumer_id: u64, ordinal: Ordinal) {
-        // A backlog limit takes messages from their consumers, and nothing on the wire shows when.
-        if self.retention.is_some_and(|retention| retention.backlog_bytes.is_some()) {
-            return;
-        }
         self.note_clash(line, consumer_id, "gets a key that is still held by", |checker, rival| {
             let log = &checker.topics[rival.topic].log;
             let subscription =
                 rival.subscription.clone().map(|name| &checker.subscriptions[&(rival.topic, name)]);
             rival.lent().any(|held| {
-                log[held].key == log[ordinal].key && rival.is_owed(subscription, held, &log[held])
+                log[held].key == log[ordinal].key
+                    && rival.is_owed(subscription, held, &log[held])
+                    && !checker.is_beyond_backlog_limit(&checker.topics[rival.topic], held)
             })
         });
     }

@@ -34,8 +34,10 @@ pub struct Subscription {
     seeks_open: u32,
     /// When a seek last arrived or was answered.
     pub sought_at: Step,
-    /// When an operator last asked to skip. Whatever was written by then may count as acked.
-    pub skipped_at: Step,
+    /// When an operator last asked to skip beyond the known log. Whatever was written by then may count as acked.
+    skipped_at: Step,
+    /// The first entry that it has delivered since its last seek, and so had not lost to retention by then.
+    first_delivered: Option<Ordinal>,
 }
 
 impl Subscription {
@@ -47,6 +49,7 @@ impl Subscription {
             seeks_open: 0,
             sought_at: 0,
             skipped_at: 0,
+            first_delivered: None,
         };
         if starts_at_latest {
             for ordinal in 0..topic.log.len() {
@@ -74,11 +77,13 @@ impl Subscription {
     }
 
     /// Whether retention must keep an entry for this subscription's sake. A trim takes effect some time
-    /// after it was decided, so a subscription protects only what came after its creation or last seek.
+    /// after it was decided, so a subscription protects only what came after its creation or last seek, and
+    /// what it has since been seen to reach.
     pub fn protects(&self, ordinal: Ordinal, stored: &Stored) -> bool {
         let came_later =
             self.created_at.is_some_and(|created| stored.written_at > created.max(self.sought_at));
-        came_later && self.owed(ordinal, stored) != 0
+        let is_reached = self.first_delivered.is_some_and(|first| first <= ordinal);
+        (came_later || is_reached) && self.owed(ordinal, stored) != 0
     }
 
     /// The messages that `broker` must know to be acked, when it answers a request made at `asked_at`.
@@ -92,6 +97,21 @@ impl Subscription {
         let acks = self.acks(ordinal);
         acks.requested |= messages;
         acks.last_requested_at = now;
+    }
+
+    /// An entry has gone to a consumer that asked to attach at `requested_at`.
+    pub fn note_delivery(&mut self, ordinal: Ordinal, requested_at: Step) {
+        if self.is_steady_since(requested_at) {
+            self.first_delivered = Some(self.first_delivered.map_or(ordinal, |first| first.min(ordinal)));
+        }
+    }
+
+    /// An operator's request may have acked the entries before `end`.
+    pub fn skip(&mut self, now: Step, log: &[Stored], end: Ordinal) {
+        (0..end).for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
+        if end == log.len() {
+            self.skipped_at = now;
+        }
     }
 
     /// Whether no seek can undo what was asked for at `step`.
@@ -115,6 +135,7 @@ impl Subscription {
     pub fn begin_seek(&mut self, now: Step, target: Ordinal) {
         self.seeks_open += 1;
         self.sought_at = now;
+        self.first_delivered = None;
         (0..target).for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
         self.acks.iter_mut().skip(target).for_each(|acks| acks.receipts.clear());
     }
@@ -128,6 +149,9 @@ impl Subscription {
             (0..target).for_each(|ordinal| self.note_receipt(now, None, ordinal, Messages::MAX));
             let undone = self.acks.iter_mut().skip(target).filter(|acks| acks.last_requested_at < arrived_at);
             undone.for_each(|acks| acks.requested = 0);
+            if self.skipped_at < arrived_at {
+                self.skipped_at = 0;
+            }
         }
     }
 }

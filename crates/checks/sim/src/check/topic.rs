@@ -39,6 +39,8 @@ pub struct Topic {
     pub shard: ShardId,
     pub ledger: Option<LedgerId>,
     pub log: Vec<Stored>,
+    /// The state ledger is known to hold the times of the entries before this.
+    saved: Ordinal,
     /// By their ids.
     pub senders: Vec<Sender>,
     /// By producer name.
@@ -90,6 +92,7 @@ impl Topic {
             shard,
             ledger: None,
             log: Vec::new(),
+            saved: 0,
             senders: Vec::new(),
             numbers: BTreeMap::new(),
             has_lost_fingerprints: false,
@@ -179,8 +182,18 @@ impl Topic {
         );
         self.extend(now, ledgers, generation, entries);
         // A successor dates what its predecessor had not saved by the closing of the generation.
-        let closed = self.log.iter_mut().rev().take_while(|stored| stored.position.generation == generation);
+        let closed = self
+            .log
+            .iter_mut()
+            .skip(self.saved)
+            .rev()
+            .take_while(|stored| stored.position.generation == generation);
         closed.for_each(|stored| stored.dated_millis = ledgers.wall_millis);
+    }
+
+    /// A request that came at `step` has been told that it is durable, and so is all that the shard knew by then.
+    pub fn note_saved(&mut self, step: Step) {
+        self.saved = self.saved.max(self.length_at(step));
     }
 
     fn entries_in(&self, generation: GenerationId) -> u64 {
