@@ -1,5 +1,7 @@
 # The admin API: forward, and refuse what would not be honoured
 
+**The section "Nothing is accepted unread" is superseded** by [what to refuse](refusals.md). The rest stands.
+
 **Problem.** Tools and test suites call Pulsar's admin API, which has hundreds of endpoints. Most set things that we do not have.
 
 **Reaching a topic's owner.** Pulsar answers 307. We forward from broker to broker instead, with the node's certificate. A request

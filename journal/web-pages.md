@@ -1,5 +1,7 @@
 # Web pages: check the name and the origin on every port
 
+**The choice of host names is superseded** by [what to refuse](refusals.md#host-names). The rest stands.
+
 **Problem.** A node without credentials listens on loopback, and we took that for safe. An independent audit deleted a topic with
 the request that any web page can make a browser send, and read one through DNS rebinding.
 

@@ -8,6 +8,6 @@ a batch ignored `batchIndex`, and skipped the rest of the batch.
 **Found by** an independent audit, and the rest by recording what Java's admin client sends for each of its methods.
 
 **Fix.** No route can be added without reading its whole query and body, and encryption is enforced at each attach and send. See
-[the admin API](../admin-api.md).
+[the admin API](../admin-api.md). To refuse every unknown field as well broke stock tools, and [was undone](../refusals.md).
 
 **Test.** `tests/scenarios/admin_input.rs`, `AdminOptions` in `tests/java`, and `pulsar/src/tests/encryption.rs`.

@@ -1,7 +1,9 @@
-//! The admin API ignores nothing that it is sent, and what one namespace sends costs only that namespace.
+//! The admin API refuses only what it would fail to honour, and what one namespace sends costs only that namespace.
 
 use std::io::Write;
 use std::net::TcpStream;
+
+use serde_json::{Value, json};
 
 use crate::harness::{Answer, Cluster, LEAST_MEMORY, assert_mentions, eventually};
 
@@ -70,21 +72,138 @@ const CALLS: &str = r#"
     DELETE N"#;
 
 #[test]
-fn each_call_refuses_an_unknown_parameter_or_field_by_name_and_changes_nothing() {
+fn each_call_passes_over_an_unknown_parameter_or_field_and_its_name_is_logged_once() {
     let cluster = Cluster::up(SHAPE);
     for call in CALLS.trim().lines().map(str::trim) {
         let (method, rest) = call.split_once(' ').unwrap();
-        let (path, body) = rest.split_once(' ').unwrap_or((rest, ""));
-        let line = format!("{method} {path}");
-        is_refused(&cluster, &format!("{line}?tide=high"), body, "tide");
-        if let Ok(mut fields) =
-            serde_json::from_str::<serde_json::Map<_, _>>(if body.is_empty() { "{}" } else { body })
-        {
-            fields.insert("tide".into(), 3.into());
-            is_refused(&cluster, &line, &serde_json::to_string(&fields).unwrap(), "tide");
+        let (path, body) = rest.split_once(' ').unwrap_or((rest, "{}"));
+        let mut body: Value = serde_json::from_str(body).unwrap();
+        if body.is_object() {
+            body["swell"] = "high".into();
         }
-        // A creation or a deletion would fail here, had either of those done anything.
-        succeeds(&cluster, &format!("{line}?authoritative=true&tide=false"), body);
+        succeeds(&cluster, &format!("{method} {path}?tide=high"), &body.to_string());
+    }
+    for name in ["tide", "swell"] {
+        assert_eq!(cluster.log("broker-0").matches(name).count(), 1, "{name}");
+    }
+}
+
+#[test]
+fn fields_that_javas_library_adds_break_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    let recorded = include_str!("../fixtures/java-admin-requests.txt").lines();
+    for (path, body) in recorded.filter(|line| !line.starts_with('#')).filter_map(|line| line.split_once(' '))
+    {
+        succeeds(&cluster, &format!("PUT {path}"), body);
+    }
+}
+
+fn read(cluster: &Cluster, path: &str) -> Value {
+    serde_json::from_str(&succeeds(cluster, &format!("GET {path}"), "")).unwrap_or_default()
+}
+
+#[test]
+fn a_policy_that_is_true_anyway_reads_back_and_one_that_is_not_is_refused() {
+    let cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", r#"{"bundles":{"boundaries":["0x00000000","0x80000000","0xffffffff"]}}"#);
+    let publishing = |rate| json!({ "publishThrottlingRateInMsg": -1, "publishThrottlingRateInByte": rate });
+    let dispatch = |rate| json!({ "dispatchThrottlingRateInMsg": rate, "ratePeriodInSecond": 1 });
+    let subscribing = |rate| json!({ "subscribeThrottlingRatePerConsumer": rate, "ratePeriodInSecond": 30 });
+    let inactive = |deletes| json!({ "deleteWhileInactive": deletes, "maxInactiveDurationSeconds": 60 });
+    let delays = |limit| json!({ "active": true, "tickTime": 1000, "maxDeliveryDelayInMillis": limit });
+    let copies = |ensemble| {
+        json!({
+            "bookkeeperEnsemble": ensemble, "bookkeeperWriteQuorum": 2, "bookkeeperAckQuorum": 2, "managedLedgerMaxMarkDeleteRate": 0.5
+        })
+    };
+    for (policy, true_anyway, untrue) in [
+        ("publishRate", publishing(-1), publishing(9)),
+        ("dispatchRate", dispatch(-1), dispatch(9)),
+        ("subscriptionDispatchRate", dispatch(0), dispatch(9)),
+        ("replicatorDispatchRate", dispatch(-1), dispatch(9)),
+        ("subscribeRate", subscribing(-1), subscribing(9)),
+        ("inactiveTopicPolicies", inactive(false), inactive(true)),
+        ("delayedDelivery", delays(0), delays(9)),
+        ("delayedDelivery", delays(0), json!({ "active": false })),
+        ("maxSubscriptionsPerTopic", json!(0), json!(9)),
+        (
+            "subscriptionTypesEnabled",
+            json!(["Shared", "Failover", "Key_Shared", "Exclusive"]),
+            json!(["Shared"]),
+        ),
+        ("persistence", copies(3), copies(5)),
+        ("properties", json!({ "team": "billing" }), json!({ "team": 7 })),
+    ] {
+        let path = format!("N/{policy}");
+        succeeds(&cluster, &format!("POST {path}"), &true_anyway.to_string());
+        is_refused(&cluster, &format!("POST {path}"), &untrue.to_string(), "");
+        assert_eq!(read(&cluster, &path), true_anyway);
+    }
+    succeeds(&cluster, "PUT N/properties", r#"{"pager":"7"}"#);
+    assert_eq!(read(&cluster, "N/properties"), json!({ "team": "billing", "pager": "7" }));
+    succeeds(&cluster, "PUT N-copy", &read(&cluster, "N").to_string());
+    assert_eq!(read(&cluster, "N-copy"), read(&cluster, "N"));
+    succeeds(&cluster, "DELETE N/publishRate", "");
+    assert_eq!(read(&cluster, "N/publishRate"), Value::Null);
+}
+
+#[test]
+fn grants_and_a_topics_properties_are_kept_until_their_owner_is_deleted() {
+    let mut cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", r#"{"auth_policies":{"namespace_auth":{"clerk":["consume"]}}}"#);
+    succeeds(&cluster, "POST N/permissions/truck", r#"["produce","consume"]"#);
+    succeeds(&cluster, "PUT T", r#"{"team":"billing"}"#);
+    succeeds(&cluster, "PUT T-wide/partitions", r#"{"partitions":2,"properties":{"team":"routing"}}"#);
+    cluster.restart("broker-0");
+    assert_eq!(
+        read(&cluster, "N/permissions"),
+        json!({ "clerk": ["consume"], "truck": ["produce", "consume"] })
+    );
+    assert_eq!(read(&cluster, "T/properties"), json!({ "team": "billing" }));
+    assert_eq!(read(&cluster, "T-wide-partition-1/properties"), json!({ "team": "routing" }));
+    succeeds(&cluster, "DELETE N/permissions/truck", "");
+    assert_eq!(read(&cluster, "N")["auth_policies"]["namespace_auth"], json!({ "clerk": ["consume"] }));
+
+    let label = |name: &str| json!({ name: "x".repeat(40_000) }).to_string();
+    succeeds(&cluster, "PUT N/properties", &label("first"));
+    is_refused(&cluster, "PUT N/properties", &label("second"), "bytes in all");
+    succeeds(&cluster, "POST quotas/public/east", r#"{"policyBytes":9000}"#);
+    is_refused(&cluster, "PUT T-labelled", &label("first"), "policyBytes");
+
+    // This succeeds only if the topics' properties are refunded.
+    succeeds(&cluster, "DELETE N?force=true", "");
+    succeeds(&cluster, "PUT N", "");
+    succeeds(&cluster, "PUT T", "");
+    assert_eq!([read(&cluster, "N/permissions"), read(&cluster, "T/properties")], [json!({}), json!({})]);
+}
+
+#[test]
+fn there_is_one_cluster_and_a_read_may_ask_for_more_detail() {
+    let cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", "");
+    succeeds(&cluster, "PUT T/partitions", "3");
+    succeeds(&cluster, "PUT T/subscription/billing?replicated=true", "");
+    succeeds(&cluster, "POST T/messageTTL?messageTTL=9000&isGlobal=true", "");
+    assert_eq!(read(&cluster, "T/messageTTL?isGlobal=true"), 9000);
+
+    let earliest = |path: &str| {
+        let stats = read(&cluster, &format!("{path}?getEarliestTimeInBacklog=true"));
+        let time = &stats["earliestMsgPublishTimeInBacklogs"];
+        assert_eq!(&stats["subscriptions"]["billing"]["earliestMsgPublishTimeInBacklog"], time);
+        time.as_i64().unwrap()
+    };
+    assert_eq!(earliest("T/partitioned-stats"), -1);
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let before = now();
+    cluster.produce("public/east/freight-partition-1", &["older"]);
+    cluster.produce("public/east/freight-partition-0", &["newer"]);
+    let older = earliest("T-partition-1/stats");
+    assert!((before - 1000..=now()).contains(&older), "{older} is not about {before}");
+    assert_eq!(earliest("T/partitioned-stats"), older);
+    assert_eq!(read(&cluster, "T-partition-1/internalStats?metadata=true")["numberOfEntries"], 1);
+
+    for _ in 0..2 {
+        succeeds(&cluster, "POST N/unsubscribe/billing", "");
     }
 }
 
@@ -93,8 +212,9 @@ fn values_that_would_not_be_acted_on_are_refused_by_name() {
     let cluster = Cluster::up(SHAPE);
     for (body, name) in [
         (r#"{"is_allow_auto_update_schema":false}"#, "is_allow_auto_update_schema"),
-        (r#"{"bundles":{"numBundles":5}}"#, "numBundles"),
-        (r#"{"bundles":{"boundaries":["0x00000000","0x80000000","0xffffffff"]}}"#, "boundaries"),
+        (r#"{"max_topics_per_namespace":5}"#, "max_topics_per_namespace"),
+        (r#"{"entryFilters":{"entryFilterNames":"jms"}}"#, "entryFilters"),
+        (r#"{"topicDispatchRate":{"west":{"dispatchThrottlingRateInByte":9}}}"#, "topicDispatchRate"),
         (
             r#"{"backlog_quota_map":{"message_age":{"limitTime":60,"policy":"producer_exception"}}}"#,
             "limitTime",
@@ -128,9 +248,11 @@ fn values_that_would_not_be_acted_on_are_refused_by_name() {
             r#"{"ledgerId":-1,"entryId":-1,"properties":{"a":"b"}}"#,
             "properties",
         ),
-        ("POST N/unsubscribe/misspelt", "", "misspelt"),
+        ("POST N/offloadThreshold", "0", "offload_threshold"),
+        ("POST quotas/public/east", r#"{"topix":9}"#, "topix"),
         ("GET N/topics?mode=SOME", "", "mode"),
-        ("GET T/stats?getEarliestTimeInBacklog=true", "", "getEarliestTimeInBacklog"),
+        ("GET persistent/public/east?bundle=0x00000000_0x80000000", "", "bundle"),
+        ("GET brokers/health?brokerId=other:8080", "", "brokerId"),
         ("DELETE T?deleteSchema=false", "", "deleteSchema"),
         ("PUT clusters/west", r#"{"serviceUrl":"http://west:8080"}"#, "serviceUrl"),
     ] {

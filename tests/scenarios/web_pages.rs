@@ -41,13 +41,25 @@ fn every_node_refuses_a_foreign_host_or_origin_and_serves_its_own_names() {
         let port = cluster.http_port(node);
         for path in ["/ready", "/metrics", "/", "/console/overview", "/admin/v2/tenants", "/caught-up"] {
             let rebound = http(port, &format!("GET {path}"), &["Host: attacker.example"], "");
-            assert_eq!(rebound.status, 403, "{node} {path}");
-            assert_mentions(&rebound.body, &["attacker.example", "allowed_hosts"]);
+            if path == "/ready" {
+                assert_eq!(rebound.status, 200, "{node}");
+            } else {
+                assert_eq!(rebound.status, 403, "{node} {path}");
+                assert_mentions(&rebound.body, &["attacker.example", "allowed_hosts"]);
+            }
             let cross_site = ["Host: 127.0.0.1", "Origin: http://attacker.example"];
             assert_eq!(http(port, &format!("GET {path}"), &cross_site, "").status, 403, "{node} {path}");
         }
-        for host in ["Host: 10.1.2.3:9", "Host: localhost:18080", "Host: [::1]"] {
-            assert_eq!(http(port, "GET /metrics", &[host], "").status, 200, "{node} {host}");
+        assert_eq!(cluster.log(node).matches("host name attacker.example").count(), 1, "{node}");
+        for host in
+            "10.1.2.3:9 localhost:18080 [::1] pulsar host.docker.internal pulsar.prod.svc.cluster.local"
+                .split(' ')
+        {
+            assert_eq!(
+                http(port, "GET /metrics", &[&format!("Host: {host}")], "").status,
+                200,
+                "{node} {host}"
+            );
         }
     }
     let (port, named) = (cluster.http_port("broker-0"), "Host: broker.corp.example");

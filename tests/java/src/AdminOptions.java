@@ -106,13 +106,31 @@ final class AdminOptions extends Administered {
         refusedByName("max_producers_per_topic", () -> admin.namespaces().createNamespace(unborn, limited));
         refusedByName("replication_clusters", () -> admin.namespaces().createNamespace(unborn, Set.of("east", "west")));
         Check.that(!admin.namespaces().getNamespaces("public").contains(unborn), "it was created all the same");
-        refusedByName("permissions", () -> admin.namespaces().grantPermissionOnNamespace(namespace, "clerk", Set.of(AuthAction.consume)));
         refusedByName("schema_validation_enforced", () -> admin.namespaces().setSchemaValidationEnforced(namespace, true));
-        refusedByName("properties", () -> admin.topics().createNonPartitionedTopic(topic, Map.of("owner", "billing")));
-        refusedByName("properties", () -> admin.topics().createPartitionedTopic(topic, 2, Map.of("owner", "billing")));
-        refusedByName("replicated", () -> admin.topics().createSubscription(topic, "billing", MessageId.latest, true));
         refusedByName("properties", () -> admin.topics().createSubscription(topic, "billing", MessageId.latest, false, Map.of("owner", "x".repeat(2000))));
         Check.equal(List.of(), admin.topics().getList(namespace));
+    }
+
+    void whatIsTrueAnywayIsAcceptedAndReadsBack() throws Exception {
+        String namespace = freshNamespace(), topic = namespace + "/freight";
+        var namespaces = admin.namespaces();
+        namespaces.grantPermissionOnNamespace(namespace, "clerk", Set.of(AuthAction.consume));
+        Check.equal(Map.of("clerk", Set.of(AuthAction.consume)), namespaces.getPermissions(namespace));
+        namespaces.setPublishRate(namespace, new PublishRate(-1, -1));
+        Check.equal(new PublishRate(-1, -1), namespaces.getPublishRate(namespace));
+        var unlimited = DispatchRate.builder().dispatchThrottlingRateInMsg(-1).dispatchThrottlingRateInByte(-1).build();
+        namespaces.setDispatchRate(namespace, unlimited);
+        Check.equal(List.of(unlimited), List.copyOf(namespaces.getPolicies(namespace).topicDispatchRate.values()));
+        namespaces.setDelayedDeliveryMessages(namespace, DelayedDeliveryPolicies.builder().active(true).tickTime(1000).build());
+        namespaces.setSubscriptionTypesEnabled(namespace, Set.of(SubscriptionType.values()));
+        Check.equal(Set.of(SubscriptionType.values()), namespaces.getSubscriptionTypesEnabled(namespace));
+
+        admin.topics().createNonPartitionedTopic(topic, Map.of("owner", "billing"));
+        admin.topics().createPartitionedTopic(topic + "-wide", 2, Map.of("owner", "routing"));
+        Check.equal(Map.of("owner", "billing"), admin.topics().getProperties(topic));
+        Check.equal(Map.of("owner", "routing"), admin.topics().getProperties(topic + "-wide"));
+        admin.topics().createSubscription(topic, "billing", MessageId.latest, true);
+        consumer(topic, SubscriptionType.Exclusive).replicateSubscriptionState(true).subscribe().close();
     }
 
     void aSubscriptionsPropertiesAreSetAndReadOverHttp() throws Exception {

@@ -12,11 +12,6 @@ final class Refusals extends Scenarios {
         expectReason("doesn't enable the transaction coordinator", () -> PulsarClient.builder().serviceUrl(url).enableTransaction(true).build());
     }
 
-    void replicatedSubscriptions() throws Exception {
-        var builder = consumer(freshTopic(), SubscriptionType.Exclusive).replicateSubscriptionState(true);
-        expectReason("not support geo-replication", builder::subscribe);
-    }
-
     private static void expectReason(String reason, Check.Action action) throws Exception {
         try {
             action.run();

@@ -1,7 +1,8 @@
 //! The fields of a request that ask for something that Ledgerline does not do.
 //!
 //! Protobuf lets a reader skip what it does not know, and the client would then believe that it had been obeyed.
-//! So every field of the protocol is either acted on, or refused here by its name. `docs/compatibility.md` lists them.
+//! So a field that we would fail to honour is refused here by its name. A hint, or what is true anyway of a single
+//! cluster, passes. `docs/compatibility.md` lists them all.
 
 use crate::{
     Ack, Command, Connect, InitialPosition, KeySharedMeta, KeySharedMode, KeyValue, Lookup, LookupOutcome,
@@ -27,14 +28,8 @@ pub enum UnsupportedOption {
          client's listener name out"
     )]
     Listener,
-    #[error(
-        "a lookup's properties are not supported, since they cannot choose a topic's broker; leave them out"
-    )]
-    LookupProperties,
     #[error("{0} is set, but transactions are not supported; do without them")]
     Transaction(&'static str),
-    #[error("{0} is set, but Ledgerline does not support geo-replication; turn it off")]
-    Replication(&'static str),
     #[error("message_id is set, but shadow topics are not supported; the broker gives each message its ID")]
     ShadowId,
     #[error("{0} has a value that this broker does not know")]
@@ -111,7 +106,6 @@ impl Connect {
 impl Lookup {
     fn check_options(&self) -> Result<(), UnsupportedOption> {
         refuse_if(!self.listener_name.is_empty(), UnsupportedOption::Listener)?;
-        refuse_if(self.properties.is_some(), UnsupportedOption::LookupProperties)?;
         check_principal(&self.original_principal, &self.original_auth_data)
     }
 }
@@ -128,7 +122,6 @@ impl Subscribe {
         use UnsupportedOption::*;
         let is_shared = matches!(self.sub_type(), SubType::Shared | SubType::KeyShared);
         check_properties(&self.properties)?;
-        refuse_if(self.replicate_state, Replication("replicate_subscription_state"))?;
         refuse_if(!InitialPosition::is_valid(self.initial_position), UnknownValue("initialPosition"))?;
         refuse_if(self.read_compacted && is_shared, SharedCompaction)?;
         refuse_if(self.start_rollback_seconds > 0 && self.durable(), DurableRollback)?;
@@ -153,7 +146,6 @@ impl SendMessage {
     pub fn check_options(&self) -> Result<(), UnsupportedOption> {
         use UnsupportedOption::*;
         refuse_if(self.txn_id_low.is_some() || self.txn_id_high.is_some(), Transaction("txnid"))?;
-        refuse_if(self.is_marker, Replication("marker"))?;
         refuse_if(self.shadow_id.is_some(), ShadowId)
     }
 }

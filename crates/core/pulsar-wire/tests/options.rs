@@ -43,11 +43,9 @@ fn a_request_with_an_unsupported_option_is_refused_by_its_name() {
             PartitionedMetadata { original_principal: "p".into(), ..Default::default() }.into(),
         ),
         ("advertised_listener_name", Lookup { listener_name: "l".into(), ..Default::default() }.into()),
-        ("properties", Lookup { properties: Some(()), ..Default::default() }.into()),
         ("metadata", Producer { properties: vec![KeyValue::default(); 100], ..Default::default() }.into()),
         ("metadata", Subscribe { properties: vec![KeyValue::default(); 100], ..exclusive() }.into()),
         ("txn_enabled", Producer { transactions_enabled: true, ..Default::default() }.into()),
-        ("replicate_subscription_state", Subscribe { replicate_state: true, ..exclusive() }.into()),
         ("initialPosition", Subscribe { initial_position: 2, ..exclusive() }.into()),
         (
             "start_message_rollback_duration_sec",
@@ -69,7 +67,8 @@ fn what_stock_clients_send_in_ordinary_use_is_not_refused() {
     let reader = Subscribe { durable: Some(false), ..subscribe(SubType::Exclusive) };
     let commands: Vec<Command> = vec![
         Connect::default().into(),
-        Lookup::default().into(),
+        Lookup { properties: Some(()), ..Default::default() }.into(),
+        Subscribe { replicate_state: true, ..subscribe(SubType::Shared) }.into(),
         PartitionedMetadata::default().into(),
         Producer::default().into(),
         Subscribe { read_compacted: true, start_rollback_seconds: 1, ..reader }.into(),
@@ -84,12 +83,11 @@ fn what_stock_clients_send_in_ordinary_use_is_not_refused() {
 }
 
 #[test]
-fn a_send_that_belongs_to_a_transaction_or_to_replication_is_refused() {
+fn a_send_that_belongs_to_a_transaction_or_to_a_shadow_topic_is_refused() {
     let send = SendMessage::default();
-    assert_eq!(send.check_options(), Ok(()));
+    assert_eq!(SendMessage { is_marker: true, ..send }.check_options(), Ok(()));
     let cases = [
         ("txnid", SendMessage { txn_id_low: Some(1), ..send }),
-        ("marker", SendMessage { is_marker: true, ..send }),
         ("message_id", SendMessage { shadow_id: Some(()), ..send }),
     ];
     for (field, send) in cases {

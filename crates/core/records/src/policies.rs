@@ -1,17 +1,29 @@
 //! What an administrator may set for a namespace or a tenant.
 
+use std::collections::BTreeMap;
+
 use ledger::Replication;
 use serde::{Deserialize, Serialize};
 
 use crate::{Compatibility, Retention};
 
 /// All that an administrator can set for a namespace.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     /// What the catalogue and the producers are held to.
     pub policies: Policies,
     /// How long messages are kept.
     pub retention: Retention,
+    /// The JSON of each policy that changes nothing here, by its name.
+    pub notes: Notes,
+}
+
+/// What is kept about a namespace or a topic only for Pulsar's tools to read back. No broker follows it.
+pub type Notes = BTreeMap<String, String>;
+
+/// The length of all the names and values.
+pub fn bytes_of(notes: &Notes) -> usize {
+    notes.iter().map(|(name, value)| name.len() + value.len()).sum()
 }
 
 /// A namespace's settings, other than its retention. One without a record has the default.

@@ -22,7 +22,7 @@ pub struct Amounts {
     pub name_bytes: i64,
     /// Every version of every topic's schema.
     pub schema_bytes: i64,
-    /// Topics' partition counts and their own policies, of which every broker keeps a copy in memory.
+    /// Topics' properties, and their partition counts and own policies, of which every broker keeps a copy in memory.
     pub policy_bytes: i64,
 }
 

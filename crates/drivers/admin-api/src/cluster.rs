@@ -7,12 +7,12 @@ use metadata::catalogue::namespaces;
 use records::Tenant;
 use records::catalogue::Refusal;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use transport::credentials;
 
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{self, Body, Idle, Input, Query};
+use crate::input::{self, Body, Query};
 use crate::namespaces::remove_with_topics;
 use crate::path::{CLUSTER, Names};
 use crate::route::{Routes, get, lookup};
@@ -31,28 +31,17 @@ pub fn routes() -> Routes {
         .route("/admin/v2/tenants/{tenant}", get(tenant).put(create).post(update).delete(remove))
 }
 
-/// What is left of a cluster's description without its URLs: how other clusters would connect to it.
-#[derive(Deserialize)]
-struct Connection {}
-
-impl Input for Connection {
-    const UNREAD: &'static [(&'static str, Idle)] = &[
-        ("brokerClientTlsTrustStoreType", Idle::Only(&["JKS"])),
-        ("brokerClientTlsKeyStoreType", Idle::Only(&["JKS"])),
-        (
-            "brokerClientSslFactoryPlugin",
-            Idle::Only(&["org.apache.pulsar.common.util.DefaultPulsarSslFactory"]),
-        ),
-    ];
-}
-
-/// No second cluster can be registered, so this succeeds only for a description of this one.
-async fn check_cluster(api: Api, Body(mut wanted): Body<Value>) -> Done {
+/// No second cluster can be registered, so this succeeds only if each URL that it names is this cluster's.
+async fn check_cluster(api: Api, Body(wanted): Body<Option<Map<String, Value>>>) -> Done {
     let Json(own) = cluster(api).await?;
-    if let Some(fields) = wanted.as_object_mut() {
-        fields.retain(|name, value| own[name] != *value);
+    for (name, value) in wanted.iter().flatten() {
+        if !name.to_lowercase().contains("serviceurl") {
+            input::pass_over(name);
+        } else if value.as_str().is_some_and(|url| !url.is_empty()) && own[name] != *value {
+            return Err(Failure::not_honoured("field", name, value));
+        }
     }
-    input::from_json::<Option<Connection>>(&wanted).and(DONE)
+    DONE
 }
 
 async fn cluster(api: Api) -> Answer {
@@ -81,14 +70,14 @@ async fn brokers(api: Api) -> Answer {
 }
 
 #[derive(Deserialize)]
-struct HealthCheck {}
-
-impl Input for HealthCheck {
-    /// It chooses how Pulsar names the topic that its check uses. Ours uses none.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("topicVersion", Idle::Only(&["V1", "V2"]))];
+#[serde(rename_all = "camelCase")]
+struct HealthCheck {
+    /// The broker to check, in place of the one that is asked.
+    broker_id: Option<String>,
 }
 
-async fn health(api: Api, _: Query<HealthCheck>) -> Result<&'static str, Failure> {
+async fn health(api: Api, Query(check): Query<HealthCheck>) -> Result<&'static str, Failure> {
+    input::refuse_if_set("brokerId", check.broker_id)?;
     api.broker.health().map(|()| "ok").map_err(Failure::unavailable)
 }
 
@@ -106,8 +95,6 @@ struct TenantInfo {
     admin_roles: Option<Vec<String>>,
     allowed_clusters: Option<Vec<String>>,
 }
-
-impl Input for TenantInfo {}
 
 impl TenantInfo {
     /// Without security, every role may administer the tenant, as on a Pulsar without authorization. And

@@ -1,8 +1,8 @@
 //! Pulsar's admin REST API, as far as its tools and the OpenMessaging benchmark use it.
 //!
 //! Any broker answers any request. Names and policies are in the catalogue; what concerns a topic's
-//! messages or subscriptions is passed to the topic's owner. A setting that Ledgerline would not
-//! honour is refused, never stored and ignored; `input.rs` and `route.rs` see to that for every route.
+//! messages or subscriptions is passed to the topic's owner. A request is refused only for what we know that we
+//! would fail to honour. What is true anyway, or only a hint, is accepted, and an unknown name is passed over (`input.rs`).
 
 mod api;
 mod cluster;

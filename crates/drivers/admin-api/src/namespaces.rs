@@ -1,8 +1,6 @@
 //! Namespaces, and what can be done to all the topics of one.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
-use ::topics::admin::{Outcome, Verb};
+use ::topics::admin::Verb;
 use axum::Json;
 use axum::response::Response;
 use metadata::catalogue::listing::TopicPages;
@@ -15,12 +13,12 @@ use serde_json::{Value, json};
 
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{Body, Idle, Input, Query};
+use crate::input::{Body, Query};
 use crate::listing::{self, Listed};
 use crate::owner::for_each;
 use crate::path::{NAMESPACE, Names};
 use crate::route::{Routes, get, post, put};
-use crate::topics::{Force, SYSTEM_TOPICS};
+use crate::topics::Force;
 use crate::{policies, topics};
 
 /// Topics with more partitions than this are deleted one at a time.
@@ -89,10 +87,6 @@ struct Listing {
     mode: Option<Mode>,
 }
 
-impl Input for Listing {
-    const UNREAD: &'static [(&'static str, Idle)] = &[SYSTEM_TOPICS];
-}
-
 #[derive(Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
 enum Mode {
@@ -115,14 +109,12 @@ async fn list_topics(
 }
 
 async fn unload(api: Api, names: Names) -> Done {
-    let api = &api;
-    let unload = |topics: Vec<TopicName>| async move { api.ask_all(&topics, &Verb::Unload).await.and(DONE) };
-    listing::in_batches(api, names.namespace(), unload).await
+    apply_to_all(&api, &names, &Verb::Unload).await
 }
 
 async fn clear_backlog(api: Api, names: Names) -> Done {
     let verb = Verb::Skip { name: names.get("subscription")?, entries: u64::MAX };
-    apply_to_subscription(&api, &names, &verb).await
+    apply_to_all(&api, &names, &verb).await
 }
 
 async fn clear_backlogs(api: Api, names: Names) -> Done {
@@ -136,20 +128,11 @@ async fn clear_backlogs(api: Api, names: Names) -> Done {
 
 async fn unsubscribe(api: Api, names: Names) -> Done {
     let verb = Verb::Unsubscribe { name: names.get("subscription")?, force: false };
-    apply_to_subscription(&api, &names, &verb).await
+    apply_to_all(&api, &names, &verb).await
 }
 
-/// Fails if no topic has the subscription, since its name is then most likely misspelt.
-async fn apply_to_subscription(api: &Api, names: &Names, verb: &Verb) -> Done {
-    let is_found = &AtomicBool::new(false);
-    let apply = |topics: Vec<TopicName>| async move {
-        is_found.fetch_or(api.ask_all(&topics, verb).await?.contains(&Outcome::Done), Ordering::Relaxed);
-        DONE
-    };
-    listing::in_batches(api, names.namespace(), apply).await?;
-    if is_found.load(Ordering::Relaxed) {
-        return DONE;
-    }
-    let name: String = names.get("subscription")?;
-    Err(Failure::missing(format!("no topic of {} has a subscription {name}", names.namespace())))
+/// Passes over the topics that lack the verb's subscription, so that a request can be repeated.
+async fn apply_to_all(api: &Api, names: &Names, verb: &Verb) -> Done {
+    let apply = |topics: Vec<TopicName>| async move { api.ask_all(&topics, verb).await.and(DONE) };
+    listing::in_batches(api, names.namespace(), apply).await
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{Body, Input};
+use crate::input::Body;
 use crate::path::Names;
 use crate::route::{Routes, get};
 
@@ -26,17 +26,15 @@ async fn describe(api: Api, names: Names) -> Answer {
     Ok(Json(json!({ "quota": by_name(quota), "used": by_name(used) })))
 }
 
-/// The limits to change. The others stay as they are.
+/// The limits to change. The others stay as they are. The route is our own, so an unknown field is a misspelt one.
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
 struct Update {
     topics: Option<i64>,
     name_bytes: Option<i64>,
     schema_bytes: Option<i64>,
     policy_bytes: Option<i64>,
 }
-
-impl Input for Update {}
 
 async fn update(api: Api, names: Names, Body(update): Body<Update>) -> Done {
     let Update { topics, name_bytes, schema_bytes, policy_bytes } = update;

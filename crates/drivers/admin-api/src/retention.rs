@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
-use crate::input::{Body, Idle, Input, Query};
+use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC};
 use crate::route::{Routes, get};
 
@@ -41,8 +41,6 @@ pub struct Kept {
     #[serde(rename = "retentionSizeInMB")]
     megabytes: i64,
 }
-
-impl Input for Kept {}
 
 impl Kept {
     pub fn of(retention: Retention) -> Self {
@@ -99,8 +97,6 @@ pub struct View {
     pub applied: bool,
 }
 
-impl Input for View {}
-
 async fn kept(api: Api, names: Names, Query(View { applied }): Query<View>) -> Reading {
     let limits = read(&api, &names, applied).await?;
     Ok(if_set(if applied { json!(Kept::of(limits)) } else { Kept::if_set(limits) }))
@@ -129,22 +125,12 @@ struct Ttl {
     seconds: i64,
 }
 
-impl Input for Ttl {}
-
 async fn set_ttl(api: Api, names: Names, Query(Ttl { seconds }): Query<Ttl>) -> Done {
     let ttl = time_to_live(seconds)?;
     update(api, names, |own| own.ttl_seconds = ttl).await
 }
 
-#[derive(Deserialize)]
-struct NoTtl {}
-
-impl Input for NoTtl {
-    /// Java and Go both send it when they remove a time to live.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("messageTTL", Idle::Only(&["0"]))];
-}
-
-async fn unset_ttl(api: Api, names: Names, _: Query<NoTtl>) -> Done {
+async fn unset_ttl(api: Api, names: Names) -> Done {
     update(api, names, |own| own.ttl_seconds = None).await
 }
 

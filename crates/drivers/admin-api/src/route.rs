@@ -1,7 +1,7 @@
 //! The only way to add a route, so that every request waits for one of its namespace's permits and is read whole.
 //!
 //! These stand in for axum's functions of the same names. They take only handlers whose arguments are this
-//! crate's, and they check the query or the body of a handler that has no argument for it.
+//! crate's, and they log the names in the query or the body of a handler that has no argument for it.
 
 use std::sync::Arc;
 
@@ -13,11 +13,12 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
+use serde_json::Value;
 use tokio::time::timeout;
 
 use crate::api::{Api, Broker};
 use crate::failure::Failure;
-use crate::input::{self, Body, Input, NoBody, NoQuery, Query};
+use crate::input::{self, Body, NoQuery, Query};
 use crate::path::Names;
 use crate::permits::{Permit, Queue};
 
@@ -115,7 +116,9 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
         Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
     })?;
     if !T::READS_BODY {
-        Body::<NoBody>::from_request(Request::new(std::mem::take(&mut body)), &broker).await?;
+        let request = Request::new(std::mem::take(&mut body));
+        let Body(unread) = Body::<Value>::from_request(request, &broker).await?;
+        unread.as_object().into_iter().flatten().for_each(|(name, _)| input::pass_over(name));
     }
     let (head, body) = handler.call(Request::from_parts(parts, body), broker.clone()).await.into_parts();
     if body.size_hint().exact().is_none() {
@@ -159,11 +162,11 @@ pub trait Arguments {
 impl Arguments for Api {}
 impl Arguments for Names {}
 
-impl<T: Input> Arguments for Query<T> {
+impl<T> Arguments for Query<T> {
     const READS_QUERY: bool = true;
 }
 
-impl<T: Input> Arguments for Body<T> {
+impl<T, const IS_SCHEMA: bool> Arguments for Body<T, IS_SCHEMA> {
     const READS_BODY: bool = true;
 }
 

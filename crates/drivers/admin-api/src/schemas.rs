@@ -10,10 +10,9 @@ use records::{Schema, SchemaVersion};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::Limits;
 use crate::api::{Answer, Api};
 use crate::failure::Failure;
-use crate::input::{Body, Input, Query};
+use crate::input::{Body, Query};
 use crate::path::Names;
 use crate::route::{Routes, get, post};
 use crate::topics::Force;
@@ -59,12 +58,6 @@ struct Upload {
     properties: Option<BTreeMap<String, String>>,
 }
 
-impl Input for Upload {
-    fn bytes_max(limits: &Limits) -> usize {
-        limits.schema_body_bytes
-    }
-}
-
 impl Upload {
     fn into_schema(self, names: &Names) -> Result<Schema, Failure> {
         let kind = KINDS.iter().position(|&kind| kind == self.kind && kind != KEY_VALUE);
@@ -77,14 +70,14 @@ impl Upload {
     }
 }
 
-async fn upload(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
+async fn upload(api: Api, names: Names, Body(upload): Body<Upload, true>) -> Answer {
     let schema = upload.into_schema(&names)?;
     let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility();
     let version = schemas::admit(&api.store, &names.topic.path(), &schema, SchemaUse::Write, rule).await?;
     Ok(Json(json!({ "version": { "version": version } })))
 }
 
-async fn version(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
+async fn version(api: Api, names: Names, Body(upload): Body<Upload, true>) -> Answer {
     let version = schemas::version_of(&api.store, &names.topic.path(), &upload.into_schema(&names)?).await?;
     Ok(Json(json!({ "version": version })))
 }
@@ -92,7 +85,7 @@ async fn version(api: Api, names: Names, Body(upload): Body<Upload>) -> Answer {
 async fn check(
     api: Api,
     names: Names,
-    Body(upload): Body<Upload>,
+    Body(upload): Body<Upload, true>,
 ) -> Result<(StatusCode, Json<Value>), Failure> {
     let rule = namespaces::policies(&api.store, names.namespace()).await?.compatibility();
     let verdict =

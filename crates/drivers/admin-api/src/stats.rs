@@ -8,7 +8,7 @@ use topics::admin::{SubscriptionReport, TopicReport};
 
 use crate::api::{Answer, Api};
 use crate::failure::Failure;
-use crate::input::{Idle, Input, Query};
+use crate::input::Query;
 use crate::owner::without_chain;
 use crate::path::Names;
 
@@ -18,12 +18,6 @@ pub struct Options {
     per_partition: Option<bool>,
     exclude_publishers: bool,
     exclude_consumers: bool,
-}
-
-impl Input for Options {
-    /// Backlogs are always counted exactly, and their sizes always given.
-    const UNREAD: &'static [(&'static str, Idle)] =
-        &[("getPreciseBacklog", Idle::Any), ("subscriptionBacklogSize", Idle::Any)];
 }
 
 pub async fn stats(api: Api, names: Names, Query(options): Query<Options>) -> Answer {
@@ -113,6 +107,9 @@ fn backlog_bytes(report: &TopicReport, entries: u64) -> u64 {
 /// The age of the oldest message that a durable subscription has not acked, since it was stored. It is -1 if there is none.
 const BACKLOG_AGE: &str = "oldestBacklogMessageAgeSeconds";
 
+/// When that message was stored, for a topic and for a subscription. They are -1 too if there is none.
+const EARLIEST_TIMES: [&str; 2] = ["earliestMsgPublishTimeInBacklogs", "earliestMsgPublishTimeInBacklog"];
+
 /// The answer to a question about what a report has left out.
 fn too_crowded() -> Failure {
     let reason = "the topic has too many clients to describe; ask with `excludePublishers` if they are producers, \
@@ -142,6 +139,7 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
     let age = oldest.map(|oldest| transport::Clock::start().now().wall.0.saturating_sub(oldest.0) / 1000);
     Ok(json!({
         BACKLOG_AGE: age.map_or(-1, u64::cast_signed),
+        EARLIEST_TIMES[0]: oldest.map_or(-1, |time| time.0.cast_signed()),
         "msgRateIn": report.rates.messages_in,
         "msgThroughputIn": report.rates.bytes_in,
         "msgRateOut": report.rates.messages_out,
@@ -173,6 +171,7 @@ fn describe_subscription(report: &SubscriptionReport, topic: &TopicReport, optio
         "isDurable": report.durable,
         "subscriptionProperties": report.properties,
         "backlogSize": backlog_bytes(topic, report.backlog),
+        EARLIEST_TIMES[1]: report.oldest_stored_at.map_or(-1, |time| time.0.cast_signed()),
         "msgBacklog": report.backlog,
         "msgBacklogNoDelayed": report.backlog.saturating_sub(report.delayed),
         "msgDelayed": report.delayed,
@@ -183,7 +182,7 @@ fn describe_subscription(report: &SubscriptionReport, topic: &TopicReport, optio
     })
 }
 
-/// Adds a partition's statistics to the whole topic's: numbers are summed, lists are joined, and the greater age counts.
+/// Adds a partition's statistics to the whole topic's: numbers are summed, lists are joined, and the oldest backlog counts.
 fn add(whole: &mut Value, part: &Value) {
     match (whole, part) {
         (Value::Object(whole), Value::Object(part)) => {
@@ -191,6 +190,9 @@ fn add(whole: &mut Value, part: &Value) {
                 let whole = whole.entry(name).or_insert(Value::Null);
                 if name == BACKLOG_AGE {
                     *whole = json!(whole.as_i64().max(part.as_i64()));
+                } else if EARLIEST_TIMES.contains(&name.as_str()) {
+                    *whole =
+                        whole.as_u64().into_iter().chain(part.as_u64()).min().map_or(json!(-1), Value::from);
                 } else {
                     add(whole, part);
                 }

@@ -16,7 +16,7 @@ use serde_json::json;
 
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{Body, Idle, Input, Query};
+use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC};
 use crate::route::{Routes, get, post, put};
 use crate::topics::Force;
@@ -63,23 +63,7 @@ struct Position {
     properties: Option<Properties>,
 }
 
-impl Input for Position {
-    /// Java sends its whole id object, with what the client has noted about the message. None of that is a request.
-    const UNREAD: &'static [(&'static str, Idle)] = &[
-        ("batchSize", Idle::Any),
-        ("originalBatchSize", Idle::Any),
-        ("ackSet", Idle::Any),
-        ("outstandingAcksInSameBatch", Idle::Any),
-        ("innerMessageId", Idle::Any),
-        ("ownerTopic", Idle::Any),
-        ("topicName", Idle::Any),
-        ("topicPartitionName", Idle::Any),
-    ];
-}
-
 type Properties = BTreeMap<String, String>;
-
-impl Input for Properties {}
 
 /// Where a subscription is to go on.
 struct Start {

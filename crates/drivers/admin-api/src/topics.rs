@@ -8,15 +8,15 @@ use axum::response::Response;
 use axum::routing::MethodFilter;
 use metadata::catalogue::{namespaces, topics};
 use pulsar_wire::TopicsMode;
-use records::TopicName;
 use records::partitions::PARTITIONS_MAX;
+use records::{Notes, TopicName};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use transport::credentials;
 
 use crate::api::{Answer, Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
-use crate::input::{self, Body, Idle, Input, Lenient, Query};
+use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
 use crate::owner::{self, for_each, members_of};
 use crate::path::{Names, TOPIC};
@@ -24,9 +24,6 @@ use crate::permits::Queue;
 use crate::retention::View;
 use crate::route::{Methods, Routes, get, lookup, post, put};
 use crate::stats;
-
-/// Ledgerline has no topics of its own, so a list is the same with them or without.
-pub const SYSTEM_TOPICS: (&str, Idle) = ("includeSystemTopic", Idle::Any);
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{TOPIC}/{rest}");
@@ -40,6 +37,7 @@ pub fn routes() -> Routes {
             lookup(partitions).put(create_partitioned).post(grow).delete(remove_partitioned),
         )
         .route(&at("createMissedPartitions"), post(check_partitions))
+        .route(&at("properties"), get(properties))
         .route(&at("unload"), put(unload))
         .route(&at("terminate"), post(terminate))
         .route(&at("maxUnackedMessagesOnConsumer"), get(unacked_max).post(limit_unacked).delete(lift_unacked))
@@ -56,21 +54,32 @@ fn mode_of(names: &Names) -> TopicsMode {
 }
 
 #[derive(Deserialize)]
-struct Listing {}
-
-impl Input for Listing {
-    const UNREAD: &'static [(&'static str, Idle)] = &[SYSTEM_TOPICS];
+struct Listing {
+    /// Asks for only the topics in one range of Pulsar's hash.
+    bundle: Option<String>,
 }
 
-async fn list(api: Api, names: Names, _: Query<Listing>) -> Result<Response, Failure> {
+async fn list(
+    api: Api,
+    names: Names,
+    Query(Listing { bundle }): Query<Listing>,
+) -> Result<Response, Failure> {
+    input::refuse_if_set("bundle", bundle)?;
     listing::respond(&api, names.namespace(), mode_of(&names), Listed::Members).await
 }
 
-async fn list_partitioned(api: Api, names: Names, _: Query<Listing>) -> Result<Response, Failure> {
+async fn list_partitioned(api: Api, names: Names) -> Result<Response, Failure> {
     listing::respond(&api, names.namespace(), mode_of(&names), Listed::Partitioned).await
 }
 
-async fn look_up(api: Api, names: Names) -> Answer {
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Lookup {
+    listener_name: Option<String>,
+}
+
+async fn look_up(api: Api, names: Names, Query(lookup): Query<Lookup>) -> Answer {
+    input::refuse_if_set("listenerName", lookup.listener_name)?;
     let Outcome::At(owner) = api.ask(&names.topic, Verb::Locate).await? else {
         unreachable!("a lane locates or waits")
     };
@@ -85,42 +94,27 @@ async fn look_up(api: Api, names: Names) -> Answer {
 }
 
 /// The body is the topic's properties.
-async fn create(api: Api, names: Names, Body(properties): Body<Value>) -> Done {
-    if !Idle::Usual.allows(&properties) {
-        return Err(Failure::not_honoured("topic's", "properties", &properties));
-    }
-    create_with(&api, &names.topic, 0).await
+async fn create(api: Api, names: Names, Body(properties): Body<Option<Notes>>) -> Done {
+    create_with(&api, &names.topic, 0, properties).await
 }
 
 #[derive(Deserialize)]
 struct Partitioning {
     partitions: Lenient<u32>,
-}
-
-impl Input for Partitioning {}
-
-#[derive(Deserialize)]
-struct Scope {}
-
-impl Input for Scope {
-    /// There is no other cluster to leave out.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("createLocalTopicOnly", Idle::Any)];
+    properties: Option<Notes>,
 }
 
 /// Tools send a bare number, or an object.
-async fn create_partitioned(api: Api, names: Names, _: Query<Scope>, Body(body): Body<Value>) -> Done {
-    let Lenient(partitions) = if body.is_object() {
-        input::from_json::<Partitioning>(&body)?.partitions
-    } else {
-        input::from_json(&body)?
-    };
+async fn create_partitioned(api: Api, names: Names, Body(body): Body<Value>) -> Done {
+    let body = if body.is_object() { body } else { json!({ "partitions": body }) };
+    let Partitioning { partitions: Lenient(partitions), properties } = input::from_json(&body)?;
     if partitions == 0 {
         return Err(Failure::new(StatusCode::NOT_ACCEPTABLE, "a partitioned topic needs a partition"));
     }
-    create_with(&api, &names.topic, partitions).await
+    create_with(&api, &names.topic, partitions, properties).await
 }
 
-async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
+async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: Option<Notes>) -> Done {
     if topic.partition_index().is_some() {
         if api.members(topic).await.is_ok() {
             return Err(Failure::conflict(format!("the partition {topic} already exists")));
@@ -129,8 +123,15 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     }
     topic.partition(PARTITIONS_MAX).map_err(Failure::refused)?;
     namespaces::policies(&api.store, topic.namespace()).await?;
-    topics::create(&api.store, &topic.path(), partitions).await?;
+    topics::create_with(&api.store, &topic.path(), partitions, &properties.unwrap_or_default()).await?;
     DONE
+}
+
+/// A partition has those of its whole topic.
+async fn properties(api: Api, names: Names) -> Answer {
+    api.members(&names.topic).await?;
+    let whole = names.topic.parent().unwrap_or(names.topic);
+    Ok(Json(json!(topics::properties(&api.store, &whole.path()).await?)))
 }
 
 #[derive(Deserialize)]
@@ -138,8 +139,6 @@ struct Creation {
     #[serde(default, rename = "checkAllowAutoCreation")]
     may_create: bool,
 }
-
-impl Input for Creation {}
 
 async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Query<Creation>) -> Answer {
     // This is the only GET that can change anything. Over plain HTTP, a browser does not say which page asks.
@@ -150,23 +149,9 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
     Ok(Json(json!({ "partitions": topics::partitions(&api.store, &names.topic.path(), may_create).await? })))
 }
 
-#[derive(Deserialize)]
-struct Growth {}
-
-impl Input for Growth {
-    /// There is no other cluster to leave out. And `force` resumes an attempt that failed, as every attempt does.
-    const UNREAD: &'static [(&'static str, Idle)] =
-        &[("updateLocalTopicOnly", Idle::Any), ("updateLocalOnly", Idle::Any), ("force", Idle::Any)];
-}
-
 /// The new partitions get the old ones' subscriptions before any producer can learn of them, so that
 /// no subscription misses their first messages.
-async fn grow(
-    api: Api,
-    names: Names,
-    _: Query<Growth>,
-    Body(Lenient(partitions)): Body<Lenient<u32>>,
-) -> Done {
+async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
     let before = api.partitions(&names.topic).await?;
     if !(before.len()..=PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
         let reason =
@@ -230,25 +215,30 @@ pub struct Force {
     pub force: bool,
 }
 
-impl Input for Force {}
-
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Deletion {
     #[serde(default)]
     force: bool,
+    delete_schema: Option<bool>,
 }
 
-impl Input for Deletion {
-    /// A topic's schemas always go with it.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("deleteSchema", Idle::Only(&["true"]))];
+impl Deletion {
+    /// A topic's schemas always go with it, so a request to keep them is refused.
+    fn is_forced(&self) -> Result<bool, Failure> {
+        match self.delete_schema {
+            Some(false) => Err(Failure::not_honoured("parameter", "deleteSchema", &false.into())),
+            Some(true) | None => Ok(self.force),
+        }
+    }
 }
 
-async fn remove(api: Api, names: Names, Query(Deletion { force }): Query<Deletion>) -> Done {
-    delete_plain(&api, &names.topic, force).await
+async fn remove(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
+    delete_plain(&api, &names.topic, deletion.is_forced()?).await
 }
 
-async fn remove_partitioned(api: Api, names: Names, Query(Deletion { force }): Query<Deletion>) -> Done {
-    delete_partitioned(&api, &names.topic, force).await
+async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
+    delete_partitioned(&api, &names.topic, deletion.is_forced()?).await
 }
 
 /// The catalogue forgets a topic before its owner does, or a client that came in between would create

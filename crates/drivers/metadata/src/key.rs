@@ -27,6 +27,7 @@ pub const MOVES: &str = "/ledgerline/live/moves";
 pub const TENANTS: &str = "/ledgerline/tenant/";
 /// Every topic, with its number of partitions. A partitioned one is under [`PARTITIONED`] as well.
 pub const TOPICS: &str = "/ledgerline/topic/";
+const NOTES: &str = "/ledgerline/notes/";
 const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
 const QUOTAS: &str = "/ledgerline/quota/";
@@ -71,6 +72,11 @@ pub fn presence(name: &str) -> String {
 /// The retention record of a namespace or of a topic.
 pub fn retention(scope: &str) -> String {
     format!("{RETENTION}{scope}")
+}
+
+/// The notes on a namespace or on a topic.
+pub fn notes(scope: &str) -> String {
+    format!("{NOTES}{scope}")
 }
 
 pub fn tenant(name: &str) -> String {
@@ -178,9 +184,19 @@ mod tests {
         golden.value("schema", schema("fleet/eu/trucks", 7));
         golden.value("last stripe", usage("fleet/eu", records::usage::STRIPES - 1));
         golden.value("loads", loads_of("broker-0"));
-        for make in
-            [broker, storage, presence, retention, tenant, namespace, topic, partitioned, schema_index, quota]
-        {
+        for make in [
+            broker,
+            storage,
+            presence,
+            retention,
+            tenant,
+            namespace,
+            topic,
+            partitioned,
+            schema_index,
+            quota,
+            notes,
+        ] {
             golden.value("named", make("NAME"));
         }
         golden.check();

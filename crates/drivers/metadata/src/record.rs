@@ -5,7 +5,7 @@ use ledger::{BrokerRecord, ClosedGeneration, ClusterSettings, Presence, ShardRec
 use records::quota::Amounts;
 use records::versions::Summary;
 use records::watchers::Census;
-use records::{Policies, Retention, Schema, Tenant};
+use records::{Notes, Policies, Retention, Schema, Tenant};
 
 use crate::in_force::FormatsInForce;
 use crate::{Record, impasse};
@@ -42,6 +42,7 @@ records! {
     "live/moves" => Vec<Move>,
     "load" => Vec<ShardLoad>,
     "tenant" => Tenant,
+    "notes" => Notes,
     "schema" => Schema,
     "schema-index" => Vec<Option<Summary>>,
     "quota, usage" => Amounts,

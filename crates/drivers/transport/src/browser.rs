@@ -19,13 +19,19 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 
+use crate::LoggedOnce;
+
 /// They forbid a browser to hand an answer to another site's page as a script, an image or a style sheet.
 const NOT_FOR_EMBEDDING: [(HeaderName, &str); 2] = [
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
-/// The host names that a node answers to. An IP address always passes, since no page can rebind one.
+/// Names that nobody can register, so that no page on the internet has one. Docker and Kubernetes give them out.
+const PRIVATE_SUFFIXES: [&str; 4] = [".localhost", ".internal", ".svc", ".cluster.local"];
+
+/// The host names that a node answers to. An IP address always passes, since no page can rebind one. So does a name
+/// without a dot, such as a container's, and one with a private suffix.
 #[derive(Clone, Debug)]
 pub struct Hosts(Vec<String>);
 
@@ -34,7 +40,7 @@ impl Hosts {
     pub fn new(names: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
         let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let given = names.into_iter().map(|name| plain_name(name.as_ref()));
-        Self(given.chain(["localhost", "*.localhost", &machine].map(plain_name)).collect())
+        Self(given.chain(["localhost", &machine].map(plain_name)).collect())
     }
 
     /// The names and patterns, without their ports.
@@ -48,7 +54,8 @@ impl Hosts {
             Some(suffix) if suffix.is_empty() || suffix.starts_with('.') => host.ends_with(suffix),
             _ => *name == host,
         };
-        host.parse::<IpAddr>().is_ok() || self.0.iter().any(matches)
+        let is_private = !host.contains('.') || PRIVATE_SUFFIXES.iter().any(|suffix| host.ends_with(suffix));
+        is_private || host.parse::<IpAddr>().is_ok() || self.0.iter().any(matches)
     }
 }
 
@@ -72,15 +79,29 @@ pub(crate) fn guard(router: Router, hosts: Hosts) -> Router {
 async fn screen(State(hosts): State<Arc<Hosts>>, request: Request, next: Next) -> Response {
     // With TLS, a rebound name fails the certificate's check, and the browser has no token for that name.
     let is_secured = crate::credentials::installed().is_some();
-    let host = if is_secured { Ok(()) } else { check_host(request.headers(), &hosts) };
+    // A probe may use any name, and a page learns next to nothing from its answer.
+    let is_probe = request.uri().path() == "/ready";
+    let host = if is_secured || is_probe { Ok(()) } else { check_host(request.headers(), &hosts) };
     let mut response = match host.and_then(|()| check_site(request.method(), request.headers())) {
         Ok(()) => next.run(request).await,
-        Err(reason) => (StatusCode::FORBIDDEN, Json(BTreeMap::from([("reason", reason)]))).into_response(),
+        Err(reason) => {
+            log_refusal(request.headers(), &reason);
+            (StatusCode::FORBIDDEN, Json(BTreeMap::from([("reason", reason)]))).into_response()
+        }
     };
     for (name, value) in NOT_FOR_EMBEDDING {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     response
+}
+
+/// Some clients show nothing of a refusal, so the operator must be able to find it here.
+fn log_refusal(headers: &HeaderMap, reason: &str) {
+    static REFUSED: LoggedOnce = LoggedOnce::new();
+    let name = text(headers, "origin").or_else(|| text(headers, "host")).unwrap_or_default();
+    if let Some(name) = REFUSED.first_time(&name) {
+        tracing::warn!(name, "an HTTP request was refused: {reason:.400}");
+    }
 }
 
 fn text(headers: &HeaderMap, name: &str) -> Option<String> {
@@ -124,15 +145,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_host_is_an_address_or_a_name_that_was_given() {
-        let hosts = Hosts::new(["Broker1.corp.example", "*.svc.cluster.local", "proxy:443"]);
-        let own =
-            "10.0.0.7:80 [::1]:9 localhost:9 a.localhost broker1.corp.example.:1 b.svc.cluster.local proxy";
+    fn a_host_is_an_address_a_private_name_or_a_name_that_was_given() {
+        let hosts = Hosts::new(["Broker1.corp.example", "*.lab.example", "proxy.example:443"]);
+        let own = "10.0.0.7:80 [::1]:9 localhost:9 a.localhost broker1.corp.example.:1 b.lab.example proxy.example \
+                   pulsar:8080 host.docker.internal pulsar.prod.svc pulsar.prod.svc.cluster.local.";
         for host in own.split(' ') {
             assert!(hosts.include(host), "{host}");
         }
-        let foreign =
-            "evil.example localhost.evil.example 127.0.0.1.evil.example evilsvc.cluster.local evillocalhost";
+        let foreign = "evil.example localhost.evil.example 127.0.0.1.evil.example evillab.example evil.example. \
+                       a.svc.evil.example evilcluster.local printer.local pulsar.prod";
         for host in foreign.split(' ') {
             assert!(!hosts.include(host), "{host}");
         }

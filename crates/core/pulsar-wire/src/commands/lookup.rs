@@ -23,7 +23,7 @@ pub struct Lookup {
     /// Which of a broker's several addresses the client wants.
     #[prost(string, tag = "7")]
     pub listener_name: String,
-    /// Hints for a custom load manager. Only their presence is kept.
+    /// Hints for a custom load manager, which have no effect here.
     #[prost(message, optional, tag = "8")]
     pub properties: Option<()>,
 }

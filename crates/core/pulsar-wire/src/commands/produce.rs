@@ -109,7 +109,7 @@ pub struct SendMessage {
     /// Whether the body is one piece of a larger message.
     #[prost(bool, tag = "7")]
     pub is_chunk: bool,
-    /// Whether the body is a control entry of geo-replication, which is not supported.
+    /// Whether the body is a control entry of geo-replication. The message's own metadata decides.
     #[prost(bool, tag = "8")]
     pub is_marker: bool,
     /// Present if the sender copies a shadow topic, and wants the message to keep its ID.

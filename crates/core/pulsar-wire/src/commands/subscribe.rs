@@ -44,7 +44,7 @@ pub struct Subscribe {
     /// An [`InitialPosition`].
     #[prost(enumeration = "InitialPosition", required, tag = "13")]
     pub initial_position: i32,
-    /// Asks for the subscription to be copied to other clusters, which is not supported.
+    /// Asks for the subscription to be copied to every other cluster, and there is none.
     #[prost(bool, tag = "14")]
     pub replicate_state: bool,
     /// Whether subscribing may create the topic. The default is yes.

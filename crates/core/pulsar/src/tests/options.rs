@@ -95,20 +95,29 @@ fn an_ack_with_properties_is_refused_and_acks_nothing() {
 }
 
 #[test]
-fn a_message_that_belongs_to_a_transaction_or_to_replication_is_refused() {
-    let plain = metadata("p", 0);
-    let cases = [
-        ("txnid", Metadata { in_transaction: true, ..plain }),
-        ("marker_type", Metadata { marker_type: Some(10), ..plain }),
-    ];
-    for (field, metadata) in cases {
-        let mut rig = Rig::new();
-        rig.produce(A, producer("p"));
-        let heard = rig.ask(A, send_with(&metadata, 0));
-        assert!(
-            matches!(&heard[0], pulsar_wire::Command::SendError(error) if error.message.contains(field)),
-            "{heard:?}"
-        );
-        assert_eq!(rig.stored(), [0; 0]);
-    }
+fn a_message_that_belongs_to_a_transaction_is_refused() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    let heard = rig.ask(A, send_with(&Metadata { in_transaction: true, ..metadata("p", 0) }, 0));
+    assert!(
+        matches!(&heard[0], pulsar_wire::Command::SendError(error) if error.message.contains("txnid")),
+        "{heard:?}"
+    );
+    assert_eq!(rig.stored(), [0; 0]);
+}
+
+#[test]
+fn a_replicators_marker_gets_its_receipt_in_turn_and_is_not_stored() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.tell(A, send("p", 0));
+    rig.tell(A, send_with(&Metadata { marker_type: Some(10), ..metadata("p", 1) }, 1));
+    rig.tell(A, send("p", 2));
+    rig.settle();
+    let receipts = rig.heard(A).into_iter().filter_map(|command| match command {
+        pulsar_wire::Command::SendReceipt(receipt) => Some(receipt.sequence_id),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(receipts), [0, 1, 2]);
+    assert_eq!(rig.stored(), [0, 2]);
 }

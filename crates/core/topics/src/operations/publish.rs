@@ -35,7 +35,12 @@ pub fn publish(
         return;
     }
     let (metadata, summary) = match inspect(&body, &shard.table[ledger].name, &cx.shared.policies) {
-        Ok(inspected) => inspected,
+        Ok(Some(inspected)) => inspected,
+        Ok(None) => {
+            // Without a receipt the replicator would resend it for ever, and its backlog would never empty.
+            shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));
+            return;
+        }
         Err(message) => {
             fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
             return;
@@ -164,21 +169,22 @@ fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<
     }
 }
 
-/// Parses the message's metadata, and checks that it asks for nothing that the topic refuses.
+/// Parses the message's metadata, and checks that it asks for nothing that the topic refuses. Returns `None` for a
+/// marker, which one of Pulsar's brokers writes for another and no consumer may see.
 fn inspect<'a>(
     body: &'a Body,
     topic: &TopicName,
     policies: &Policies,
-) -> Result<(Metadata<'a>, Summary), String> {
+) -> Result<Option<(Metadata<'a>, Summary)>, String> {
     let metadata = body.metadata().map_err(|error| error.to_string())?;
     let payload = body.payload().map_err(|error| error.to_string())?;
     if metadata.in_transaction {
         return Err("txnid is set, but transactions are not supported; do without them".into());
     }
     if metadata.marker_type.is_some() {
-        return Err("marker_type is set, but Ledgerline does not support geo-replication; turn it off".into());
+        return Ok(None);
     }
     metadata.check_claims(payload).map_err(|claim| claim.to_string())?;
     policies.check_encryption(topic, metadata.is_encrypted)?;
-    Ok((metadata, Summary::of(&metadata)))
+    Ok(Some((metadata, Summary::of(&metadata))))
 }

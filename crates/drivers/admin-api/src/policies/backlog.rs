@@ -7,7 +7,7 @@ use serde_json::json;
 use super::policy::{Policy, change};
 use crate::api::{Api, Done};
 use crate::failure::Failure;
-use crate::input::{Body, Input, Lenient, Query, from_json};
+use crate::input::{Body, Lenient, Query, from_json};
 use crate::path::{NAMESPACE, Names};
 use crate::retention::{as_pulsar_writes, in_units};
 use crate::route::{Routes, get, post};
@@ -44,8 +44,6 @@ struct Quotas {
     message_age: Option<Quota>,
 }
 
-impl Input for Quotas {}
-
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Quota {
@@ -55,8 +53,6 @@ struct Quota {
     limit_time: Option<Lenient<i64>>,
     policy: BacklogPolicy,
 }
-
-impl Input for Quota {}
 
 impl Quota {
     /// Tools send both limits with either kind, and write 0 or -1 for the one that does not belong to it.
@@ -98,8 +94,6 @@ struct Choice {
     #[serde(default, rename = "backlogQuotaType")]
     kind: Kind,
 }
-
-impl Input for Choice {}
 
 async fn set(
     api: Api,

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod encryption;
+mod grants;
 mod placement;
 mod policy;
 mod rules;
@@ -20,15 +21,14 @@ use serde_json::{Map, Value};
 use self::policy::Policy;
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::{Body, Idle, Input, Query};
+use crate::input::Body;
 use crate::path::{NAMESPACE, Names};
 use crate::route::{Routes, get};
 
 const ENFORCED: &[Policy] = &[
     backlog::QUOTAS,
     encryption::REQUIRED,
-    placement::ALLOWED_CLUSTERS,
-    placement::BUNDLES,
+    grants::GRANTS,
     placement::PERSISTENCE,
     placement::REPLICATION,
     rules::AUTO_CREATION,
@@ -38,20 +38,12 @@ const ENFORCED: &[Policy] = &[
     rules::TIME_TO_LIVE,
 ];
 
-#[derive(Deserialize)]
-struct Options {}
-
-impl Input for Options {
-    /// It compares partitions with those in other clusters, and there are none.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("compareTopicPartitions", Idle::Any)];
-}
-
 pub fn routes() -> Routes {
-    let mut routes = backlog::routes().merge(encryption::routes()).merge(unenforced::routes());
+    let mut routes =
+        backlog::routes().merge(encryption::routes()).merge(grants::routes()).merge(unenforced::routes());
     for policy in ENFORCED {
         let Some(path) = policy.path else { continue };
-        let set =
-            async move |api, names, _: Query<Options>, Body(value)| policy.write(api, names, value).await;
+        let set = async move |api, names, Body(value): Body<_>| policy.write(api, names, value).await;
         let unset = async move |api, names| policy.write(api, names, Value::Null).await;
         let methods = get(async move |api, names| policy.read(api, names).await);
         routes = routes.route(&format!("{NAMESPACE}/{path}"), methods.post(set).put(set).delete(unset));
@@ -63,7 +55,7 @@ pub fn routes() -> Routes {
 pub async fn describe(api: Api, names: Names) -> Answer {
     let settings = settings::read(&api.store, names.namespace()).await?;
     let enforced = ENFORCED.iter().map(|policy| (policy.field, (policy.get)(&settings)));
-    let set = enforced.chain(unenforced::fields()).filter(|(_, value)| !value.is_null());
+    let set = enforced.chain(unenforced::fields(&settings)).filter(|(_, value)| !value.is_null());
     Ok(Json(set.map(|(field, value)| (field.to_owned(), value)).collect::<Map<_, _>>().into()))
 }
 
@@ -78,7 +70,7 @@ pub async fn create_namespace(api: &Api, names: &Names, body: Value) -> Done {
                 Some(policy) => {
                     (policy.set)(value, settings, cluster).map_err(|failure| failure.within(field))?
                 }
-                None => unenforced::check(field, value)?,
+                None => unenforced::set_in_new(field, value, settings)?,
             }
         }
         Ok::<_, Failure>(())

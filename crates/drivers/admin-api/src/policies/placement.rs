@@ -1,13 +1,13 @@
 //! The policies that say where messages are kept. That is decided for the whole cluster, so each of these
 //! succeeds only if the cluster already does at least what it asks.
 
-use ledger::{ClusterSettings, Replication};
+use ledger::Replication;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::policy::Policy;
+use super::policy::{Policy, note, noted};
 use crate::failure::Failure;
-use crate::input::{Idle, Input, from_json};
+use crate::input::from_json;
 use crate::path::CLUSTER;
 
 /// The only cluster answers to any name, so one name is this cluster, and two ask for replication.
@@ -21,46 +21,8 @@ pub const REPLICATION: Policy = Policy {
     },
 };
 
-/// Whichever clusters are allowed, this one answers to their names, and no message leaves it.
-pub const ALLOWED_CLUSTERS: Policy = Policy {
-    field: "allowed_clusters",
-    path: None,
-    get: |_| Value::Null,
-    set: |value, _, _| from_json::<Vec<String>>(value).map(drop),
-};
-
-/// Pulsar spreads a namespace over its brokers in bundles. Here every namespace is spread over all shards.
-pub const BUNDLES: Policy = Policy {
-    field: "bundles",
-    path: None,
-    get: |_| Value::Null,
-    set: |value, _, cluster| from_json::<Bundles>(value)?.check(cluster),
-};
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Bundles {
-    #[serde(default)]
-    num_bundles: u32,
-    boundaries: Option<Vec<String>>,
-}
-
-impl Input for Bundles {}
-
-impl Bundles {
-    fn check(self, ClusterSettings { shards, .. }: ClusterSettings) -> Result<(), Failure> {
-        let boundaries = self.boundaries.unwrap_or_default();
-        if boundaries.iter().any(|boundary| !["0x00000000", "0xffffffff"].contains(&boundary.as_str())) {
-            return Err(Failure::not_honoured("field", "boundaries", &boundaries.into()));
-        }
-        if self.num_bundles > shards {
-            return Err(Failure::refused(format!(
-                "every namespace is spread over this cluster's {shards} shards; `numBundles` can be no more"
-            )));
-        }
-        Ok(())
-    }
-}
+/// It lets Pulsar save acks less often, at the price of redeliveries. We save them all at once regardless.
+const ACK_RATE: &str = "managedLedgerMaxMarkDeleteRate";
 
 pub const PERSISTENCE: Policy = Policy {
     field: "persistence",
@@ -70,11 +32,12 @@ pub const PERSISTENCE: Policy = Policy {
             "bookkeeperEnsemble": asked.seats(),
             "bookkeeperWriteQuorum": asked.write_quorum(),
             "bookkeeperAckQuorum": asked.ack_quorum(),
-            "managedLedgerMaxMarkDeleteRate": 0.0,
+            ACK_RATE: noted(settings, ACK_RATE).unwrap_or(json!(0.0)),
         })))
     },
     set: |value, settings, cluster| {
         let wanted = from_json::<Option<Persistence>>(value)?;
+        note(settings, ACK_RATE, wanted.as_ref().and_then(|wanted| wanted.ack_rate).map(Value::from));
         settings.policies.persistence =
             wanted.map(|wanted| wanted.within(cluster.replication)).transpose()?;
         Ok(())
@@ -87,11 +50,8 @@ struct Persistence {
     bookkeeper_ensemble: u8,
     bookkeeper_write_quorum: u8,
     bookkeeper_ack_quorum: u8,
-}
-
-impl Input for Persistence {
-    /// It lets Pulsar save acks less often, at the price of redeliveries. We save them all at once regardless.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("managedLedgerMaxMarkDeleteRate", Idle::Any)];
+    #[serde(rename = "managedLedgerMaxMarkDeleteRate")]
+    ack_rate: Option<f64>,
 }
 
 impl Persistence {

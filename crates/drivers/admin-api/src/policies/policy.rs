@@ -37,3 +37,16 @@ pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Re
     settings::change(&api.store, names.namespace(), Expect::Existing, edit).await?;
     DONE
 }
+
+/// What was accepted under this name, and is kept only to be read back.
+pub fn noted(settings: &Settings, name: &str) -> Option<Value> {
+    serde_json::from_str(settings.notes.get(name)?).ok()
+}
+
+/// Sets or removes what [`noted`] reads.
+pub fn note(settings: &mut Settings, name: &str, value: Option<Value>) {
+    match value {
+        Some(value) => settings.notes.insert(name.into(), value.to_string()),
+        None => settings.notes.remove(name),
+    };
+}

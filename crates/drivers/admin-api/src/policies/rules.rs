@@ -1,13 +1,13 @@
 //! The policies that are a plain value in a namespace's records.
 
+use records::AutoCreation;
 use records::partitions::PARTITIONS_MAX;
-use records::{AutoCreation, Compatibility};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::policy::Policy;
 use crate::failure::Failure;
-use crate::input::{Input, Lenient, from_json};
+use crate::input::{Lenient, from_json};
 use crate::retention::{Kept, time_to_live, time_to_live_in};
 
 pub const RETENTION: Policy = Policy {
@@ -44,8 +44,6 @@ pub const DEDUPLICATION: Policy = Policy {
     },
 };
 
-impl Input for Compatibility {}
-
 pub const COMPATIBILITY: Policy = Policy {
     field: "schema_compatibility_strategy",
     path: Some("schemaCompatibilityStrategy"),
@@ -81,8 +79,6 @@ struct Override {
     topic_type: Option<TopicType>,
     default_num_partitions: Option<Lenient<u32>>,
 }
-
-impl Input for Override {}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]

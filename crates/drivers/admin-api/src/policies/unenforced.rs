@@ -1,71 +1,98 @@
-//! Pulsar's namespace policies that Ledgerline does not have.
+//! Pulsar's namespace policies that Ledgerline does not act on.
 //!
-//! Each is never set, so it reads as unset and can be removed. A value that would change anything is refused.
-//! A policy that is not listed here has no route, and is judged by [`Idle::Usual`] in a new namespace's body.
+//! A value that is true here anyway, or only a hint, is kept and read back, so that a tool which compares what it set
+//! with what it reads comes to rest. Any other value is refused. A policy that is not listed is passed over.
 
-use axum::http::StatusCode;
-use metadata::catalogue::namespaces;
-use serde::Deserialize;
-use serde_json::Value;
+use metadata::catalogue::settings;
+use records::Settings;
+use serde_json::{Value, json};
 
-use crate::api::{Api, DONE, Done, Reading, if_set};
+use super::policy::{change, note, noted};
+use crate::api::{Api, Done, Reading, if_set};
 use crate::failure::Failure;
-use crate::input::{Body, Idle, Input, Query};
-use crate::path::{NAMESPACE, Names};
-use crate::route::{Routes, get, post};
+use crate::input::{self, Body};
+use crate::path::{CLUSTER, NAMESPACE, Names};
+use crate::route::{Routes, get};
 
-/// Its name in Pulsar's `Policies`, the last part of its route, the JSON of its unset value, and what may be set.
-struct Unenforced(&'static str, Option<&'static str>, &'static str, Idle);
+/// Its name in Pulsar's `Policies`, the last part of its route, the JSON of its unset value, and what else may be set.
+struct Unenforced(&'static str, Option<&'static str>, &'static str, Accepts);
 
-const ZERO: Idle = Idle::Only(&["0"]);
+enum Accepts {
+    Nothing,
+    /// A limit of 0, which is none.
+    Zero,
+    /// A rate that limits nothing. Pulsar's `Policies` has one for each cluster, and the route only this cluster's.
+    NoRate,
+    /// Labels, which the route adds to those that are there.
+    Labels,
+    If(fn(&Value) -> bool),
+}
+
+use Accepts::*;
 
 #[rustfmt::skip]
 const UNENFORCED: &[Unenforced] = &[
-    Unenforced("max_producers_per_topic", Some("maxProducersPerTopic"), "null", ZERO),
-    Unenforced("max_consumers_per_topic", Some("maxConsumersPerTopic"), "null", ZERO),
-    Unenforced("max_consumers_per_subscription", Some("maxConsumersPerSubscription"), "null", ZERO),
-    Unenforced("max_subscriptions_per_topic", Some("maxSubscriptionsPerTopic"), "null", Idle::Usual),
-    Unenforced("max_unacked_messages_per_consumer", Some("maxUnackedMessagesPerConsumer"), "null", Idle::Usual),
-    Unenforced("max_unacked_messages_per_subscription", Some("maxUnackedMessagesPerSubscription"), "null", ZERO),
-    Unenforced("publishMaxMessageRate", Some("publishRate"), "null", Idle::Usual),
-    Unenforced("topicDispatchRate", Some("dispatchRate"), "null", Idle::Usual),
-    Unenforced("subscriptionDispatchRate", Some("subscriptionDispatchRate"), "null", Idle::Usual),
-    Unenforced("replicatorDispatchRate", Some("replicatorDispatchRate"), "null", Idle::Usual),
-    Unenforced("clusterSubscribeRate", Some("subscribeRate"), "null", Idle::Usual),
-    Unenforced("subscription_expiration_time_minutes", Some("subscriptionExpirationTime"), "null", ZERO),
-    Unenforced("subscription_types_enabled", Some("subscriptionTypesEnabled"), "[]", Idle::Usual),
-    Unenforced("subscription_auth_mode", Some("subscriptionAuthMode"), "\"None\"", Idle::Only(&["None", ""])),
-    Unenforced("autoSubscriptionCreationOverride", Some("autoSubscriptionCreation"), "null", Idle::Only(&[r#"{"allowAutoSubscriptionCreation":true}"#])),
-    Unenforced("inactive_topic_policies", Some("inactiveTopicPolicies"), "null", Idle::Usual),
-    Unenforced("delayed_delivery_policies", Some("delayedDelivery"), "null", Idle::Usual),
-    Unenforced("compaction_threshold", Some("compactionThreshold"), "null", ZERO),
-    // Go's zero value is sent with every new namespace that has bundles. Pulsar too needs an offloader to act on it.
-    Unenforced("offload_threshold", None, "-1", Idle::Only(&["-1", "0"])),
-    Unenforced("offload_threshold", Some("offloadThreshold"), "-1", Idle::Only(&["-1"])),
-    Unenforced("offload_threshold_in_seconds", Some("offloadThresholdInSeconds"), "-1", Idle::Only(&["-1"])),
-    Unenforced("is_allow_auto_update_schema", Some("isAllowAutoUpdateSchema"), "true", Idle::Only(&["true"])),
-    Unenforced("schema_validation_enforced", Some("schemaValidationEnforced"), "false", Idle::Usual),
+    Unenforced("max_producers_per_topic", Some("maxProducersPerTopic"), "null", Zero),
+    Unenforced("max_consumers_per_topic", Some("maxConsumersPerTopic"), "null", Zero),
+    Unenforced("max_consumers_per_subscription", Some("maxConsumersPerSubscription"), "null", Zero),
+    Unenforced("max_subscriptions_per_topic", Some("maxSubscriptionsPerTopic"), "null", Zero),
+    Unenforced("max_topics_per_namespace", None, "null", Zero),
+    Unenforced("max_unacked_messages_per_consumer", Some("maxUnackedMessagesPerConsumer"), "null", Nothing),
+    Unenforced("max_unacked_messages_per_subscription", Some("maxUnackedMessagesPerSubscription"), "null", Zero),
+    Unenforced("publishMaxMessageRate", Some("publishRate"), "null", NoRate),
+    Unenforced("clusterDispatchRate", None, "null", NoRate),
+    Unenforced("topicDispatchRate", Some("dispatchRate"), "null", NoRate),
+    Unenforced("subscriptionDispatchRate", Some("subscriptionDispatchRate"), "null", NoRate),
+    Unenforced("replicatorDispatchRate", Some("replicatorDispatchRate"), "null", NoRate),
+    Unenforced("clusterSubscribeRate", Some("subscribeRate"), "null", NoRate),
+    Unenforced("resource_group_name", None, "null", Nothing),
+    Unenforced("entryFilters", None, "null", Nothing),
+    Unenforced("subscription_expiration_time_minutes", Some("subscriptionExpirationTime"), "null", Zero),
+    Unenforced("subscription_types_enabled", Some("subscriptionTypesEnabled"), "[]", If(has_every_type)),
+    Unenforced("subscription_auth_mode", Some("subscriptionAuthMode"), "\"None\"", Nothing),
+    Unenforced("autoSubscriptionCreationOverride", Some("autoSubscriptionCreation"), "null", If(|it| it["allowAutoSubscriptionCreation"] == true)),
+    Unenforced("inactive_topic_policies", Some("inactiveTopicPolicies"), "null", If(|it| it["deleteWhileInactive"] == false)),
+    Unenforced("delayed_delivery_policies", Some("delayedDelivery"), "null", If(|it| it["active"] == true && is_no_limit(&it["maxDeliveryDelayInMillis"]))),
+    Unenforced("compaction_threshold", Some("compactionThreshold"), "null", Zero),
+    Unenforced("offload_policies", None, "null", Nothing),
+    Unenforced("offload_threshold", Some("offloadThreshold"), "-1", Nothing),
+    Unenforced("offload_threshold_in_seconds", Some("offloadThresholdInSeconds"), "-1", Nothing),
+    Unenforced("is_allow_auto_update_schema", Some("isAllowAutoUpdateSchema"), "true", Nothing),
+    Unenforced("schema_validation_enforced", Some("schemaValidationEnforced"), "false", Nothing),
     // The forerunner of `schema_compatibility_strategy`. "Full" is the default of both.
-    Unenforced("schema_auto_update_compatibility_strategy", Some("schemaAutoUpdateCompatibilityStrategy"), "null", Idle::Only(&["Full", ""])),
-    Unenforced("auth_policies", Some("permissions"), "{}", Idle::Usual),
-    Unenforced("antiAffinityGroup", Some("antiAffinity"), "null", Idle::Usual),
-    Unenforced("properties", Some("properties"), "{}", Idle::Usual),
+    Unenforced("schema_auto_update_compatibility_strategy", Some("schemaAutoUpdateCompatibilityStrategy"), "null", If(|it| it == "Full")),
+    // Hints for placement. Every namespace is spread over all the shards of the only cluster.
+    Unenforced("allowed_clusters", None, "null", If(Value::is_array)),
+    Unenforced("antiAffinityGroup", Some("antiAffinity"), "null", If(Value::is_string)),
+    Unenforced("bundles", None, "null", If(Value::is_object)),
+    Unenforced("properties", Some("properties"), "{}", Labels),
 ];
 
-#[derive(Deserialize)]
-struct View {}
+fn has_every_type(types: &Value) -> bool {
+    let is_among = |kind| types.as_array().is_some_and(|types| types.iter().any(|each| each == kind));
+    ["Exclusive", "Failover", "Shared", "Key_Shared"].into_iter().all(is_among)
+}
 
-impl Input for View {
-    /// No broker's setting stands behind these policies, so what is in force is what is set.
-    const UNREAD: &'static [(&'static str, Idle)] = &[("applied", Idle::Any)];
+fn is_no_limit(limit: &Value) -> bool {
+    limit.is_null() || limit.as_i64().is_some_and(|limit| limit <= 0)
+}
+
+fn is_no_rate(rate: &Value) -> bool {
+    let limits_nothing = |(name, limit): (&String, _)| !name.contains("ThrottlingRate") || is_no_limit(limit);
+    rate.as_object().is_some_and(|fields| fields.iter().all(limits_nothing))
+}
+
+/// Tools write a policy that is not set in any of these ways.
+fn is_empty(value: &Value) -> bool {
+    [Value::Null, json!(""), json!([]), json!({})].contains(value)
 }
 
 pub fn routes() -> Routes {
-    let mut routes = Routes::new().route(&format!("{NAMESPACE}/permissions/{{role}}"), post(grant));
+    let mut routes = Routes::new();
     for policy in UNENFORCED {
         let Unenforced(_, Some(path), ..) = policy else { continue };
-        let read = async move |api, names, _: Query<View>| policy.read(api, names).await;
-        let set = async move |api, names, Body(value)| policy.write(api, names, value).await;
+        let read = async move |api, names| policy.read(api, names).await;
+        let set = async move |api, names, Body(value): Body<_>| policy.write(api, names, value).await;
         let unset = async move |api, names| policy.write(api, names, Value::Null).await;
         routes = routes.route(&format!("{NAMESPACE}/{path}"), get(read).post(set).put(set).delete(unset));
     }
@@ -77,38 +104,63 @@ impl Unenforced {
         serde_json::from_str(self.2).expect("the table holds JSON")
     }
 
-    fn check(&self, value: &Value) -> Result<(), Failure> {
-        let Self(field, .., idle) = self;
-        if idle.allows(value) { Ok(()) } else { Err(Failure::not_honoured("policy", field, value)) }
+    fn get(&self, settings: &Settings) -> Value {
+        noted(settings, self.0).unwrap_or_else(|| self.unset())
+    }
+
+    fn set(&self, value: &Value, settings: &mut Settings) -> Result<(), Failure> {
+        let Self(field, .., accepts) = self;
+        let all = |holds: fn(&Value) -> bool| value.as_object().is_some_and(|map| map.values().all(holds));
+        let is_unset = is_empty(value) || *value == self.unset();
+        let is_accepted = match accepts {
+            Nothing => false,
+            Zero => value == 0,
+            NoRate => all(is_no_rate),
+            Labels => all(Value::is_string),
+            If(holds) => holds(value),
+        };
+        if !is_unset && !is_accepted {
+            return Err(Failure::not_honoured("policy", field, value));
+        }
+        note(settings, field, (!is_unset).then(|| value.clone()));
+        Ok(())
     }
 
     async fn read(&self, api: Api, names: Names) -> Reading {
-        namespaces::policies(&api.store, names.namespace()).await?;
-        Ok(if_set(self.unset()))
+        let value = self.get(&settings::read(&api.store, names.namespace()).await?);
+        Ok(if_set(match (&self.3, value) {
+            (NoRate, Value::Object(by_cluster)) => by_cluster.into_values().next().unwrap_or_default(),
+            (_, value) => value,
+        }))
     }
 
     async fn write(&self, api: Api, names: Names, value: Value) -> Done {
-        namespaces::policies(&api.store, names.namespace()).await?;
-        self.check(&value).and(DONE)
+        change(&api, &names, |settings| {
+            let value = match (&self.3, &value, self.get(settings)) {
+                (NoRate, rate, _) if !rate.is_null() => json!({ CLUSTER: rate }),
+                (Labels, Value::Object(new), Value::Object(old)) => {
+                    old.into_iter().chain(new.clone()).collect()
+                }
+                _ => value.clone(),
+            };
+            self.set(&value, settings)
+        })
+        .await
     }
 }
 
 /// Their part of a namespace's description.
-pub fn fields() -> impl Iterator<Item = (&'static str, Value)> {
-    UNENFORCED.iter().map(|policy| (policy.0, policy.unset()))
+pub fn fields(settings: &Settings) -> impl Iterator<Item = (&'static str, Value)> {
+    UNENFORCED.iter().map(|policy| (policy.0, policy.get(settings)))
 }
 
-/// Judges a field of a new namespace's body that no enforced policy has.
-pub fn check(field: &str, value: &Value) -> Result<(), Failure> {
-    match UNENFORCED.iter().find(|policy| policy.0 == field) {
-        Some(policy) => policy.check(value),
-        None if Idle::Usual.allows(value) => Ok(()),
-        None => Err(Failure::not_honoured("policy", field, value)),
+/// Takes a field of a new namespace's body that no enforced policy has.
+pub fn set_in_new(field: &str, value: &Value, settings: &mut Settings) -> Result<(), Failure> {
+    // Go sends its zero value with every new namespace that has bundles. Pulsar too needs an offloader to act on it.
+    let is_unasked = field == "offload_threshold" && value == 0;
+    match UNENFORCED.iter().find(|policy| policy.0 == field && !is_unasked) {
+        Some(policy) => policy.set(value, settings)?,
+        None => input::pass_over(field),
     }
-}
-
-async fn grant(_: Body<Value>) -> Failure {
-    let reason = "Ledgerline does not support `permissions`; rights are in the tokens, which \
-                  `ledgerline security token` issues";
-    Failure::new(StatusCode::NOT_IMPLEMENTED, reason)
+    Ok(())
 }

@@ -133,8 +133,11 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str) -> Result<(), 
             );
         }
         let stripes = (0..STRIPES).map(|stripe| key::usage(namespace, stripe));
-        let txn =
-            Txn::of(stripes.chain([key::namespace(namespace), key::retention(namespace)]).map(Op::Delete));
+        let txn = Txn::of(
+            stripes
+                .chain([key::namespace(namespace), key::retention(namespace), key::notes(namespace)])
+                .map(Op::Delete),
+        );
         if store.transact(account.guard_all(namespace, txn)).await?.guards_held {
             return Ok(());
         }

@@ -1,11 +1,14 @@
-//! A namespace's two records of settings, read and changed as one.
+//! A namespace's records of settings, read and changed as one.
 
 use records::catalogue::Refusal;
-use records::{Policies, Retention, Settings};
+use records::{Notes, Policies, Retention, Settings, bytes_of};
 
 use super::{Failure, namespaces};
 use crate::key;
 use crate::kv::{Op, Store, Txn, revision_of};
+
+/// As much as the body of one request, which is room for the grants of some 1,500 roles.
+const NOTES_BYTES_MAX: usize = 64 << 10;
 
 /// Whether a change creates its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,9 +21,7 @@ pub enum Expect {
 
 /// Fails if the namespace does not exist.
 pub async fn read(store: &impl Store, namespace: &str) -> Result<Settings, Failure> {
-    let policies = namespaces::policies(store, namespace).await?;
-    let retention = crate::cluster::retention(store, namespace).await?.unwrap_or_default();
-    Ok(Settings { policies, retention })
+    Ok(prepare(store, namespace, Expect::Existing).await?.0)
 }
 
 /// Writes all that `edit` changes in one transaction, or nothing if it fails. Returns the new settings.
@@ -32,7 +33,7 @@ pub async fn change<E: From<Failure>>(
 ) -> Result<Settings, E> {
     loop {
         let (before, mut txn) = prepare(store, namespace, expect).await?;
-        let mut after = before;
+        let mut after = before.clone();
         edit(&mut after)?;
         // A namespace that only its topics implied gets a record too, or its limits would outlive it.
         if expect == Expect::New || after != before {
@@ -40,6 +41,14 @@ pub async fn change<E: From<Failure>>(
         }
         if after.retention != before.retention {
             txn.then.push(Op::put(key::retention(namespace), &after.retention));
+        }
+        if bytes_of(&after.notes) > NOTES_BYTES_MAX {
+            let reason =
+                format!("a namespace's grants and properties may have {NOTES_BYTES_MAX} bytes in all");
+            return Err(Failure::from(Refusal::OverLimit(reason)).into());
+        }
+        if after.notes != before.notes {
+            txn.then.push(Op::put(key::notes(namespace), &after.notes));
         }
         if txn.then.is_empty() || store.transact(txn).await.map_err(Failure::from)?.guards_held {
             return Ok(after);
@@ -58,10 +67,11 @@ pub async fn change_retention(
 
 /// Returns the settings as they are, and an empty transaction that holds only while they stay so.
 async fn prepare(store: &impl Store, namespace: &str, expect: Expect) -> Result<(Settings, Txn), Failure> {
-    let keys = [key::namespace(namespace), key::retention(namespace)];
+    let keys = [key::namespace(namespace), key::retention(namespace), key::notes(namespace)];
     let found = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
     let policies = found.record::<Policies>(0)?;
     let retention = found.record::<Retention>(1)?;
+    let notes = found.record::<Notes>(2)?;
     // Asked after the records were read, so that a namespace that comes or goes meanwhile fails a guard.
     match (expect, namespaces::policies(store, namespace).await) {
         (Expect::New, Ok(_)) => {
@@ -70,10 +80,14 @@ async fn prepare(store: &impl Store, namespace: &str, expect: Expect) -> Result<
         (Expect::New, Err(Failure::Refused(Refusal::NotFound(_)))) | (Expect::Existing, Ok(_)) => {}
         (_, Err(failure)) => return Err(failure),
     }
-    let guards = keys.into_iter().zip([revision_of(&policies), revision_of(&retention)]).collect();
+    let guards = keys
+        .into_iter()
+        .zip([revision_of(&policies), revision_of(&retention), revision_of(&notes)])
+        .collect();
     let settings = Settings {
         policies: policies.map(|record| record.value).unwrap_or_default(),
         retention: retention.map(|record| record.value).unwrap_or_default(),
+        notes: notes.map(|record| record.value).unwrap_or_default(),
     };
     Ok((settings, Txn { guards, ..Txn::default() }))
 }

@@ -5,7 +5,7 @@ use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
 use records::partitions::{check_count, partition_of};
 use records::quota::Amounts;
-use records::{AutoCreation, Policies, Retention, namespace_of};
+use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
 use super::schemas::Index;
 use super::usage::Change;
@@ -35,19 +35,18 @@ impl Standing {
     }
 }
 
-/// Writes a topic's number of partitions in place of `before`. Returns false if that no longer stands.
-async fn try_write(
-    store: &impl CatalogueStore,
-    topic: &str,
-    before: Option<Versioned<u32>>,
-    partitions: u32,
-) -> Result<bool, Failure> {
+/// Writes a topic's number of partitions in place of `before`, if that still stands.
+fn write(topic: &str, before: Option<Versioned<u32>>, partitions: u32) -> Change {
     // Brokers follow the second copy, so that clients can find partitions while the store does not answer.
     let keys = [Some(key::topic(topic)), (partitions > 0).then(|| key::partitioned(topic))];
     let puts = keys.into_iter().flatten().map(|key| Op::put(key, &partitions));
     let txn = Txn::of(puts).guarded(key::topic(topic), revision_of(&before));
     let charge = Amounts::of_topic(topic, partitions) - cost_of(topic, &before);
-    store.commit(namespace_of(topic), Change { txn, charge }).await
+    Change { txn, charge }
+}
+
+fn cost_of_properties(topic: &str, properties: &Notes) -> Amounts {
+    Amounts::of_policy(topic) + Amounts { policy_bytes: bytes_of(properties) as i64, ..Amounts::default() }
 }
 
 fn cost_of(topic: &str, record: &Option<Versioned<u32>>) -> Amounts {
@@ -56,18 +55,38 @@ fn cost_of(topic: &str, record: &Option<Versioned<u32>>) -> Amounts {
 
 /// Returns false if the caller must look again, since the name may be taken.
 async fn try_create(store: &impl CatalogueStore, topic: &str, partitions: u32) -> Result<bool, Failure> {
-    try_write(store, topic, None, partitions).await
+    store.commit(namespace_of(topic), write(topic, None, partitions)).await
 }
 
 /// Creates a topic, which with zero partitions is a plain one.
 pub async fn create(store: &impl CatalogueStore, topic: &str, partitions: u32) -> Result<(), Failure> {
+    create_with(store, topic, partitions, &Notes::new()).await
+}
+
+/// Creates a topic together with its properties, which count against the quota.
+pub async fn create_with(
+    store: &impl CatalogueStore,
+    topic: &str,
+    partitions: u32,
+    properties: &Notes,
+) -> Result<(), Failure> {
     check_count(partitions)?;
     while Standing::of(store, topic).await?.record.is_none() {
-        if try_create(store, topic, partitions).await? {
+        let mut change = write(topic, None, partitions);
+        if !properties.is_empty() {
+            change.txn.then.push(Op::put(key::notes(topic), properties));
+            change.charge = change.charge + cost_of_properties(topic, properties);
+        }
+        if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }
     Err(Refusal::Conflict(format!("the topic {topic} already exists")).into())
+}
+
+/// The properties with which a topic was created.
+pub async fn properties(store: &impl Store, topic: &str) -> Result<Notes, Failure> {
+    Ok(store.get(key::notes(topic)).await?.map(|record| record.value).unwrap_or_default())
 }
 
 /// How many partitions a topic has, or would have if a client that `may_create` it went on to use it.
@@ -146,7 +165,7 @@ pub async fn grow(store: &impl CatalogueStore, topic: &str, partitions: u32) -> 
             ))
             .into());
         }
-        if try_write(store, topic, Some(before), partitions).await? {
+        if store.commit(namespace_of(topic), write(topic, Some(before), partitions)).await? {
             return Ok(());
         }
     }
@@ -174,10 +193,11 @@ pub async fn update_retention(
     }
 }
 
-/// Forgets a topic, its schemas and its limits, and refunds them. Its messages are for its owner to delete.
+/// Forgets a topic, its schemas, its properties and its limits, and refunds them. Its messages are for its owner to delete.
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
-        let read = store.transact(Txn::of([key::topic(topic), key::retention(topic)].map(Op::Get))).await?;
+        let keys = [key::topic(topic), key::retention(topic), key::notes(topic)];
+        let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;
         let retention = revision_of(&read.record::<Retention>(1)?);
         let Change { mut txn, mut charge } = Index::read(store, topic).await?.clear(0);
@@ -186,6 +206,11 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
+        }
+        // They are written only with the topic's record, so its guard covers them.
+        if let Some(properties) = read.record::<Notes>(2)? {
+            txn.then.push(Op::Delete(key::notes(topic)));
+            charge = charge - cost_of_properties(topic, &properties.value);
         }
         if charge == Amounts::default() || store.commit(namespace_of(topic), Change { txn, charge }).await? {
             return Ok(());
