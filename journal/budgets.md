@@ -40,8 +40,8 @@ Topics, schemas, listings, producer names and delayed messages have bounds of th
 
 ## How to share
 
-`cargo run -p budget --example sharing` runs five designs in simulated time; the last is the shipping code, and the rivals are
-kept in that file. A lane has 64 MiB for unfinished frames. A small tenant sends twenty messages of 5 MB, one after another, beside a
+**The verdict of this section was wrong for slow links, and [slow-links.md](slow-links.md) replaces it.** At `7f87cef`,
+`cargo run -p budget --example sharing` runs five designs in simulated time; the last was the shipping code. A lane has 64 MiB for unfinished frames. A small tenant sends twenty messages of 5 MB, one after another, beside a
 large tenant that is hostile or honest. Each connection sends at 5 MB/s, and the run lasts a minute.
 
 | Design | Peak MB | Beside 200 stalled frames: the small tenant's messages | 200 honest senders at once: their messages, and connections closed | The small tenant's longest wait beside those |

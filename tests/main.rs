@@ -26,6 +26,7 @@ mod scenarios {
     mod placement;
     mod repair;
     mod retention;
+    mod slow_links;
     mod standalone;
     mod syncs;
     mod two_histories;

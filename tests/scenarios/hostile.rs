@@ -18,19 +18,19 @@ use crate::harness::{
     Cluster, LEAST_MEMORY, OTHER_ADDRESS, RawClient, assert_mentions, eventually, socket_from,
 };
 
-const TARGET: &str = "persistent://public/default/target";
+pub const TARGET: &str = "persistent://public/default/target";
 const LARGE: usize = 5_000_000;
 /// Each attack makes a broker without budgets take twice this or more.
 const MEMORY_MAX: usize = 400 << 20;
 
-struct Scene {
-    cluster: Cluster,
-    port: u16,
+pub struct Scene {
+    pub cluster: Cluster,
+    pub port: u16,
 }
 
 impl Scene {
     /// One broker with one lane, which has to serve both tenants.
-    fn new(settings: &[&str]) -> Self {
+    pub fn new(settings: &[&str]) -> Self {
         let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1");
         for setting in [&["threads=1"], settings].concat() {
             cluster.configure("broker-0", setting);
@@ -53,7 +53,7 @@ impl Scene {
         socket
     }
 
-    fn hits(&self, limit: &str) -> f64 {
+    pub fn hits(&self, limit: &str) -> f64 {
         let page = self.cluster.node("broker-0").metrics().unwrap_or_default();
         let line = page.lines().find(|line| line.contains("limits_hit") && line.contains(limit));
         line.map_or(0.0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
@@ -76,33 +76,33 @@ impl Scene {
     }
 }
 
-fn frame(command: impl Into<Command>) -> Vec<u8> {
+pub fn frame(command: impl Into<Command>) -> Vec<u8> {
     let mut frame = Vec::new();
     encode(&command.into(), None, &mut frame);
     frame
 }
 
-fn send_frame(sequence_id: u64, bytes: usize) -> Vec<u8> {
+pub fn send_frame(sequence_id: u64, bytes: usize) -> Vec<u8> {
     let body = Body::compose(&Metadata { sequence_id, ..Default::default() }, &vec![7; bytes]);
     let mut frame = Vec::new();
     encode(&SendMessage { sequence_id, ..Default::default() }.into(), Some(&body), &mut frame);
     frame
 }
 
-fn publish(client: &mut RawClient, sequence_id: u64, bytes: usize) -> MessageId {
+pub fn publish(client: &mut RawClient, sequence_id: u64, bytes: usize) -> MessageId {
     client.write(&send_frame(sequence_id, bytes));
     receipt(client)
 }
 
 /// A client whose publish waits is sent pongs meanwhile.
-fn receipt(client: &mut RawClient) -> MessageId {
+pub fn receipt(client: &mut RawClient) -> MessageId {
     match std::iter::from_fn(|| client.next()).find(|reply| *reply != Command::Pong) {
         Some(Command::SendReceipt(receipt)) => receipt.message_id,
         other => panic!("expected a receipt, got {other:?}"),
     }
 }
 
-fn subscription(topic: &str, name: &str) -> Subscribe {
+pub fn subscription(topic: &str, name: &str) -> Subscribe {
     Subscribe {
         topic: topic.into(),
         subscription: name.into(),
@@ -114,7 +114,8 @@ fn subscription(topic: &str, name: &str) -> Subscribe {
 
 #[test]
 fn unfinished_frames_hold_up_only_their_own_tenant_and_are_closed_in_the_end() {
-    let scene = Scene::new(&["stall_seconds=1"]);
+    // A quarter of the default memory, of which 64 MiB is for input.
+    let scene = Scene::new(&["stall_seconds=1", "memory_bytes=536870912"]);
     let unfinished = &send_frame(0, LARGE)[..LARGE - 1000];
     let ended = AtomicUsize::new(0);
     thread::scope(|scope| {
@@ -127,7 +128,7 @@ fn unfinished_frames_hold_up_only_their_own_tenant_and_are_closed_in_the_end() {
             });
         }
         let _hang_up = HangUp(&sockets);
-        // Ten frames fill the tenant's share, so more get through only as stalled connections are closed.
+        // Ten frames fill the holder's share, so more get through only as stalled connections are closed.
         eventually("stalled connections make room", || ended.load(Ordering::Relaxed) >= 40);
         scene.assert_unharmed();
         assert!(scene.hits("limits.input_bytes") > 0.0);
@@ -147,7 +148,7 @@ impl Drop for HangUp<'_> {
 
 #[test]
 fn many_honest_clients_send_and_receive_the_largest_messages_at_once() {
-    // The budgets hold one such message, and the tenant has forty in each direction.
+    // The budgets hold three or four such messages, and the tenant has forty in each direction.
     let scene = Scene::new(&[LEAST_MEMORY, "stall_seconds=600"]);
     let topic = |number| format!("{TARGET}-{number}");
     thread::scope(|scope| {
@@ -207,9 +208,9 @@ fn replies_that_are_never_read_are_bounded_over_all_connections() {
         let _hang_up = HangUp(&sockets);
         let unread = || scene.cluster.metric("broker-0", "ledgerline_broker_output_bytes");
         let is_too_large = || scene.cluster.peak_memory("broker-0") > MEMORY_MAX;
-        eventually("the tenant has its share", || unread() >= f64::from(48 << 20) || is_too_large());
+        eventually("the tenant has its share", || unread() >= f64::from(96 << 20) || is_too_large());
         scene.assert_unharmed();
-        assert!(unread() <= f64::from(64 << 20));
+        assert!(unread() <= f64::from(128 << 20));
     });
 }
 

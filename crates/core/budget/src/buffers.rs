@@ -1,9 +1,12 @@
 //! The bytes that connections hold in one direction: frames that have not fully arrived, or output that the
 //! client has not read.
 //!
-//! When a tenant's share is used up its connections wait in line, and TCP slows their clients down. Nothing is
-//! refused, so any number of honest clients can send or receive large messages at once. A connection is closed
-//! only if it holds bytes without moving them while others wait, or if its tenant is overdrawn.
+//! These can wait. While half of the budget is free, a connection is charged only for the bytes that it has. After
+//! that it must reserve a whole frame before it goes on, and waits in line if its holder has no room. So unfinished
+//! frames that have reserved nothing never fill more than half, and one of them can always be finished.
+//!
+//! A holder's large frames have an account of their own. The rule that protects one holder from another then also
+//! protects its small frames from its large ones, and the other way round.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,231 +15,226 @@ use std::time::Duration;
 use ledger::Time;
 use rustc_hash::FxHashMap;
 
-use crate::{Account, Budget, Charge, Pressure};
+use crate::{Account, Budget, Charge};
+
+/// A frame of this size never waits for room.
+pub const SMALL_BYTES: usize = 8 << 10;
+/// What each connection may hold free of charge: a small frame, behind a queue that is no longer than one.
+const FREE_BYTES: usize = 2 * SMALL_BYTES;
+/// A frame or a queue of more than this is large. Stock clients' batches are smaller.
+const LARGE_BYTES: usize = 512 << 10;
+
+/// A holder, and whether the account is that of its large frames.
+type Payer = (Arc<str>, bool);
 
 #[derive(Debug)]
 struct Connection {
-    tenant: Arc<str>,
+    holder: Arc<str>,
+    /// For ordinary frames, and for large ones.
+    accounts: [Account; 2],
     charge: Charge,
-    /// When it last moved any bytes, or began to hold some.
+    /// Which of them it is charged to.
+    is_large: bool,
+    /// When it began to be charged.
+    since: Time,
+    /// When it last moved any bytes, or was given room.
     moved_at: Time,
     is_waiting: bool,
 }
 
-/// The connections of one tenant that wait, oldest first, and how much each needs in all.
-#[derive(Debug)]
-struct Line {
-    account: Account,
-    waiting: VecDeque<(u64, usize)>,
+impl Connection {
+    fn account_for(&self, frame_bytes: usize) -> &Account {
+        &self.accounts[usize::from(frame_bytes > LARGE_BYTES)]
+    }
+
+    fn fits(&self, bytes: usize) -> bool {
+        let paid = if self.is_large == (bytes > LARGE_BYTES) { self.charge.amount() } else { 0 };
+        bytes <= FREE_BYTES + paid + self.account_for(bytes).room()
+    }
+}
+
+/// A connection's place in a line.
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    id: u64,
+    bytes: usize,
+    since: Time,
 }
 
 /// One budget of buffers. Connections are named by the driver's numbers, and unknown ones are ignored.
 #[derive(Debug)]
 pub struct Buffers {
-    budget: Budget,
-    /// Half of the budget or less is used, so no tenant is under pressure. Every delivery asks.
+    budget: Budget<Payer>,
+    /// Half of the budget or more is free. Every delivery asks.
     is_quiet: bool,
-    stall_after: Duration,
     connections: FxHashMap<u64, Connection>,
-    /// The connections that hold any bytes, by tenant and then by how many.
-    holders: BTreeMap<Arc<str>, BTreeSet<(usize, u64)>>,
-    lines: BTreeMap<Arc<str>, Line>,
+    charged: BTreeSet<u64>,
+    lines: BTreeMap<Payer, VecDeque<Place>>,
 }
 
 impl Buffers {
-    /// A connection that moves nothing for `stall_after` may be closed to make room.
-    pub fn new(limit: usize, stall_after: Duration) -> Self {
+    /// The budget is raised to five of the largest frames if it is less. A holder that has filled half of it still has
+    /// room for a quarter, which must be enough to finish a frame.
+    pub fn new(limit: usize, frame_bytes_max: usize) -> Self {
         Self {
-            budget: Budget::new(limit),
+            budget: Budget::new(limit.max(5 * frame_bytes_max.max(2 * LARGE_BYTES))),
             is_quiet: true,
-            stall_after,
             connections: FxHashMap::default(),
-            holders: BTreeMap::new(),
+            charged: BTreeSet::new(),
             lines: BTreeMap::new(),
         }
     }
 
-    /// What all connections hold.
+    /// What all connections are charged.
     pub fn used(&self) -> usize {
         self.budget.used()
     }
 
-    /// Begins to account for a connection, or starts it afresh under another tenant.
-    pub fn open(&mut self, id: u64, tenant: &Arc<str>) {
+    /// Whether so much is free that nobody needs to reserve anything.
+    #[inline]
+    pub fn is_quiet(&self) -> bool {
+        self.is_quiet
+    }
+
+    /// Begins to account for a connection, or starts it afresh under another holder.
+    pub fn open(&mut self, id: u64, holder: &Arc<str>) {
         self.close(id);
-        let charge = self.budget.account(&**tenant).charge(0);
-        let tenant = Arc::clone(tenant);
-        self.connections
-            .insert(id, Connection { tenant, charge, moved_at: Time::default(), is_waiting: false });
+        let accounts = [false, true].map(|is_large| self.budget.account(&(Arc::clone(holder), is_large)));
+        let (holder, charge, since) = (Arc::clone(holder), accounts[0].charge(0), Time::default());
+        let connection = Connection {
+            holder,
+            accounts,
+            charge,
+            since,
+            moved_at: since,
+            is_large: false,
+            is_waiting: false,
+        };
+        self.connections.insert(id, connection);
     }
 
     /// Refunds what a connection holds. Its place in line is dropped when that comes up.
     pub fn close(&mut self, id: u64) {
-        self.hold(id, 0, Time::default());
+        self.hold(id, 0, 0, Time::default());
         self.connections.remove(&id);
     }
 
-    /// The pressure on a connection's tenant. On a quiet lane this costs one comparison.
+    /// How much a connection may hold without being charged more.
     #[inline]
-    pub fn pressure(&self, id: u64) -> Pressure {
-        if self.is_quiet {
-            return Pressure::Low;
+    pub fn covered(&self, id: u64) -> usize {
+        if self.charged.is_empty() {
+            return FREE_BYTES;
         }
-        self.look_up_pressure(id)
+        FREE_BYTES + self.connections.get(&id).map_or(0, |connection| connection.charge.amount())
     }
 
-    #[cold]
-    fn look_up_pressure(&self, id: u64) -> Pressure {
-        self.connections.get(&id).map_or(Pressure::Low, |connection| connection.charge.account().pressure())
+    /// The account that a connection is charged to, if it is charged anything.
+    pub fn account(&self, id: u64) -> Option<&Account> {
+        let charge = &self.connections.get(&id)?.charge;
+        (charge.amount() > 0).then(|| charge.account())
     }
 
-    /// What a connection is charged for.
+    /// Charges a connection for exactly `bytes` of a frame or a queue of `whole`, whether or not there is room.
     #[inline]
-    pub fn held(&self, id: u64) -> usize {
-        if self.holders.is_empty() {
-            return 0;
+    pub fn hold(&mut self, id: u64, bytes: usize, whole: usize, now: Time) {
+        if bytes > FREE_BYTES || !self.charged.is_empty() {
+            self.set_charge(id, bytes.saturating_sub(FREE_BYTES), whole, now);
         }
-        self.connections.get(&id).map_or(0, |connection| connection.charge.amount())
     }
 
-    /// Charges a connection for exactly `bytes`, which it has already, whether or not there is room.
-    pub fn hold(&mut self, id: u64, bytes: usize, now: Time) {
+    fn set_charge(&mut self, id: u64, amount: usize, whole: usize, now: Time) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        let before = connection.charge.amount();
-        if before == bytes {
-            return;
+        match (connection.charge.amount(), amount) {
+            (0, 0) => return,
+            (0, _) => {
+                (connection.since, connection.moved_at) = (now, now);
+                self.charged.insert(id);
+            }
+            (_, 0) => drop(self.charged.remove(&id)),
+            _ => {}
         }
-        if before == 0 {
-            connection.moved_at = now;
-        }
-        connection.charge.set(bytes);
+        connection.is_large = whole > LARGE_BYTES;
+        connection.charge = connection.account_for(whole).charge(amount);
         self.is_quiet = self.budget.used() <= self.budget.limit() / 2;
-        let holders = self.holders.entry(Arc::clone(&connection.tenant)).or_default();
-        holders.remove(&(before, id));
-        if bytes > 0 {
-            holders.insert((bytes, id));
-        } else if holders.is_empty() {
-            self.holders.remove(&connection.tenant);
-        }
     }
 
     /// Notes that a connection has sent or received some of what it holds.
+    #[inline]
     pub fn moved(&mut self, id: u64, now: Time) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.moved_at = now;
+        if self.charged.contains(&id) {
+            self.connections.get_mut(&id).expect("closing it ends its charge").moved_at = now;
         }
     }
 
-    /// Charges a connection for `bytes` in all if its tenant has room and no line. Otherwise it joins the line
-    /// and this returns false.
-    pub fn reserve(&mut self, id: u64, bytes: usize, now: Time) -> bool {
+    /// Whether a connection could hold `bytes` in all, without overtaking any that waits for the same account.
+    pub fn has_room(&self, id: u64, bytes: usize) -> bool {
         let Some(connection) = self.connections.get(&id) else { return true };
-        let more = bytes.saturating_sub(connection.charge.amount());
-        let has_line = self.lines.contains_key(&connection.tenant);
-        let is_granted = more == 0 || (!has_line && connection.charge.account().admits(more));
-        if is_granted {
-            self.hold(id, bytes, now);
-        } else {
-            self.wait(id, bytes);
-        }
-        is_granted
+        let has_line = || self.lines.contains_key(&(Arc::clone(&connection.holder), bytes > LARGE_BYTES));
+        bytes <= self.covered(id) || (connection.fits(bytes) && !has_line())
     }
 
-    /// Puts a connection in its tenant's line, until it can be charged for `bytes` in all. With zero it only
-    /// waits for its tenant to be within its share.
-    pub fn wait(&mut self, id: u64, bytes: usize) {
-        let Some(connection) = self.connections.get_mut(&id).filter(|connection| !connection.is_waiting)
-        else {
-            return;
-        };
-        connection.is_waiting = true;
-        let new_line = || Line { account: connection.charge.account().clone(), waiting: VecDeque::new() };
-        let line = self.lines.entry(Arc::clone(&connection.tenant)).or_insert_with(new_line);
-        line.waiting.push_back((id, bytes));
+    /// Sees to it that a connection may hold `bytes` in all. If it may not yet, it joins a line and this returns false.
+    pub fn reserve(&mut self, id: u64, bytes: usize, now: Time) -> bool {
+        if self.is_quiet || bytes <= self.covered(id) {
+            return true;
+        }
+        if self.has_room(id, bytes) {
+            self.hold(id, bytes, bytes, now);
+            return true;
+        }
+        let connection = self.connections.get_mut(&id).expect("an unknown connection has room");
+        if !std::mem::replace(&mut connection.is_waiting, true) {
+            let line = self.lines.entry((Arc::clone(&connection.holder), bytes > LARGE_BYTES)).or_default();
+            line.push_back(Place { id, bytes, since: now });
+        }
+        false
     }
 
     /// Every connection that is in a line.
     pub fn waiting(&self) -> impl Iterator<Item = u64> {
-        let ids = self.lines.values().flat_map(|line| &line.waiting).map(|&(id, _)| id);
-        ids.filter(|id| self.connections.contains_key(id))
+        self.lines.values().flatten().map(|place| place.id).filter(|id| self.connections.contains_key(id))
     }
 
-    /// Takes out of each line as many as now have room, up to `most`, and charges them what they waited for.
-    pub fn admit(&mut self, most: usize, now: Time) -> Vec<u64> {
+    /// Takes out of the lines those that now have room, oldest line first, and reserves what they waited for.
+    pub fn admit(&mut self, now: Time) -> Vec<u64> {
         let mut admitted = Vec::new();
-        if self.lines.is_empty() {
-            return admitted;
-        }
         let mut lines: Vec<_> = std::mem::take(&mut self.lines).into_iter().collect();
-        lines.sort_by_key(|(_, line)| line.account.held());
-        for (tenant, mut line) in lines {
-            let end = admitted.len().saturating_add(most);
-            while let Some(&(id, bytes)) = line.waiting.front().filter(|_| admitted.len() < end) {
-                if self.connections.contains_key(&id) {
-                    if !self.try_admit(id, bytes, now) {
+        lines.sort_by_key(|(_, line)| line[0].since);
+        for (payer, mut line) in lines {
+            while let Some(&Place { id, bytes, .. }) = line.front() {
+                if let Some(connection) = self.connections.get_mut(&id) {
+                    if !connection.fits(bytes) {
+                        self.lines.insert(payer, line);
                         break;
+                    }
+                    (connection.is_waiting, connection.moved_at) = (false, now);
+                    if bytes > self.covered(id) {
+                        self.hold(id, bytes, bytes, now);
                     }
                     admitted.push(id);
                 }
-                line.waiting.pop_front();
-            }
-            if !line.waiting.is_empty() {
-                self.lines.insert(tenant, line);
+                line.pop_front();
             }
         }
         admitted
     }
 
-    fn try_admit(&mut self, id: u64, bytes: usize, now: Time) -> bool {
-        let Connection { charge, tenant, .. } = &self.connections[&id];
-        let held = charge.amount();
-        let more = bytes.saturating_sub(held);
-        // The beginnings of frames that waiting connections hold could fill a share, and then none would ever
-        // finish. So a tenant with nothing under way may start one frame, if the budget can hold it at all.
-        let is_idle = |holders: &BTreeSet<(usize, u64)>| {
-            holders.iter().rev().all(|(_, holder)| self.connections[holder].is_waiting)
-        };
-        let fits = self.budget.used().saturating_add(more) <= self.budget.limit();
-        let breaks_deadlock = || match fits {
-            true => self.holders.get(tenant).is_none_or(is_idle),
-            false => self.holders.values().all(is_idle),
-        };
-        let has_room = charge.account().admits(more) || (more > 0 && breaks_deadlock());
-        if has_room {
-            self.hold(id, held + more, now);
-            let connection = self.connections.get_mut(&id).expect("it was found above");
-            connection.is_waiting = false;
-            if more > 0 {
-                connection.moved_at = now;
-            }
-        }
-        has_room
+    /// Each connection that is charged, for how long it has been, and how long ago it last moved.
+    pub fn ages(&self, now: Time) -> impl Iterator<Item = (u64, Duration, Duration)> {
+        let connections = self.charged.iter().map(|id| (*id, &self.connections[id]));
+        connections.map(move |(id, connection)| (id, now - connection.since, now - connection.moved_at))
     }
 
-    /// The connections to close because they hold bytes without moving them while others wait. A tenant's line
-    /// counts only against itself and those that hold more, so a large tenant cannot cost a small one anything.
-    pub fn stalled(&self, now: Time) -> Vec<u64> {
-        let Some(neediest) = self.lines.values().map(|line| line.account.held()).min() else {
-            return Vec::new();
+    /// The connections to close because they have moved nothing for `patience` while others wait. A line counts only
+    /// against its own account and those that hold more, so a large holder cannot cost a small one anything.
+    pub fn stalled(&self, now: Time, patience: Duration) -> Vec<u64> {
+        let held_by = |line: &VecDeque<Place>| {
+            line.iter()
+                .find_map(|place| Some(self.connections.get(&place.id)?.account_for(place.bytes).held()))
         };
-        let is_stalled = |id: &u64| {
-            let Connection { charge, moved_at, .. } = &self.connections[id];
-            charge.account().held() >= neediest && now - *moved_at >= self.stall_after
-        };
-        self.holders.values().flatten().map(|&(_, id)| id).filter(is_stalled).collect()
-    }
-
-    /// If this connection's tenant is overdrawn, the one of its connections to close: that which holds most.
-    /// A tenant that is within its share may be sent one more message of any size, so it is forgiven
-    /// `frame_max` bytes.
-    pub fn overdrawn(&self, id: u64, frame_max: usize) -> Option<u64> {
-        if self.pressure(id) < Pressure::Overdrawn
-            || !self.connections[&id].charge.account().is_overdrawn_without(frame_max)
-        {
-            return None;
-        }
-        let &(_, largest) = self.holders.get(&self.connections[&id].tenant)?.last()?;
-        Some(largest)
+        let Some(neediest) = self.lines.values().filter_map(held_by).min() else { return Vec::new() };
+        let still = self.ages(now).filter(|&(_, _, still_for)| still_for >= patience).map(|(id, ..)| id);
+        still.filter(|id| self.connections[id].charge.account().held() >= neediest).collect()
     }
 }
 
@@ -244,64 +242,99 @@ impl Buffers {
 mod tests {
     use super::*;
 
+    const MB: usize = 1_000_000;
     const STALL: Duration = Duration::from_secs(10);
     const START: Time = Time(0);
 
-    /// Connections 0 to 99 are one tenant's, and connection 100 is another's.
+    /// Connections 0 to 99 are one holder's, and connection 100 is another's.
     fn buffers() -> Buffers {
-        let mut buffers = Buffers::new(100, STALL);
+        let mut buffers = Buffers::new(100 * MB, 10 * MB);
         (0..100).for_each(|id| buffers.open(id, &"large".into()));
         buffers.open(100, &"small".into());
         buffers
     }
 
+    /// What a driver does when a whole frame arrives at once. Returns whether the connection need not wait.
+    fn take(buffers: &mut Buffers, id: u64, bytes: usize) -> bool {
+        buffers.reserve(id, bytes, START) && {
+            buffers.hold(id, bytes, bytes, START);
+            true
+        }
+    }
+
     #[test]
-    fn a_tenant_waits_in_order_for_its_own_share_and_another_does_not_wait() {
+    fn a_holder_waits_in_order_for_its_own_share_and_another_does_not_wait() {
         let mut buffers = buffers();
-        let granted = (0..100).filter(|&id| buffers.reserve(id, 10, START)).count();
-        assert_eq!(granted, 7);
-        assert!(buffers.reserve(100, 10, START));
+        assert_eq!((0..99).filter(|&id| take(&mut buffers, id, 10 * MB)).count(), 7);
+        assert!(take(&mut buffers, 100, 10 * MB));
         buffers.close(100);
-        assert_eq!(buffers.admit(64, START), []);
-        buffers.hold(0, 0, START);
-        buffers.close(1);
+        assert_eq!(buffers.admit(START), []);
+        buffers.hold(0, 0, 0, START);
         buffers.close(8);
-        assert!(!buffers.reserve(0, 1, START), "nobody overtakes a line");
-        assert_eq!(buffers.admit(64, START), [7, 9]);
-        assert_eq!(buffers.used(), 70);
+        assert!(!take(&mut buffers, 99, MB), "nobody overtakes a line");
+        buffers.close(1);
+        assert_eq!(buffers.admit(START), [7, 9]);
     }
 
     #[test]
-    fn only_the_stalled_connections_of_the_tenant_that_holds_most_are_closed() {
+    fn neither_size_of_frame_waits_for_the_other() {
+        for (many, one) in [(2 * MB, LARGE_BYTES), (LARGE_BYTES, 2 * MB)] {
+            let mut buffers = Buffers::new(40 * MB, 2 * MB);
+            (0..=100).for_each(|id| buffers.open(id, &"only".into()));
+            assert!((0..100).filter(|&id| !take(&mut buffers, id, many)).count() > 0);
+            assert!(take(&mut buffers, 100, one));
+        }
+    }
+
+    #[test]
+    fn a_small_frame_passes_whatever_is_held() {
         let mut buffers = buffers();
-        buffers.hold(100, 5, START);
-        (0..3).for_each(|id| buffers.hold(id, 23, START));
-        assert_eq!(buffers.stalled(START + STALL), [], "nobody needs the room");
-        assert!(!buffers.reserve(3, 23, START));
+        (0..50).for_each(|id| buffers.hold(id, 10 * MB, id as usize % 2 * MB, START));
+        assert!(!take(&mut buffers, 98, LARGE_BYTES));
+        assert!(take(&mut buffers, 99, SMALL_BYTES));
+    }
+
+    #[test]
+    fn only_the_stalled_connections_of_the_holder_that_holds_most_are_closed() {
+        let mut buffers = buffers();
+        buffers.hold(100, 5 * MB, 5 * MB, START);
+        (0..3).for_each(|id| buffers.hold(id, 23 * MB, 23 * MB, START));
+        assert_eq!(buffers.stalled(START + STALL, STALL), [], "nobody needs the room");
+        assert!(!take(&mut buffers, 3, 10 * MB));
         buffers.moved(1, START + STALL / 2);
-        assert_eq!(buffers.stalled(START + STALL / 2), []);
-        assert_eq!(buffers.stalled(START + STALL), [0, 2]);
+        assert_eq!(buffers.stalled(START + STALL / 2, STALL), []);
+        assert_eq!(buffers.stalled(START + STALL, STALL), [0, 2]);
     }
 
     #[test]
-    fn a_share_that_is_filled_by_waiting_connections_still_lets_one_finish() {
-        let mut buffers = buffers();
-        (0..80).for_each(|id| buffers.hold(id, 1, START));
-        assert!((0..80).all(|id| !buffers.reserve(id, 10, START)));
-        assert_eq!(buffers.admit(64, START), [0]);
-        assert_eq!(buffers.admit(64, START), []);
-    }
-
-    #[test]
-    fn an_overdrawn_tenant_loses_its_largest_connection() {
-        let mut buffers = buffers();
-        buffers.hold(100, 2, START);
-        buffers.hold(0, 50, START);
-        buffers.hold(1, 30, START);
-        assert_eq!(buffers.overdrawn(1, 0), None);
-        buffers.hold(1, 40, START);
-        assert_eq!(buffers.overdrawn(1, 0), Some(0));
-        assert_eq!(buffers.overdrawn(1, 10), None, "one message has taken it over");
-        assert_eq!(buffers.overdrawn(100, 0), None);
+    fn frames_that_arrive_together_never_keep_one_another_from_finishing() {
+        const FRAME: usize = 5 * MB;
+        for (limit, holders, step) in
+            [(0, 1, 256 << 10), (0, 2, 99_000), (0, 300, 256 << 10), (64 * MB, 7, 99_000)]
+        {
+            let mut buffers = Buffers::new(limit, FRAME);
+            (0..300).for_each(|id| buffers.open(id, &(id % holders).to_string().into()));
+            let mut received: BTreeMap<u64, usize> = (0..300).map(|id| (id, 0)).collect();
+            while !received.is_empty() {
+                let waiting: BTreeSet<_> = buffers.waiting().collect();
+                assert!(waiting.len() < received.len(), "all wait, with {holders} holders");
+                received.retain(|&id, bytes| {
+                    if waiting.contains(&id) {
+                        return true;
+                    }
+                    let most = if buffers.is_quiet() { FRAME } else { buffers.covered(id) };
+                    *bytes = most.min(*bytes + step);
+                    if buffers.covered(id) < FRAME || *bytes == FRAME {
+                        buffers.hold(id, *bytes % FRAME, FRAME, START);
+                    }
+                    if *bytes < FRAME {
+                        buffers.reserve(id, FRAME, START);
+                    }
+                    *bytes < FRAME
+                });
+                assert!(buffers.used() <= buffers.budget.limit());
+                buffers.admit(START);
+            }
+        }
     }
 }

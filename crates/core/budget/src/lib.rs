@@ -32,7 +32,7 @@ mod log_rate;
 mod time_slices;
 
 pub use account::{Account, Budget, Charge, Pressure};
-pub use buffers::Buffers;
+pub use buffers::{Buffers, SMALL_BYTES};
 pub use gathering::{Gather, Gathering};
 pub use limit::{Limit, LimitCounts};
 pub use lobby::Lobby;

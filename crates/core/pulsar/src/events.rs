@@ -84,6 +84,10 @@ impl<C: Clients> Events for Wire<'_, C> {
     fn is_congested(&mut self, client: ClientId) -> bool {
         self.0.is_congested(client)
     }
+
+    fn make_room(&mut self, client: ClientId, bytes: usize) -> bool {
+        self.0.make_room(client, bytes)
+    }
 }
 
 impl<C: Clients + Peers> Protocol for Wire<'_, C> {

@@ -30,6 +30,12 @@ pub trait Clients {
     /// has returned true, [`Input::ClientDrained`] follows when there is room.
     fn is_congested(&mut self, client: ClientId) -> bool;
 
+    /// Sets room aside for a message that is not small. If there is none, this returns false, and
+    /// [`Input::ClientDrained`] follows when there is.
+    fn make_room(&mut self, _: ClientId, _bytes: usize) -> bool {
+        true
+    }
+
     /// Closes the connection, after trying to send what is queued.
     fn close(&mut self, client: ClientId);
 

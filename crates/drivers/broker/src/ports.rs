@@ -98,9 +98,8 @@ impl Ports<'_> {
     #[cold]
     pub fn charge_output(&mut self) {
         while let Some(OutputChange { id, held, has_moved }) = self.network.next_output_change() {
-            if let Some(largest) = self.wiring.traffic.buffers.charge_output(ClientId(id.0), held, has_moved)
-            {
-                self.cut_off(largest, Limit::OutputBytes);
+            if !self.wiring.traffic.buffers.charge_output(ClientId(id.0), held, has_moved) {
+                self.cut_off(ClientId(id.0), Limit::OutputBytes);
             }
         }
     }
@@ -122,8 +121,12 @@ impl Clients for Ports<'_> {
 
     #[inline(always)]
     fn is_congested(&mut self, client: ClientId) -> bool {
-        let queue_exceeds = |bytes| self.network.is_congested(ConnectionId(client.0), bytes);
-        self.wiring.traffic.buffers.is_congested(client, queue_exceeds)
+        self.network.is_congested(ConnectionId(client.0), self.wiring.traffic.buffers.queue_max(client))
+    }
+
+    fn make_room(&mut self, client: ClientId, bytes: usize) -> bool {
+        let queued = self.network.queued_bytes(ConnectionId(client.0));
+        self.wiring.traffic.buffers.reserve_output(client, queued + bytes)
     }
 
     fn close(&mut self, client: ClientId) {

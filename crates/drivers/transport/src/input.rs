@@ -32,9 +32,13 @@ impl<T> Network<T> {
         reader: impl FnOnce(&mut Self, &[u8]) -> usize,
     ) {
         let share = (BACKLOG_BYTES_PER_TURN / self.backlogged.max(1)).clamp(SHARE_BYTES_MIN, SCRATCH_BYTES);
-        let buffered = self.connections.get(id).map_or(0, |connection| connection.unread.len());
+        let Some(Connection { unread, .. }) = self.connections.get_mut(id) else { return };
         // A read of no bytes would look like the end of the stream.
-        let room = buffered_max.saturating_sub(buffered).max(1);
+        let room = buffered_max.saturating_sub(unread.len()).max(1);
+        // A buffer that grows by doubling leaves as much again behind it, just when memory is short.
+        if buffered_max < usize::MAX && unread.len() > PREFIX_BYTES_MAX {
+            unread.reserve_exact(room);
+        }
         self.read_at_most(share.min(room), id, reader);
     }
 

@@ -10,13 +10,10 @@ use budget::Gather;
 
 use crate::buffers::{Output, OutputChange};
 use crate::connection::Connection;
-use crate::{ConnectionId, Event, Network, Socket};
+use crate::{ConnectionId, Event, Network};
 
 /// Output that grows within a turn is reported in steps of this much, so an ordinary frame causes no report.
 const REPORT_STEP_BYTES: usize = 16 << 10;
-
-/// What `rustls` may keep of a connection's output while the kernel is full.
-const TLS_UNSENT_BYTES_MAX: usize = 64 << 10;
 
 impl<T> Network<T> {
     /// Lets `encode` append to the connection's output. Does nothing if the connection has closed.
@@ -147,6 +144,14 @@ impl<T> Network<T> {
         }
     }
 
+    /// Tries a write although the kernel has not said that it has room, and reports what the output holds.
+    pub fn try_write(&mut self, id: ConnectionId) {
+        let Some(Connection { output, .. }) = self.connections.get_mut(id) else { return };
+        self.output_changes.push_back(OutputChange { id, held: output.buffer.len(), has_moved: false });
+        output.blocked = false;
+        self.queue_write(id);
+    }
+
     /// Sends the frames that are gathering now, and lets the next few frames go without waiting too.
     pub fn hurry(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(id) {
@@ -175,9 +180,8 @@ impl<T> Connection<T> {
         if length > 0 && output.buffer.capacity() > 2 * length + REPORT_STEP_BYTES {
             output.buffer.shrink_to_fit();
         }
-        let is_in_tls = self.socket.as_ref().is_some_and(Socket::has_unsent);
-        *reported = length + if is_in_tls { TLS_UNSENT_BYTES_MAX } else { 0 };
-        Some(*reported)
+        *reported = length;
+        Some(length)
     }
 
     pub fn transmit(&mut self) -> io::Result<()> {

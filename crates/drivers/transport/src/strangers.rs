@@ -1,7 +1,5 @@
 //! A *stranger* is a caller that has not authenticated. Strangers are bounded in number, memory and time.
-//!
-//! The [`Entrance`] bounds their number. While callers wait there, those inside whose address has used up its
-//! places get less time. Closing the oldest at once would let no handshake finish during a flood.
+//! The [`Entrance`] bounds their number.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -15,13 +13,12 @@ use crate::entrance::Entrance;
 /// Room for a Connect with a long token, or the head of an HTTP request.
 pub const STRANGER_BYTES_MAX: usize = 32 << 10;
 pub const STRANGER_PATIENCE: Duration = Duration::from_secs(5);
-const PATIENCE_IN_A_FLOOD: Duration = Duration::from_secs(1);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Stranger {
     id: ConnectionId,
     since: Instant,
-    place: Charge,
+    _place: Charge,
 }
 
 pub(crate) struct Strangers {
@@ -48,7 +45,7 @@ impl Strangers {
     /// Returns its number in the order of arrival.
     pub fn arrive(&mut self, id: ConnectionId, place: Charge) -> u64 {
         self.arrivals += 1;
-        self.inside.insert(self.arrivals, Stranger { id, since: Instant::now(), place });
+        self.inside.insert(self.arrivals, Stranger { id, since: Instant::now(), _place: place });
         self.arrivals
     }
 
@@ -70,10 +67,7 @@ impl Strangers {
         }
         let now = Instant::now();
         self.review_at = now + REVIEW_INTERVAL;
-        let is_overdue = |stranger: &&Stranger| {
-            let is_in_the_way = self.entrance.is_crowded() && !stranger.place.account().admits(1);
-            now - stranger.since >= if is_in_the_way { PATIENCE_IN_A_FLOOD } else { STRANGER_PATIENCE }
-        };
-        self.inside.values().filter(is_overdue).map(|stranger| stranger.id).collect()
+        let is_overdue = |stranger: &&Stranger| now - stranger.since >= STRANGER_PATIENCE;
+        self.inside.values().take_while(is_overdue).map(|stranger| stranger.id).collect()
     }
 }

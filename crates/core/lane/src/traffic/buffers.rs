@@ -1,24 +1,21 @@
 //! How much of a lane's input and output buffers each connection may hold.
 //!
-//! A connection's tenant is the subject of its token. In a broker without credentials, it is the address that it
-//! calls from. The crate `budget` shares the memory among tenants. This file says what is charged, and when.
+//! A connection's holder is the subject of its token. In a broker without credentials, it is the address that it
+//! calls from. [`Buffers`] shares the memory among holders. This file says what is charged, and when.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use budget::{Buffers, Limit, LimitCounts, Pressure};
+use budget::{Account, Buffers, Limit, LimitCounts, SMALL_BYTES};
 use ledger::Time;
 
 use super::limits::Limits;
 use topics::ClientId;
 
-/// Every connection may buffer this much in each direction whatever its tenant holds, so that pings, acks and
-/// small messages never wait for room.
-const SMALL_BYTES: usize = 8 << 10;
-/// Waking thousands of waiting connections at once would mostly put them back in the queue.
-const WAKES_PER_TURN: usize = 64;
-/// How often the lane looks for connections that keep others waiting.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(400);
+/// With more than this waiting for a client, it is sent no more messages.
+const QUEUE_BYTES_MAX: usize = 256 << 10;
+/// How often the lane looks for connections that have stopped moving.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a read has left in a connection's input buffer.
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +28,21 @@ pub struct Leftover {
     pub has_advanced: bool,
 }
 
+/// What the driver must do about connections that have stopped moving.
+#[derive(Debug, Default)]
+pub struct Review {
+    /// Close these, because they hold memory that others wait for.
+    pub stalled: Vec<(ClientId, Limit)>,
+    /// Try a write on these, and report their output. The kernel tells of room only when a third of its buffer is
+    /// free, which can take a slow link minutes. The report also ends a reservation that nothing has used.
+    pub unsure: Vec<ClientId>,
+}
+
 /// The buffers of one lane's client connections.
 pub struct ClientBuffers {
     input: Buffers,
     output: Buffers,
-    client_queue_bytes: usize,
+    stall_after: Duration,
     /// The size of the largest request or message.
     frame_bytes_max: usize,
     review_at: Time,
@@ -46,11 +53,10 @@ pub struct ClientBuffers {
 
 impl ClientBuffers {
     pub(super) fn new(limits: &Limits, frame_bytes_max: usize) -> Self {
-        let stall_after = Duration::from_secs(limits.stall_seconds);
         Self {
-            input: Buffers::new(limits.input_bytes, stall_after),
-            output: Buffers::new(limits.output_bytes, stall_after),
-            client_queue_bytes: limits.client_queue_bytes,
+            input: Buffers::new(limits.input_bytes, frame_bytes_max),
+            output: Buffers::new(limits.output_bytes, frame_bytes_max),
+            stall_after: Duration::from_secs(limits.stall_seconds),
             frame_bytes_max,
             review_at: Time::default(),
             now: Time::default(),
@@ -58,9 +64,9 @@ impl ClientBuffers {
         }
     }
 
-    pub(super) fn open(&mut self, client: ClientId, tenant: &Arc<str>) {
-        self.input.open(client.0, tenant);
-        self.output.open(client.0, tenant);
+    pub(super) fn open(&mut self, client: ClientId, holder: &Arc<str>) {
+        self.input.open(client.0, holder);
+        self.output.open(client.0, holder);
     }
 
     pub(super) fn close(&mut self, client: ClientId) {
@@ -80,37 +86,27 @@ impl ClientBuffers {
 
     /// How many unhandled bytes a connection may have after its next read.
     pub fn input_max(&self, client: ClientId) -> usize {
-        if self.input.pressure(client.0) == Pressure::Low {
-            usize::MAX
-        } else {
-            self.input.held(client.0).max(SMALL_BYTES)
-        }
+        if self.input.is_quiet() { usize::MAX } else { self.input.covered(client.0) }
     }
 
-    /// Charges for what a read has left. An unfinished request is charged for its whole length, so that it can
-    /// always be finished. If this returns false, the connection must be left unread until
+    /// Charges for what a read has left. If this returns false, the connection must be left unread until
     /// [`Self::wake_readers`] names it.
     #[must_use]
     pub fn charge_input(&mut self, client: ClientId, leftover: Leftover) -> bool {
-        let needed = leftover.needed.unwrap_or(leftover.bytes);
-        let held = self.input.held(client.0);
-        if needed <= SMALL_BYTES && held == 0 {
-            return true;
-        }
+        let whole = leftover.needed.unwrap_or(leftover.bytes);
         self.input.moved(client.0, self.now);
-        if !leftover.has_advanced && needed <= held {
-            return true;
+        // A reservation lasts until its frame has been handled.
+        if leftover.has_advanced || whole > self.input.covered(client.0) {
+            self.input.hold(client.0, leftover.bytes, whole, self.now);
         }
-        let charged = if leftover.bytes > SMALL_BYTES { leftover.bytes } else { 0 };
-        self.input.hold(client.0, charged, self.now);
-        let has_room = needed <= SMALL_BYTES || self.input.reserve(client.0, needed, self.now);
+        let has_room = self.input.reserve(client.0, whole, self.now);
         if !has_room {
             self.limits_hit.count(Limit::InputBytes);
         }
         has_room
     }
 
-    /// The connections that are left unread until their tenant has room for their next request.
+    /// The connections that are left unread until their holder has room for their next request.
     pub(super) fn awaiting_input(&self) -> impl Iterator<Item = ClientId> {
         self.input.waiting().map(ClientId)
     }
@@ -120,63 +116,81 @@ impl ClientBuffers {
         self.input.moved(client.0, self.now);
     }
 
-    /// Charges for a connection's output, which now holds `bytes`. Replies cannot be held back as messages can, so
-    /// a tenant that asks for more than it reads loses connections. This returns the one to close.
-    #[inline]
-    pub fn charge_output(&mut self, client: ClientId, bytes: usize, has_moved: bool) -> Option<ClientId> {
-        self.output.hold(client.0, bytes, self.now);
+    /// The connections that have been carrying large frames for long, and have moved some of them `lately`.
+    pub(super) fn slow_links(&self, lately: Duration) -> impl Iterator<Item = ClientId> {
+        let ages = self.input.ages(self.now).chain(self.output.ages(self.now));
+        let slow = ages.filter(move |&(_, age, still_for)| age >= self.stall_after && still_for <= lately);
+        slow.map(|(id, ..)| ClientId(id))
+    }
+
+    /// Charges for a connection's output, which now holds `bytes`. Replies cannot wait as messages do, so this returns
+    /// false if the connection must be closed for piling them up while its holder is overdrawn.
+    #[must_use]
+    pub fn charge_output(&mut self, client: ClientId, bytes: usize, has_moved: bool) -> bool {
+        let has_piled_up = bytes > self.output.covered(client.0) + SMALL_BYTES;
+        self.output.hold(client.0, bytes, bytes, self.now);
         if has_moved {
             self.output.moved(client.0, self.now);
-            return None;
         }
-        self.output.overdrawn(client.0, self.frame_bytes_max).map(ClientId)
+        !(has_piled_up && self.output.account(client.0).is_some_and(Account::is_overdrawn))
     }
 
     /// How much output may be queued for a connection before its requests are left unread. Deliveries alone stop
-    /// short of this, so only replies that the client does not read can reach it.
+    /// short of this, so a consumer's acks are read while it downloads.
     pub fn unread_replies_max(&self, client: ClientId) -> usize {
-        let usual = self.client_queue_bytes * 2 + self.frame_bytes_max;
-        if self.output.pressure(client.0) < Pressure::Full { usual } else { SMALL_BYTES }
+        let is_beyond_share = |account: &Account| account.room() == 0;
+        if !self.output.is_quiet() && self.output.account(client.0).is_some_and(is_beyond_share) {
+            SMALL_BYTES
+        } else {
+            2 * QUEUE_BYTES_MAX + self.frame_bytes_max
+        }
     }
 
-    /// Whether a connection should be sent no more messages. `queue_exceeds` says whether its output is over a size.
+    /// How much output may be queued for a connection before it is sent no more messages.
     #[inline]
-    pub fn is_congested(&mut self, client: ClientId, queue_exceeds: impl FnOnce(usize) -> bool) -> bool {
-        match self.output.pressure(client.0) {
-            Pressure::Low => queue_exceeds(self.client_queue_bytes),
-            pressure => {
-                queue_exceeds(self.client_queue_bytes.min(SMALL_BYTES)) || self.must_wait(client, pressure)
-            }
-        }
+    pub fn queue_max(&self, client: ClientId) -> usize {
+        let has_room =
+            self.output.is_quiet() || self.output.has_room(client.0, QUEUE_BYTES_MAX + SMALL_BYTES);
+        if has_room { QUEUE_BYTES_MAX } else { SMALL_BYTES }
     }
 
-    #[cold]
-    fn must_wait(&mut self, client: ClientId, pressure: Pressure) -> bool {
-        if pressure >= Pressure::Full {
+    /// Makes room for a message that would bring a connection's output to `bytes`. If this returns false, the message
+    /// must wait until [`Self::wake_writers`] names the connection.
+    pub fn reserve_output(&mut self, client: ClientId, bytes: usize) -> bool {
+        // The command in front of a message is small.
+        let has_room = self.output.reserve(client.0, bytes + SMALL_BYTES, self.now);
+        if !has_room {
             self.limits_hit.count(Limit::OutputBytes);
-            self.output.wait(client.0, 0);
         }
-        pressure >= Pressure::Full
+        has_room
     }
 
     /// The connections that have waited for input memory, and may be read again.
     pub fn wake_readers(&mut self) -> impl Iterator<Item = ClientId> + use<> {
-        self.input.admit(WAKES_PER_TURN, self.now).into_iter().map(ClientId)
+        self.input.admit(self.now).into_iter().map(ClientId)
     }
 
     /// The connections that have waited for output memory, and may be sent messages again.
     pub fn wake_writers(&mut self) -> impl Iterator<Item = ClientId> + use<> {
-        self.output.admit(WAKES_PER_TURN, self.now).into_iter().map(ClientId)
+        self.output.admit(self.now).into_iter().map(ClientId)
     }
 
-    /// The connections to close because they hold memory that others wait for, and do not move it.
-    pub fn stalled(&mut self) -> Vec<(ClientId, Limit)> {
+    /// Looks over the connections that are charged, once in each interval.
+    pub fn review(&mut self) -> Review {
         if self.now < self.review_at {
-            return Vec::new();
+            return Review::default();
         }
         self.review_at = self.now + REVIEW_INTERVAL;
-        let input = self.input.stalled(self.now).into_iter().map(|id| (ClientId(id), Limit::InputBytes));
-        let output = self.output.stalled(self.now).into_iter().map(|id| (ClientId(id), Limit::OutputBytes));
-        input.chain(output).collect()
+        let stalled = |buffers: &Buffers, patience, limit| {
+            buffers.stalled(self.now, patience).into_iter().map(move |id| (ClientId(id), limit))
+        };
+        let input = stalled(&self.input, self.stall_after, Limit::InputBytes);
+        // Output is called stalled only after a write has been tried.
+        let output = stalled(&self.output, self.stall_after.max(3 * REVIEW_INTERVAL), Limit::OutputBytes);
+        let unsure = self.output.ages(self.now).filter(|&(_, _, still_for)| still_for >= REVIEW_INTERVAL);
+        Review {
+            stalled: input.chain(output).collect(),
+            unsure: unsure.map(|(id, ..)| ClientId(id)).collect(),
+        }
     }
 }

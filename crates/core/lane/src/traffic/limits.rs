@@ -3,8 +3,6 @@
 /// The bounds on a broker's connections, and on what they may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// With more than this waiting for a client, it is sent no more messages.
-    pub client_queue_bytes: usize,
     /// With more than this waiting for a storage node, the link to it is closed.
     pub link_queue_bytes: usize,
     /// The most client connections of the whole broker. Three quarters of its limit on open files is the most
@@ -25,11 +23,10 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            client_queue_bytes: 256 << 10,
             link_queue_bytes: 128 << 20,
             connections: 200_000,
-            input_bytes: 64 << 20,
-            output_bytes: 64 << 20,
+            input_bytes: 256 << 20,
+            output_bytes: 128 << 20,
             stall_seconds: 10,
             time_slice_millis: 10,
             handover_seconds: 10,

@@ -20,7 +20,7 @@ use budget::{Account, Charge, Limit, LimitCounts, LogRate, TimeSlices};
 use ledger::Time;
 use rustc_hash::FxHashMap;
 
-pub use self::buffers::{ClientBuffers, Leftover};
+pub use self::buffers::{ClientBuffers, Leftover, Review};
 pub use self::limits::Limits;
 pub use self::pace::{Pace, Pacing, Pause};
 use self::throttle::Throttle;
@@ -204,8 +204,8 @@ impl Traffic {
         }
     }
 
-    /// The clients that are being left unread, once in each interval. Their pings and pongs are stuck behind their
-    /// publishes, so each side must be told that the other is alive, or an overload would become a storm of
+    /// The clients that are being left unread or are on slow links, once in each interval. Their pings and pongs are
+    /// stuck behind messages, so each side must be told that the other is alive, or an overload would become a storm of
     /// reconnects. The driver reports each of them to the lane as throttled.
     pub fn keep_alives(&mut self, now: Time) -> Vec<ClientId> {
         if now < self.keep_alive_due {
@@ -213,12 +213,13 @@ impl Traffic {
         }
         self.keep_alive_due = now + KEEP_ALIVE_INTERVAL;
         self.throttle.retain(|client| self.connections.contains_key(&client));
+        let slow: Vec<_> = self.buffers.slow_links(KEEP_ALIVE_INTERVAL).collect();
         let unread: Vec<_> = self.throttle.waiting().chain(self.buffers.awaiting_input()).collect();
         for &client in &unread {
             probe::reached("traffic: a throttled client is kept alive");
             self.buffers.excuse_input(client);
         }
-        unread
+        [unread, slow].concat()
     }
 
     /// The throttled clients to read in the next turn. Call it only while the lane accepts publishes.

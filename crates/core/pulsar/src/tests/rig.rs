@@ -32,6 +32,8 @@ pub const FILLER: ClientId = ClientId(99);
 pub struct Outbox {
     frames: BTreeMap<ClientId, Vec<Frame>>,
     pub congested: BTreeSet<ClientId>,
+    /// These have room for small messages only.
+    pub cramped: BTreeSet<ClientId>,
 }
 
 impl Clients for Outbox {
@@ -41,6 +43,10 @@ impl Clients for Outbox {
 
     fn is_congested(&mut self, client: ClientId) -> bool {
         self.congested.contains(&client)
+    }
+
+    fn make_room(&mut self, client: ClientId, _: usize) -> bool {
+        !self.cramped.contains(&client)
     }
 
     fn close(&mut self, _: ClientId) {

@@ -19,6 +19,12 @@ pub trait Events {
     /// Whether so much waits for this client that it should get no more deliveries. Once this has returned true,
     /// [`Topics::client_drained`](crate::Topics::client_drained) must follow when there is room.
     fn is_congested(&mut self, client: ClientId) -> bool;
+
+    /// Sets room aside for a delivery that is not small. If there is none, this returns false, and the client counts
+    /// as congested.
+    fn make_room(&mut self, _: ClientId, _bytes: usize) -> bool {
+        true
+    }
 }
 
 /// Something that a producer or a consumer is told.

@@ -89,6 +89,10 @@ impl Subscription {
                 self.fetcher.request(self.id, offset..last + 1, round);
                 return false;
             };
+            if !self.make_room(taker, &entry, round) {
+                from = offset;
+                continue;
+            }
             self.sharing.unpark(offset);
             if self.skip_lost(offset, &entry, round) {
                 // That frees memory, so one that was passed over may now have to go first.
@@ -126,6 +130,10 @@ impl Subscription {
                 self.fetcher.request(self.id, offset..offset + self.appetite(), round);
                 return;
             };
+            // A shared subscription can park the entry instead.
+            if !self.is_shared() && !self.make_room(anyone, &entry, round) {
+                return;
+            }
             self.next = offset + 1;
             round.steps += self.steps_for(&entry);
             if self.skip_lost(offset, &entry, round) || self.is_filtered_out(&entry) {
