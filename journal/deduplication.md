@@ -1,5 +1,8 @@
 # Telling a resend from a new send
 
+The rule by bytes stands. What this file says of memory, of forgetting names, and of the checker's excuses is superseded by
+[what producers' names may cost](producer-names.md).
+
 **Problem.** A client whose connection breaks sends again all that has no receipt, and some of that is already stored. We first judged
 this by sequence numbers, as Pulsar does when asked to. Each client that broke the assumption got an exception: sends in doubt were held,
 numbers were trusted by the client's make, restarts were guessed. An independent audit then lost acknowledged messages with

@@ -7,4 +7,4 @@ alone were over their namespace's share, so a reconnection evicted 26,933 names 
 
 **Fix.** The two budgets are 192 and 96 MiB, where they were 128 and 64.
 
-**Test.** `one_lane_takes_all_of_a_large_networks_clients_and_remembers_its_producers_through_a_reconnection`.
+**Test.** `one_lane_takes_all_of_a_large_networks_clients_and_remembers_its_producers_through_a_takeover`.

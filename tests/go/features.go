@@ -34,7 +34,8 @@ func (f Features) CompressedBatchesArriveInOrder() {
 func (f Features) ProducersComeAndGo() {
 	topic := freshTopic()
 	for number := range 10 {
-		producer := f.producer(pulsar.ProducerOptions{Topic: topic})
+		producer := f.producer(pulsar.ProducerOptions{Topic: topic, Name: "crane"})
+		check(producer.LastSequenceID() == -1, "the name of a closed producer is remembered")
 		publish(producer, number)
 		producer.Close()
 	}

@@ -173,7 +173,8 @@ class Features:
     def producers_come_and_go(self):
         topic = fresh_topic()
         for number in range(10):
-            producer = self.client.create_producer(topic)
+            producer = self.client.create_producer(topic, producer_name="crane")
+            assert producer.last_sequence_id() == -1, "the name of a closed producer is remembered"
             publish(producer, [number])
             producer.close()
         expect(subscribe(self.client, topic).receive, range(10))

@@ -21,7 +21,8 @@ fn a_producer_with_a_generated_name_moves_to_another_cluster() {
     java.call("after");
 }
 
-/// A broker knows these clients by the versions that they announce, and so knows that a close is final.
+/// A broker knows these clients by the versions that they announce, and so knows that a close is final. Each program
+/// checks that the next producer of a name is told of no earlier sequence ID.
 #[test]
 fn the_official_clients_closed_producers_are_forgotten() {
     for (program, class, method) in [
@@ -32,11 +33,6 @@ fn the_official_clients_closed_producers_are_forgotten() {
         Program::force(program);
         let cluster = Cluster::standalone();
         Client::new(program, &cluster, class).call(method);
-        eventually(&format!("no name is left of {method}"), || {
-            let metric = |name| cluster.metric("standalone", name);
-            metric("ledgerline_broker_published_messages_total") == 10.0
-                && metric("ledgerline_broker_producer_memory_bytes") == 0.0
-        });
     }
 }
 

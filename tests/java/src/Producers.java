@@ -59,7 +59,8 @@ final class Producers extends Scenarios {
     void producersComeAndGo() throws Exception {
         String topic = freshTopic();
         for (int number : range(0, 10)) {
-            try (var producer = producer(topic).create()) {
+            try (var producer = producer(topic).producerName("crane").create()) {
+                Check.equal(-1L, producer.getLastSequenceId());
                 producer.send(payload(number));
             }
         }
@@ -70,6 +71,8 @@ final class Producers extends Scenarios {
 
     void aReturningProducerIsToldItsLastSequenceId() throws Exception {
         String topic = freshTopic();
+        admin.topics().createNonPartitionedTopic(topic);
+        admin.topicPolicies().setDeduplicationStatus(topic, true);
         for (int round = 0; round < 3; round++) {
             try (var producer = batchingProducer(topic, 4).producerName("crane").create()) {
                 Check.equal(10L * round - 1, producer.getLastSequenceId());

@@ -45,11 +45,15 @@ impl Clock {
         elapsed.checked_mul(1024).map_or(Time::NEVER, |scaled| Time(scaled.div_ceil(self.rate)))
     }
 
-    pub fn jump(&mut self, dice: &mut Dice) {
+    /// Returns by how many milliseconds the monotonic clock has leapt, at most.
+    pub fn jump(&mut self, dice: &mut Dice) -> u64 {
         if dice.chance(0.5) {
-            self.monotonic_offset += dice.scale(1_000..=100_000_000);
+            let micros = dice.scale(1_000..=100_000_000);
+            self.monotonic_offset += micros;
+            micros.div_ceil(1000)
         } else {
             self.wall_offset_millis += dice.pick(&[-1, 1]) * dice.scale(10..=100_000_000) as i64;
+            0
         }
     }
 }

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub is_doomed: bool,
     /// The first topic gets deleted, and the others begin one after another.
     pub has_turnover: bool,
+    /// Until the faults end, brokers have memory for only a few topics, clients and producer names.
+    pub is_crowded: bool,
 }
 
 impl Scenario {
@@ -87,6 +89,7 @@ impl Scenario {
             11..19 => usual.into_restored(dice),
             _ => usual,
         };
+        scenario.is_crowded = scenario.drill.is_none() && dice.chance(0.07);
         if scenario.drill.is_none() && dice.chance(PACED_SHARE) {
             // The simulated clients send far too little to make a lane busy by the usual measure.
             scenario.pacing = Pacing {
@@ -104,17 +107,9 @@ impl Scenario {
         !self.has_skew && !self.faults.contains(&Fault::JumpClock)
     }
 
-    /// Whether brokers may have to give up fingerprints that are still needed.
+    /// Whether a producer can stay away for long enough to be forgotten.
     pub fn is_forgetful(&self) -> bool {
-        let limits = |topics: &TopicTuning| {
-            (topics.producer_memory_seconds, topics.producer_memory_bytes, topics.fingerprints_per_name_max)
-        };
-        limits(&self.tuning.topics) != limits(&TopicTuning::default())
-    }
-
-    /// Whether brokers may have to forget producer names that applications chose.
-    pub fn is_short_of_names(&self) -> bool {
-        self.tuning.topics.producer_memory_bytes != TopicTuning::default().producer_memory_bytes
+        self.tuning.topics.producer_memory_seconds != TopicTuning::default().producer_memory_seconds
     }
 
     /// As [`Self::draw`], but it is certain to begin with the balancer's drill.
@@ -185,6 +180,7 @@ impl Scenario {
             drill: None,
             is_doomed: false,
             has_turnover: false,
+            is_crowded: false,
             ..self
         }
     }
@@ -244,6 +240,7 @@ impl Scenario {
             drill: None,
             is_doomed: false,
             has_turnover: false,
+            is_crowded: false,
         }
     }
 }
@@ -289,11 +286,10 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
     let (balance, forgets) = (dice.chance(0.5), dice.chance(0.2));
     let usual = TopicTuning::default();
     let mut memory = usual.clone();
-    match dice.index(3) {
+    match dice.index(2) {
         _ if !forgets => {}
         0 => memory.producer_memory_seconds = 1,
-        1 => memory.producer_memory_bytes = dice.scale(500..=5_000) as usize,
-        _ => memory.fingerprints_per_name_max = dice.scale(1..=20) as usize,
+        _ => memory.unread_receipts_max = dice.scale(1..=20) as usize,
     }
     let mut tiny_or = |tiny, usual: usize| if dice.chance(0.6) { dice.scale(tiny) as usize } else { usual };
     Tuning {
@@ -320,7 +316,6 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
                 as u64,
             delayed_entries_max: tiny_or(1..=10, usual.delayed_entries_max),
             ack_delay_millis: tiny_or(1..=1_000, usual.ack_delay_millis as usize) as u64,
-            budgets: usual.budgets,
             receipts_per_ping: tiny_or(1..=8, usual.receipts_per_ping as usize) as u32,
             ..memory
         },

@@ -106,6 +106,13 @@ impl World {
         while self.env.now() < self.nemesis.calm_at {
             self.run_for(self.nemesis.calm_at - self.env.now());
         }
+        if std::mem::take(&mut self.scenario.is_crowded) {
+            probe::reached("operator: restarts the brokers with more memory");
+            for host in (0..self.brokers.len()).map(Host::Broker) {
+                self.stop(host, false);
+                self.start(host);
+            }
+        }
         if self.scenario.is_doomed {
             self.lose_too_much();
         }

@@ -150,7 +150,7 @@ impl Server {
                 self.lane.unwatch(client, watcher_id);
                 out.send(client, &Success { request_id }.into(), None);
             }
-            Parsed::Pong => self.lane.client_ponged(client),
+            Parsed::Pong => self.lane.client_ponged(client, wire),
             Parsed::Answered(answer) => out.send(client, &answer, None),
             Parsed::Unexpected => {
                 self.log_and_hang_up(client, "it sent a command that a broker does not take", now.time, out)

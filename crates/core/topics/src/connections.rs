@@ -3,11 +3,13 @@
 //! A client reads its connection in order, so the answer to a ping shows that it has read all that was sent
 //! before it. Pongs carry no number, and are matched with pings by counting. So every ping must be sent from here.
 
+use std::collections::BTreeMap;
+
 use ledger::Time;
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 
-use crate::api::{ClientId, Events, Habits};
+use crate::api::{Address, ClientId, Events, Habits};
 
 const VERSION_CHARS_MAX: usize = 128;
 
@@ -24,6 +26,8 @@ struct Connection {
     habits: Habits,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
+    /// The paused producers, each by the ping that it waits for.
+    paused: BTreeMap<PingNumber, Address>,
     /// Since when it has owed the answer to a ping that a rival's attach waits for.
     probed_at: Option<Time>,
 }
@@ -45,12 +49,13 @@ impl Connections {
         connection.habits = habits;
     }
 
-    /// Counts a pong. One that nothing asked for must not answer a later ping.
-    pub fn on_pong(&mut self, client: ClientId) {
-        if let Some(connection) = self.0.get_mut(&client) {
-            connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
-            connection.probed_at = None;
-        }
+    /// Counts a pong. One that nothing asked for must not answer a later ping. Returns the paused producer that has
+    /// waited for it, which is due a [`Request::Resume`](crate::Request::Resume).
+    pub fn on_pong(&mut self, client: ClientId) -> Option<Address> {
+        let connection = self.0.get_mut(&client)?;
+        connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
+        connection.probed_at = None;
+        connection.paused.remove(&connection.pings_answered)
     }
 
     /// The lane is leaving the client's input unread. Its answer to a ping may be among that, so it is not late. But
@@ -73,6 +78,11 @@ impl Connections {
         let connection = self.0.entry(client).or_default();
         connection.pings_sent.0 += 1;
         connection.pings_sent
+    }
+
+    /// Notes that a paused producer waits for the answer to `ping`.
+    pub(crate) fn await_pong(&mut self, producer: Address, ping: PingNumber) {
+        self.0.entry(producer.client).or_default().paused.insert(ping, producer);
     }
 
     /// Whether the client has answered this ping.

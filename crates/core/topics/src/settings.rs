@@ -37,17 +37,13 @@ pub struct TopicTuning {
     pub state_entry_bytes: usize,
     /// How long a connection has to answer a ping before a rival takes its producer or consumer.
     pub probe_millis: u64,
-    /// What a lane keeps of producers' names and fingerprints. Namespaces share it. Beyond
-    /// its share one forgets its oldest, and a resend may then be stored twice.
-    pub producer_memory_bytes: usize,
-    /// The most fingerprints that are kept under one name, at 16 bytes each.
-    pub fingerprints_per_name_max: usize,
+    /// A producer must read its receipts before it sends more once this many are unread, at 16 bytes each. That falls
+    /// to a 256th as its namespace's memory runs out.
+    pub unread_receipts_max: usize,
     /// A producer is pinged after this many receipts. Its answer lets their fingerprints go.
     pub receipts_per_ping: u32,
-    /// How long a producer may stay away and still have its resends recognised.
+    /// How long a producer may stay away and still have its resends recognised, and its sequence number kept.
     pub producer_memory_seconds: u64,
-    /// The same, while its namespace holds more than is still free of `producer_memory_bytes`.
-    pub crowded_producer_memory_seconds: u64,
     /// How often retention is applied.
     pub retention_interval_millis: u64,
     /// A shard rolls this often, beyond the first few times, in order to delete less than a megabyte.
@@ -72,11 +68,9 @@ impl Default for TopicTuning {
             snapshot_gap_bytes: 8 << 10,
             state_entry_bytes: 512 << 10,
             probe_millis: 3_000,
-            producer_memory_bytes: 96 << 20,
-            fingerprints_per_name_max: 1 << 18,
+            unread_receipts_max: 1 << 22,
             receipts_per_ping: 32,
             producer_memory_seconds: 6 * 3600,
-            crowded_producer_memory_seconds: 300,
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,
             budgets: BudgetTuning::default(),
@@ -86,7 +80,7 @@ impl Default for TopicTuning {
 }
 
 impl TopicTuning {
-    /// What an attached producer may keep however short memory is: enough if it answers each ping before the next.
+    /// How many unread receipts a producer may have however short memory is: enough if it answers each ping before the next.
     pub(crate) fn fingerprints_assured(&self) -> usize {
         2 * self.receipts_per_ping as usize
     }
@@ -142,8 +136,8 @@ impl Timers {
         Duration::from_millis(self.tail_cache_millis).max(TIMER_RESOLUTION)
     }
 
-    /// A reader that its seek has sent away must find its cursor even after a failed attempt to come back.
-    pub(crate) fn reader_grace(&self) -> Duration {
+    /// How long a client that was sent away may take to come back, if one attempt fails.
+    pub(crate) fn reconnection(&self) -> Duration {
         2 * self.client_backoff()
     }
 

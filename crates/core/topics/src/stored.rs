@@ -65,6 +65,8 @@ pub enum Record {
     Stored(Vec<SavedSpan>),
     /// Where a subscription's delayed entries are, given the acks before this record. It replaces the last such list.
     Postponed(SubscriptionId, Vec<SavedStretch>),
+    /// In a snapshot, follows `Checkpoint`. A name that a later checkpoint mentions has had a producer since.
+    Aged(SavedAges),
 }
 
 /// Where a topic begins, once its older ledgers have been trimmed.
@@ -141,6 +143,17 @@ pub struct SavedName {
     pub removed: SmallVec<[(u64, u64); 1]>,
     /// The fingerprints that are new.
     pub added: SmallVec<[SavedEntry; 2]>,
+}
+
+/// For how long a topic's fingerprints and names have been kept, at least.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedAges {
+    /// An offset.
+    pub old_end: u64,
+    /// The age of the entries before that offset.
+    pub seconds: u64,
+    /// The ids of the names without a producer, each with the seconds for which it has had none.
+    pub away: Vec<(u64, u64)>,
 }
 
 /// One entry's fingerprint.

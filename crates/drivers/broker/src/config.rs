@@ -58,7 +58,8 @@ pub struct Config {
     /// such acks, and their messages are delivered again.
     #[serde_inline_default(Tuning::default().topics.ack_delay_millis)]
     ack_delay_millis: u64,
-    /// How long a producer may stay away and still have its resends recognised, so that they are not stored twice.
+    /// How long a producer may stay away and still have its resends recognised, and under Pulsar's deduplication its
+    /// last sequence ID kept.
     #[serde_inline_default(Tuning::default().topics.producer_memory_seconds)]
     deduplication_seconds: u64,
     /// How fast a thread that takes publishes may read backlogs for consumers that are far behind. Raise it to let

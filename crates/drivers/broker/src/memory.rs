@@ -40,7 +40,6 @@ fn parts<'a>(tuning: &'a mut Tuning, limits: &'a mut Limits) -> Vec<&'a mut usiz
         &mut tuning.inquiries.bytes,
         &mut tuning.topics.tail_cache_bytes,
         &mut tuning.topics.read_budget_bytes,
-        &mut tuning.topics.producer_memory_bytes,
         &mut tuning.topics.budgets.fixed_bytes,
         &mut tuning.topics.budgets.elastic_bytes,
     ]

@@ -16,7 +16,6 @@ const COUNTERS: &[Row<u64>] = &[
     ("published_messages",    "Messages stored",                           |r| r.lane.topics.published_messages),
     ("published_bytes",       "Bytes of messages stored",                  |r| r.lane.topics.published_bytes),
     ("duplicates",            "Resent messages that were already stored",  |r| r.lane.topics.duplicates),
-    ("fingerprints_evicted",  "Given up for want of room; a resend may be stored twice", |r| r.lane.topics.fingerprints_evicted),
     ("fingerprints_expired",  "Given up because no producer came back",    |r| r.lane.topics.fingerprints_expired),
     ("delivered_messages",    "Messages sent to consumers",                |r| r.lane.topics.delivered_messages),
     ("delivered_bytes",       "Bytes of messages sent to consumers",       |r| r.lane.topics.delivered_bytes),
@@ -57,7 +56,6 @@ const GAUGES: &[Row<usize>] = &[
     ("output_bytes",      "Bytes that clients have not read yet",        |r| r.sockets.output_bytes),
     ("fixed_bytes",       "Bytes charged for topics and their clients",  |r| r.lane.budgets.fixed_bytes),
     ("elastic_bytes",     "Bytes charged for prefetch, acks and waits",  |r| r.lane.budgets.elastic_bytes),
-    ("producer_memory_bytes", "Bytes of producers' names and fingerprints", |r| r.lane.topics.producer_memory_bytes),
     ("read_bytes",        "Bytes held for reads from storage nodes",     |r| r.lane.topics.read_bytes),
 ];
 

@@ -42,11 +42,16 @@ impl Broker {
         let (incarnation, lanes) = (Incarnation(self.dice.any()), self.dice.within(1..=scenario.lanes_max));
         note!(env, "{} starts as {incarnation} with {lanes} lanes", self.host);
         for port in 0..lanes {
+            let mut tuning = scenario.tuning.clone();
+            if scenario.is_crowded {
+                // Each lane has another size, so that some inherit more than they have room for.
+                tuning.topics.budgets.fixed_bytes = self.dice.scale(3_000..=40_000) as usize;
+            }
             let config = LaneConfig {
                 me: Owner { name: self.host.name(), incarnation },
                 lane: port,
                 settings: scenario.settings,
-                tuning: scenario.tuning.clone(),
+                tuning,
                 seed: self.dice.any(),
                 secret: self.dice.bytes(32).try_into().expect("as many as were asked for"),
             };

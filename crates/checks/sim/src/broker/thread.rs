@@ -150,7 +150,7 @@ impl Thread {
         }
         self.server.lane.set_behind(!self.readable.is_empty() || self.wiring.traffic.throttled_clients() > 0);
         self.server.flush(now, &mut Port { wiring: &mut self.wiring, env, now: now.time });
-        self.inspect(env);
+        self.server.lane.check_invariants();
         let gathered_until = self.wiring.write_gathered(env, now.time);
         if self.server.lane.accepts_publishes() {
             for &client in self.wiring.traffic.resume_publishers() {
@@ -172,16 +172,7 @@ impl Thread {
 
     pub fn handle(&mut self, env: &mut Env, now: Now, input: Input) {
         self.server.handle(now, input, &mut Port { wiring: &mut self.wiring, env, now: now.time });
-        self.inspect(env);
-    }
-
-    /// Looks inside the lane, after each of its steps.
-    fn inspect(&self, env: &mut Env) {
         self.server.lane.check_invariants();
-        let stats = self.server.lane.topic_stats();
-        if stats.fingerprints_evicted + stats.fingerprints_expired > 0 {
-            env.checker.on_fingerprints_lost();
-        }
     }
 
     fn on_packet(&mut self, env: &mut Env, now: Now, socket: Socket, packet: Packet) {

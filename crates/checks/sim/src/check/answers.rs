@@ -5,7 +5,6 @@ use message::Body;
 use pulsar_wire::{Command, Message, MessageId, ProducerSuccess, SendReceipt, SubType};
 
 use super::attachment::unacked_in;
-use super::duplicates::is_generated;
 use super::{Asked, Checker, Publisher, Step, ensure, violated};
 use crate::network::Socket;
 
@@ -74,7 +73,7 @@ impl Checker {
     }
 
     fn on_producer_success(&mut self, line: Line, success: &ProducerSuccess) {
-        let Some((asked_at, Asked::Producer { topic: index, producer_id, is_new })) =
+        let Some((asked_at, Asked::Producer { topic: index, producer_id, is_new, millis })) =
             self.asked.remove(&(line.socket, success.request_id))
         else {
             violated!(RightAnswer, "{success:?} answers no request")
@@ -95,11 +94,13 @@ impl Checker {
         }
         let length = topic.length_at(asked_at);
         let numbers = topic.numbers.entry(name.clone()).or_default();
+        if success.last_sequence_id == -1 && topic.patience.runs_out(numbers.used_millis, self.wall_millis) {
+            numbers.forget_before(length);
+        }
+        numbers.used_millis = numbers.used_millis.max(millis);
         let last_known = numbers.highest_before(length).map_or(-1, u64::cast_signed);
-        // A name that an application chose goes only for want of memory.
-        let may_be_forgotten = topic.has_lost_fingerprints && (is_generated(name) || self.is_short_of_names);
         ensure!(
-            success.last_sequence_id >= last_known || numbers.is_finished || may_be_forgotten,
+            success.last_sequence_id >= last_known || !self.is_by_number,
             StoredOnce,
             "{}: {name} is told that it stopped at {}, but {last_known} is stored",
             topic.name,

@@ -1,13 +1,40 @@
-//! When a broker may acknowledge a send without storing it.
+//! When a broker may acknowledge a send without storing it, and when it may have forgotten one.
 //!
 //! The same bytes must have been stored before the attachment began, and each such entry excuses one send. And
 //! the send must be able to be a resend: its producer is not a new one, and has sent nothing new before it.
+//!
+//! Only the time that the promise states lets a broker forget. Nothing that it says of itself is an excuse, and neither
+//! is a want of memory.
 
 use bytes::Bytes;
 use message::{Body, Metadata};
 
 use super::{Checker, Label, SenderId, Serial, ensure};
+use crate::clock::Clock;
 use crate::network::Socket;
+use crate::scenario::Scenario;
+
+/// For how long brokers must remember what a producer has stored. They count it by their own clocks.
+#[derive(Clone)]
+pub struct Patience {
+    /// The least true time that this takes, unless a clock leaps.
+    millis: u64,
+    /// When a broker's clock leapt ahead, and by how many milliseconds.
+    leaps: Vec<(u64, u64)>,
+}
+
+impl Patience {
+    pub fn new(scenario: &Scenario) -> Self {
+        let millis = scenario.tuning.topics.producer_memory_seconds * 1000;
+        Self { millis: Clock::least_true_millis(millis, scenario.has_skew), leaps: Vec::new() }
+    }
+
+    /// Whether it can have run out between these true times.
+    pub fn runs_out(&self, since: u64, until: u64) -> bool {
+        let leaps = self.leaps.iter().filter(|(at, _)| (since..=until).contains(at));
+        until + leaps.map(|(_, millis)| millis).sum::<u64>() >= since + self.millis
+    }
+}
 
 impl Checker {
     /// A run of a producer begins.
@@ -30,14 +57,9 @@ impl Checker {
         *sender.repeats.entry(label.serial).or_default() += 1;
     }
 
-    /// A broker's metrics say that it has given up fingerprints without proof. Any resend may now be stored twice.
-    pub fn on_fingerprints_lost(&mut self) {
-        ensure!(
-            self.is_forgetful,
-            StoredOnce,
-            "a broker gives up fingerprints although it has time and room"
-        );
-        self.topics.iter_mut().for_each(|topic| topic.has_lost_fingerprints = true);
+    /// A broker's monotonic clock leaps ahead.
+    pub fn on_leap(&mut self, millis: u64) {
+        self.topics.iter_mut().for_each(|topic| topic.patience.leaps.push((self.wall_millis, millis)));
     }
 
     /// A send with this body is answered as a duplicate.
@@ -47,8 +69,9 @@ impl Checker {
         let topic = &mut self.topics[publisher.topic];
         let send = format!("{}: a send of {} is called a duplicate", topic.name, publisher.name);
         ensure!(!publisher.is_new, NeverLost, "{send}, but its producer is new");
-        // Pulsar's rule still knows a whole message after a chunk whose fingerprint was lost.
-        let may_follow_new = self.is_by_number && topic.has_lost_fingerprints;
+        // Pulsar's rule still knows a whole message after a chunk that was resent too late.
+        let sender = Label::of(body).expect("every send has a label").sender;
+        let may_follow_new = self.is_by_number && topic.senders[usize::from(sender)].is_resending_late;
         ensure!(!publisher.has_stored || may_follow_new, NeverLost, "{send}, but follows a new one");
 
         let from = publisher.excused_before;
@@ -77,10 +100,4 @@ pub fn is_same(one: &Bytes, other: &Bytes) -> bool {
             && one.payload().ok() == other.payload().ok()
     };
     one == other || is_restamped()
-}
-
-/// Whether a name has the form of those that brokers make up.
-pub fn is_generated(name: &str) -> bool {
-    let random = name.strip_prefix("ll:").or(name.strip_prefix("ll-rs:"));
-    random.is_some_and(|random| random.len() == 16 && random.bytes().all(|byte| byte.is_ascii_alphanumeric()))
 }

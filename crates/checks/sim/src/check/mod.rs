@@ -32,6 +32,7 @@ use pulsar_wire::MessageId;
 use rustc_hash::FxHashMap;
 
 use self::attachment::Attachment;
+use self::duplicates::Patience;
 use self::histories::Histories;
 pub use self::histories::Recollection;
 pub use self::label::{Label, SenderId, Serial};
@@ -51,7 +52,7 @@ type Step = u64;
 
 /// A request that has reached a broker and awaits its answer.
 enum Asked {
-    Producer { topic: usize, producer_id: u64, is_new: bool },
+    Producer { topic: usize, producer_id: u64, is_new: bool, millis: u64 },
     Subscribe { consumer_id: u64 },
     Ack { consumer_id: u64, covered: Vec<(Ordinal, Messages)> },
     Seek { topic: usize, subscription: Option<String>, target: Ordinal },
@@ -100,10 +101,6 @@ pub struct Checker {
     names: BTreeMap<String, u64>,
     /// The connections of clients that are known to count their reconnections.
     official: BTreeSet<Socket>,
-    /// Brokers have too little time or room for fingerprints.
-    is_forgetful: bool,
-    /// They have too little room even for names.
-    is_short_of_names: bool,
     /// The topics ask for Pulsar's rule by sequence number.
     is_by_number: bool,
     /// Unless it only holds producers back.
@@ -128,7 +125,10 @@ impl Checker {
             named: FxHashMap::default(),
             fences: BTreeMap::new(),
             ledgers: Ledgers::new(settings.replication),
-            topics: topics.iter().map(|name| Topic::new(name, settings.shards)).collect(),
+            topics: topics
+                .iter()
+                .map(|name| Topic::new(name, settings.shards, Patience::new(scenario)))
+                .collect(),
             subscriptions: BTreeMap::new(),
             asked: BTreeMap::new(),
             producers: BTreeMap::new(),
@@ -136,8 +136,6 @@ impl Checker {
             attachments: BTreeMap::new(),
             names: BTreeMap::new(),
             official: BTreeSet::new(),
-            is_forgetful: scenario.is_forgetful(),
-            is_short_of_names: scenario.is_short_of_names(),
             is_by_number: scenario.is_by_number,
             closed: BTreeMap::new(),
             forgiven: BTreeSet::new(),

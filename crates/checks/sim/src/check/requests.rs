@@ -6,7 +6,6 @@ use pulsar_wire::{
 };
 
 use super::attachment::{Attachment, unacked_in};
-use super::duplicates::is_generated;
 use super::subscription::{Messages, Subscription};
 use super::topic::position_of;
 use super::{Asked, Checker, Label};
@@ -29,18 +28,8 @@ impl Checker {
                 self.await_answer(
                     socket,
                     producer.request_id,
-                    Asked::Producer { topic, producer_id, is_new },
+                    Asked::Producer { topic, producer_id, is_new, millis: self.wall_millis },
                 );
-            }
-            Command::CloseProducer(close) if self.official.contains(&socket) => {
-                let publisher = self.publishers.get(&(socket, close.producer_id));
-                if let Some(publisher) = publisher.filter(|publisher| is_generated(&publisher.name)) {
-                    self.topics[publisher.topic]
-                        .numbers
-                        .entry(publisher.name.clone())
-                        .or_default()
-                        .is_finished = true;
-                }
             }
             Command::Send(send) => {
                 self.on_send(socket, send, frame.body.as_ref().expect("a send has a body"))

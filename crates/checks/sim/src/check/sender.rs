@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ledger::Payload;
 use message::Metadata;
 
+use super::duplicates::Patience;
 use super::ensure;
 use super::label::Serial;
 use super::topic::Ordinal;
@@ -20,13 +21,21 @@ pub struct Sender {
     pub repeats: BTreeMap<Serial, u32>,
     /// The promise makes an exception for its resends.
     pub may_be_doubled: bool,
-    /// How often each is stored.
-    stored: BTreeMap<Serial, u32>,
+    /// Its last entry is a second copy. The promise allows that, since its resends began too long after their originals.
+    pub is_resending_late: bool,
+    /// How often each is stored, and when it was first written.
+    stored: BTreeMap<Serial, (u32, u64)>,
 }
 
 impl Sender {
-    /// `entry` names it in a violation.
-    pub fn store(&mut self, serial: Serial, payload: &Payload, entry: impl Fn() -> String) {
+    /// It was written at the true time `millis`. `entry` names it in a violation.
+    pub fn store(
+        &mut self,
+        serial: Serial,
+        payload: &Payload,
+        (millis, patience): (u64, &Patience),
+        entry: impl Fn() -> String,
+    ) {
         let next = self.stored.last_key_value().map_or(0, |(serial, _)| serial + 1);
         ensure!(
             self.sent.contains(&(payload.crc, payload.bytes.clone())),
@@ -34,9 +43,19 @@ impl Sender {
             "{} was never sent",
             entry()
         );
-        let times = self.stored.entry(serial).or_default();
+        let (times, first_millis) = self.stored.entry(serial).or_insert((0, millis));
         let is_new = serial + 1 >= next && *times <= self.repeats.get(&serial).copied().unwrap_or(0);
-        ensure!(is_new || self.may_be_doubled, StoredOnce, "{} is stored again", entry());
+        self.is_resending_late =
+            !is_new && (self.is_resending_late || patience.runs_out(*first_millis, millis));
+        if self.is_resending_late {
+            probe::reached("client: a resend comes too late, and is stored again");
+        }
+        ensure!(
+            is_new || self.is_resending_late || self.may_be_doubled,
+            StoredOnce,
+            "{} is stored again",
+            entry()
+        );
         ensure!(
             serial <= next.max(self.abandoned_below),
             Order,
@@ -54,8 +73,8 @@ pub struct Numbers {
     ends: Vec<(Ordinal, u64)>,
     /// A broker may call the sequence ids below this used.
     pub used_below: u64,
-    /// It is a generated name whose producer has closed itself, so that brokers need not remember it.
-    pub is_finished: bool,
+    /// A true time at which the name was in use.
+    pub used_millis: u64,
 }
 
 impl Numbers {
@@ -63,7 +82,13 @@ impl Numbers {
         self.ends.iter().filter(|(ordinal, _)| *ordinal < end).map(|&(_, highest)| highest).max()
     }
 
-    pub fn store(&mut self, ordinal: Ordinal, metadata: &Metadata) {
+    /// Brokers have rightly forgotten the name.
+    pub fn forget_before(&mut self, end: Ordinal) {
+        self.ends.retain(|(ordinal, _)| *ordinal >= end);
+    }
+
+    pub fn store(&mut self, ordinal: Ordinal, metadata: &Metadata, millis: u64) {
+        self.used_millis = self.used_millis.max(millis);
         let highest = metadata.sequence_id.max(metadata.highest_sequence_id);
         // A producer that counted on from such a number could overflow.
         if highest >= (1 << 63) - (1 << 48) {

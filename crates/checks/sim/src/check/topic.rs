@@ -9,6 +9,7 @@ use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
 use message::Metadata;
 use pulsar_wire::MessageId;
 
+use super::duplicates::Patience;
 use super::ledgers::{Chain, Ledgers};
 use super::sender::{Numbers, Sender};
 use super::{Label, Step, ensure, violated};
@@ -45,8 +46,7 @@ pub struct Topic {
     pub senders: Vec<Sender>,
     /// By producer name.
     pub numbers: BTreeMap<String, Numbers>,
-    /// A broker has counted fingerprints that it gave up.
-    pub has_lost_fingerprints: bool,
+    pub patience: Patience,
     /// Who was given each epoch of exclusive access, and the latest that a stored entry was labelled with.
     pub epochs: BTreeMap<u64, u64>,
     stored_epoch: u8,
@@ -85,7 +85,7 @@ impl Stored {
 }
 
 impl Topic {
-    pub fn new(name: &str, shards: u32) -> Self {
+    pub fn new(name: &str, shards: u32, patience: Patience) -> Self {
         let shard = ShardId::of_topic(name, shards);
         Self {
             name: name.to_owned(),
@@ -95,7 +95,7 @@ impl Topic {
             saved: 0,
             senders: Vec::new(),
             numbers: BTreeMap::new(),
-            has_lost_fingerprints: false,
+            patience,
             epochs: BTreeMap::new(),
             stored_epoch: 0,
             expired_before: 0,
@@ -214,7 +214,7 @@ impl Topic {
                 self.name
             );
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
-            self.check_sender(&metadata, &written.payload, position);
+            self.check_sender(&metadata, &written.payload, position, written.millis);
             self.log.push(Stored {
                 position,
                 payload: written.payload.clone(),
@@ -232,7 +232,7 @@ impl Topic {
         }
     }
 
-    fn check_sender(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position) {
+    fn check_sender(&mut self, metadata: &Metadata<'_>, payload: &Payload, position: Position, millis: u64) {
         let Label { sender, serial, epoch, .. } =
             Label::of(&payload.bytes).expect("the tap has read it before");
         let (topic, producer, sequence_id) = (&self.name, metadata.producer_name, metadata.sequence_id);
@@ -244,10 +244,9 @@ impl Topic {
         let Some(sender) = self.senders.get_mut(usize::from(sender)) else {
             violated!(Order, "{} is from a stranger", entry())
         };
-        sender.may_be_doubled |= self.has_lost_fingerprints;
-        sender.store(serial, payload, entry);
+        sender.store(serial, payload, (millis, &self.patience), entry);
         if !metadata.is_replicated {
-            self.numbers.entry(producer.to_owned()).or_default().store(self.log.len(), metadata);
+            self.numbers.entry(producer.to_owned()).or_default().store(self.log.len(), metadata, millis);
         }
         // Once an exclusive producer has written, none that had the topic before it ever does again.
         ensure!(

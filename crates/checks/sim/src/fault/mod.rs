@@ -280,8 +280,10 @@ impl World {
             Fault::RivalRecoveries => self.stage_rivalry()?,
             Fault::MisleadRecovery => self.mislead_recovery()?,
             Fault::JumpClock => match on_either {
-                Host::Broker(_) => self.brokers[broker].clock.jump(&mut self.nemesis.dice),
-                _ => self.storage[node].clock.jump(&mut self.nemesis.dice),
+                Host::Broker(_) => {
+                    self.env.checker.on_leap(self.brokers[broker].clock.jump(&mut self.nemesis.dice))
+                }
+                _ => _ = self.storage[node].clock.jump(&mut self.nemesis.dice),
             },
         }
         Some(())

@@ -37,8 +37,10 @@ impl Lane {
     }
 
     /// Notes that a client has answered a ping.
-    pub fn client_ponged(&mut self, client: ClientId) {
-        self.shards.shared.connections.on_pong(client);
+    pub fn client_ponged(&mut self, client: ClientId, out: &mut impl Protocol) {
+        if let Some(producer) = self.shards.shared.connections.on_pong(client) {
+            self.request(producer, Request::Resume, out);
+        }
     }
 
     /// Notes that a client is alive, but that the driver is leaving its requests unread.

@@ -204,6 +204,9 @@ fn producers_are_limited_by_memory_and_refunded_when_they_go() {
     rig.produce(A, labelled(attached - 1));
     assert_neighbour_is_served(&mut rig);
     rig.disconnect(A);
+    // Their names are kept for as long as a reconnection takes.
+    rig.wait(5_000);
+    rig.wait(120_000);
     assert_eq!(ask_until_refused(&mut rig, labelled).0, attached);
 }
 

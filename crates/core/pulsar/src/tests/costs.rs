@@ -47,7 +47,7 @@ fn measure(topics: u64, producers: u64, rate: u64, millis: u64) {
             }
         }
     }
-    let memory = rig.shared.stats().producer_memory_bytes;
+    let memory = rig.name_bytes();
 
     rig.claim(|_| true);
     while let Some(event) = rig.log.answer_one() {

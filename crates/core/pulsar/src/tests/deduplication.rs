@@ -1,4 +1,4 @@
-//! What is taken for a resend and what is not, and when fingerprints go.
+//! What is taken for a resend and what is not, and which receipts are known to be read.
 
 use message::{Chunk, Metadata};
 use pulsar_wire::{CloseProducer, Command, Connect, Frame, MessageId, Producer, ServerError};
@@ -6,56 +6,45 @@ use records::Retention;
 
 use super::rig::*;
 use topics::ClientId;
-use topics::Totals;
 
-const JAVA: &str = "Pulsar-Java-v4.2.4";
+pub const JAVA: &str = "Pulsar-Java-v4.2.4";
 const PULSAR_RS: &str = "pulsar-rs-v6.9.1";
 const UNKNOWN: &str = "Another client";
-const HOUSEKEEPING: u64 = 5_000;
-/// What the name "p" is charged, and each of its fingerprints.
-const NAME: usize = 385;
-const FINGERPRINT: usize = 16;
+pub const HOUSEKEEPING: u64 = 5_000;
+/// What the name "p" is charged, its producer while it has one, and each of its fingerprints.
+pub const NAME: usize = 233;
+pub const SESSION: usize = 160;
+pub const FINGERPRINT: usize = 16;
 
 impl Rig {
-    fn connect(&mut self, client: ClientId, version: &str) {
+    pub fn connect(&mut self, client: ClientId, version: &str) {
         let connect = Connect { client_version: version.into(), protocol_version: 21, ..Connect::default() };
         self.greet(client, &connect);
     }
 
     /// Sends the messages of "p" with these numbers, and says which of them were stored.
-    fn send_all(&mut self, client: ClientId, numbers: impl IntoIterator<Item = u64>) -> Vec<bool> {
+    pub fn send_all(&mut self, client: ClientId, numbers: impl IntoIterator<Item = u64>) -> Vec<bool> {
         self.send_frames(client, numbers.into_iter().map(|number| send("p", number)))
     }
 
-    fn send_frames(&mut self, client: ClientId, frames: impl IntoIterator<Item = Frame>) -> Vec<bool> {
+    pub fn send_frames(&mut self, client: ClientId, frames: impl IntoIterator<Item = Frame>) -> Vec<bool> {
         frames.into_iter().for_each(|frame| self.tell(client, frame));
         self.settle();
         self.receipts(client).iter().map(|&id| id != MessageId::NONE).collect()
     }
 
     /// Takes over once the state ledger has everything.
-    fn crash_after_checkpoint(&mut self) {
+    pub fn crash_after_checkpoint(&mut self) {
         self.wait(100);
         self.crash();
     }
-
-    fn memory(&self) -> usize {
-        let mut totals = Totals::default();
-        self.topics.check_invariants(&self.shared, &mut totals);
-        totals.assert_kept_by(&self.shared);
-        self.shared.stats().producer_memory_bytes
-    }
-
-    fn given_up(&self) -> (u64, u64) {
-        (self.shared.stats().fingerprints_evicted, self.shared.stats().fingerprints_expired)
-    }
 }
 
-fn again(name: &str) -> Producer {
+pub fn again(name: &str) -> Producer {
     Producer { epoch: 1, ..producer(name) }
 }
 
-fn by_number() -> Rig {
+pub fn by_number() -> Rig {
     let mut rig = Rig::new();
     rig.shared.policies.set_deduplication("public/default".into(), true);
     rig
@@ -145,9 +134,9 @@ fn closing_an_attach_that_has_sent_nothing_gives_nothing_up() {
     assert_eq!(rig.send_frames(A, [send(&name, 1)]), [false]);
 
     rig.ask(A, CloseProducer::default());
-    assert_eq!((rig.memory(), rig.given_up()), (0, (0, 0)));
+    assert_eq!(rig.name_bytes(), 0);
     rig.crash();
-    assert_eq!(rig.memory(), 0);
+    assert_eq!(rig.name_bytes(), 0);
 }
 
 #[test]
@@ -181,14 +170,18 @@ fn a_pong_lets_go_of_the_receipts_before_its_ping_and_of_no_others() {
     rig.settle();
     let pings: Vec<_> = rig.heard(A).iter().map(|command| *command == Command::Ping).collect();
     assert_eq!(pings, [false, false, false, true, false, false, false, false]);
-    assert_eq!(rig.memory(), NAME + 7 * FINGERPRINT, "a pong that came before the ping says nothing");
+    assert_eq!(
+        rig.name_bytes(),
+        NAME + SESSION + 7 * FINGERPRINT,
+        "a pong that came before the ping says nothing"
+    );
 
     rig.wait(100);
     rig.shared.connections.on_pong(A);
     rig.disconnect(A);
-    assert_eq!(rig.memory(), NAME + 4 * FINGERPRINT);
+    assert_eq!(rig.name_bytes(), NAME + 4 * FINGERPRINT);
     rig.crash_after_checkpoint();
-    assert_eq!((rig.memory(), rig.given_up()), (NAME + 4 * FINGERPRINT, (0, 0)));
+    assert_eq!(rig.name_bytes(), NAME + 4 * FINGERPRINT);
     rig.produce(A, again("p"));
     assert_eq!(rig.send_all(A, 3..8), [false, false, false, false, true]);
 }
@@ -217,7 +210,7 @@ fn a_producer_that_goes_quiet_is_pinged_once_and_then_costs_no_fingerprints() {
     assert_eq!(rig.heard(A), [Command::Ping]);
     rig.shared.connections.on_pong(A);
     (0..3).for_each(|_| rig.wait(HOUSEKEEPING));
-    assert_eq!((rig.heard(A), rig.memory()), (vec![], NAME));
+    assert_eq!((rig.heard(A), rig.name_bytes()), (vec![], NAME + SESSION));
 
     rig.crash();
     rig.produce(A, again("p"));
@@ -228,7 +221,7 @@ fn a_producer_that_goes_quiet_is_pinged_once_and_then_costs_no_fingerprints() {
 fn a_pong_under_a_generated_name_lets_go_of_earlier_attachments_too() {
     let mut rig = Rig::tuned(|tuning| tuning.receipts_per_ping = 1);
     let name = rig.produce(A, producer("")).producer_name;
-    let empty = rig.memory();
+    let empty = rig.name_bytes() - SESSION;
     rig.ask(A, send(&name, 0));
     rig.crash();
     rig.shared.connections.on_closed(A);
@@ -236,115 +229,7 @@ fn a_pong_under_a_generated_name_lets_go_of_earlier_attachments_too() {
     rig.ask(A, send(&name, 1));
     rig.shared.connections.on_pong(A);
     rig.disconnect(A);
-    assert_eq!(rig.memory(), empty);
-}
-
-#[test]
-fn a_producer_that_never_answers_pings_loses_its_oldest_fingerprints_and_they_are_counted() {
-    let mut rig = Rig::tuned(|tuning| tuning.fingerprints_per_name_max = 4);
-    rig.produce(A, producer("p"));
-    rig.send_all(A, 0..5);
-    rig.wait(100);
-    rig.send_all(A, 5..7);
-    assert_eq!((rig.memory(), rig.given_up()), (NAME + 4 * FINGERPRINT, (3, 0)));
-    rig.crash_after_checkpoint();
-    assert_eq!(rig.memory(), NAME + 4 * FINGERPRINT);
-    rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, 3..7), [false; 4]);
-    rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, [2]), [true]);
-}
-
-#[test]
-fn a_namespace_that_floods_names_or_fingerprints_takes_nothing_from_another() {
-    const BUDGET: usize = 40_000;
-    let hostile = |name: &str| Producer { topic: "persistent://other/tenant/t".into(), ..producer(name) };
-    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = BUDGET);
-    rig.produce(A, producer("p"));
-    rig.send_all(A, 0..100);
-    rig.disconnect(A);
-    let honest = rig.memory();
-    let is_bounded = |rig: &Rig| rig.memory() - honest <= BUDGET * 3 / 4 + 2 * NAME + 64 * FINGERPRINT;
-    for number in 0..2_000 {
-        let name = format!("name {number}");
-        rig.produce(B, hostile(&name));
-        rig.ask(B, send(&name, 0));
-        assert!(is_bounded(&rig));
-    }
-    rig.produce(B, hostile("p"));
-    rig.send_all(B, 0..10_000);
-    rig.wait(HOUSEKEEPING);
-    assert!(is_bounded(&rig) && rig.given_up().0 > 10_000);
-
-    rig.crash_after_checkpoint();
-    assert!(is_bounded(&rig));
-    rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, 0..100), [false; 100]);
-}
-
-#[test]
-fn a_namespace_gives_fingerprints_back_when_others_need_the_room() {
-    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = 48_000);
-    rig.produce(A, producer("p"));
-    rig.send_all(A, 0..3_000);
-    let alone = rig.memory();
-    assert!((36_000..36_100).contains(&alone), "{alone}");
-    rig.produce(B, Producer { topic: "persistent://other/tenant/t".into(), ..producer("p") });
-    rig.send_all(B, 0..500);
-    rig.wait(HOUSEKEEPING);
-    let halved = (alone - NAME) / FINGERPRINT / 2;
-    assert_eq!(rig.memory(), 2 * NAME + (halved + 500) * FINGERPRINT);
-    assert_eq!(rig.given_up(), (3_000 - halved as u64, 0));
-}
-
-#[test]
-fn an_attached_producer_keeps_enough_however_short_memory_is() {
-    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = 0);
-    rig.produce(A, producer("p"));
-    rig.send_all(A, 0..100);
-    rig.wait(HOUSEKEEPING);
-    assert_eq!(rig.memory(), NAME + 64 * FINGERPRINT);
-    rig.disconnect(A);
-    assert_eq!((rig.memory(), rig.given_up()), (0, (101, 0)));
-}
-
-#[test]
-fn a_name_is_not_forgotten_while_its_sends_are_unconfirmed() {
-    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = 0);
-    rig.produce(A, producer("p"));
-    rig.tell(A, send("p", 7));
-    rig.disconnect(A);
-    assert_eq!(rig.produce(B, producer("p")).last_sequence_id, 7);
-    rig.tell(B, send("p", 8));
-    rig.disconnect(B);
-    rig.settle();
-    assert!(rig.memory() > 0);
-    rig.wait(HOUSEKEEPING);
-    assert_eq!(rig.memory(), 0);
-}
-
-#[test]
-fn what_nobody_comes_back_for_expires_and_sooner_in_a_crowded_namespace() {
-    for (bytes, seconds, is_name_kept) in [(1 << 20, 6 * 3600, true), (800, 300, false)] {
-        let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = bytes);
-        rig.produce(A, producer("p"));
-        rig.send_all(A, 0..2);
-        rig.wait(HOUSEKEEPING);
-        rig.disconnect(A);
-        rig.wait(seconds * 1000 - HOUSEKEEPING);
-        assert_eq!(rig.memory(), NAME + 2 * FINGERPRINT);
-        rig.wait(HOUSEKEEPING);
-        if is_name_kept {
-            // Fingerprints expire in batches, after one period or two.
-            assert_eq!(rig.given_up(), (0, 0));
-            rig.wait(seconds * 1000 - 2 * HOUSEKEEPING);
-            assert_eq!(rig.given_up(), (0, 0));
-            rig.wait(HOUSEKEEPING);
-        }
-        assert_eq!(rig.given_up(), (0, if is_name_kept { 2 } else { 3 }));
-        rig.crash_after_checkpoint();
-        assert_eq!(rig.memory(), if is_name_kept { NAME } else { 0 });
-    }
+    assert_eq!(rig.name_bytes(), empty);
 }
 
 #[test]
@@ -358,7 +243,7 @@ fn deleting_a_topic_gives_its_memory_back() {
     };
     rig.with(|topics, cx| topics.administer(topics::admin::RequestId(0), delete, cx));
     rig.settle();
-    assert_eq!(rig.memory(), 0);
+    assert_eq!(rig.name_bytes(), 0);
 }
 
 #[test]
@@ -505,7 +390,7 @@ fn a_name_is_charged_for_its_subject_too() {
     let mut rig = Rig::new();
     rig.shared.connections.on_authenticated(A, "dock".into());
     rig.produce(A, producer("p"));
-    assert_eq!(rig.memory(), NAME + "dock".len());
+    assert_eq!(rig.name_bytes(), NAME + SESSION + "dock".len());
 }
 
 #[test]
@@ -552,15 +437,56 @@ fn a_close_settles_a_name_only_once_no_stray_entry_is_remembered() {
 }
 
 #[test]
-fn a_fingerprint_does_not_outlive_an_entry_that_was_given_up() {
-    let mut rig = Rig::new();
-    rig.produce(A, producer("p"));
-    rig.send_all(A, [0, 1]);
-    rig.wait(100);
-    super::loss::entries(&mut rig, ledger::LedgerId(1)).truncate(1);
-    super::loss::salvage(&mut rig);
-    rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, [1]), [true]);
+fn neither_a_fingerprint_nor_a_number_outlives_an_entry_that_was_given_up() {
+    for mut rig in [Rig::new(), by_number()] {
+        rig.produce(A, producer("p"));
+        rig.send_all(A, [0, 1]);
+        rig.wait(100);
+        super::loss::entries(&mut rig, ledger::LedgerId(1)).truncate(1);
+        super::loss::salvage(&mut rig);
+        rig.produce(A, again("p"));
+        assert_eq!(rig.send_all(A, [1]), [true]);
+    }
+}
+
+/// The first run closes with sends on their way. A successor finds those beyond the checkpoint, where only the text of
+/// their name says whose they are.
+fn closed_with_sends_on_their_way(mut rig: Rig) -> (Rig, String, u64) {
+    rig.connect(A, JAVA);
+    let name = rig.produce(A, producer("")).producer_name;
+    (0..5).for_each(|number| rig.tell(A, send(&name, number)));
+    rig.tell(A, CloseProducer::default());
+    rig.tell(A, producer(&name));
+    rig.settle();
+    let Some(Command::ProducerSuccess(success)) = rig.heard(A).pop() else { panic!("it is not attached") };
+    (rig, name, success.last_sequence_id.wrapping_add(1).cast_unsigned())
+}
+
+#[test]
+fn a_second_run_under_a_generated_name_has_no_message_dropped_by_the_first_runs_numbers() {
+    for is_on_from_the_start in [true, false] {
+        let rig = if is_on_from_the_start { by_number() } else { Rig::new() };
+        let (mut rig, name, next) = closed_with_sends_on_their_way(rig);
+        rig.shared.policies.set_deduplication("public/default".into(), true);
+        assert_eq!(rig.send_frames(A, [send_with(&metadata(&name, next), 10)]), [true]);
+        rig.crash();
+        rig.produce(A, again(&name));
+        assert_eq!(rig.send_frames(A, [send_with(&metadata(&name, next + 1), 11)]), [true]);
+    }
+}
+
+#[test]
+fn a_second_run_under_a_generated_name_has_no_gap_between_its_chunks() {
+    let (mut rig, name, next) = closed_with_sends_on_their_way(by_number());
+    let chunk = |index: u32| {
+        let chunk = Some(Chunk { uuid: b"second", index, count: 2 });
+        send_with(&Metadata { chunk, ..metadata(&name, next) }, 10 + 2 * u64::from(index))
+    };
+    rig.send_frames(A, [chunk(0)]);
+    rig.crash();
+    rig.produce(A, again(&name));
+    rig.send_frames(A, [send_with(&metadata(&name, next + 1), 11), chunk(1)]);
+    assert_eq!(rig.stored()[5..], [10, 11, 12]);
 }
 
 #[test]

@@ -56,23 +56,21 @@ fn failure_26_nothing_is_accepted_until_the_replay_is_complete() {
 
 #[test]
 fn failure_27_a_producer_is_never_forgotten_in_silence() {
-    let mut rig = Rig::new();
-    let generated = rig.produce(A, Producer { producer_name: None, ..producer("") }).producer_name;
-    rig.ask(A, send(&generated, 0));
-    rig.disconnect(A);
+    let mut rig = super::deduplication::by_number();
     for index in 0..10_500 {
         let name = index.to_string();
         rig.produce(B, producer(&name));
         rig.ask(B, send(&name, 7));
     }
-    rig.wait(7 * 3600 * 1000);
-    rig.wait(7 * 3600 * 1000);
-    rig.wait(100);
-    rig.crash();
+    rig.wait(5_000);
+    rig.wait(6 * 3600 * 1000 - 5_000);
     assert_eq!(rig.produce(B, producer("0")).last_sequence_id, 7);
-    // The generated name, and the one fingerprint of each name.
-    assert_eq!(rig.shared.stats().fingerprints_expired, 1 + 1 + 10_500);
-    assert_eq!(rig.produce(A, producer(&generated)).last_sequence_id, -1);
+    assert_eq!(rig.shared.stats().fingerprints_expired, 0);
+    rig.wait(5_000);
+    // The last name to be replaced has been away for a moment only. Each of the others had one fingerprint.
+    assert_eq!(rig.shared.stats().fingerprints_expired, 2 * 10_498);
+    rig.crash_after_checkpoint();
+    assert_eq!(rig.produce(B, producer("1")).last_sequence_id, -1);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use budget::Limit;
-use pulsar_wire::{AccessMode, Command, Flow, KeyValue, Producer, ServerError, SubType, Subscribe};
+use pulsar_wire::{
+    AccessMode, Command, Flow, Frame, KeyValue, Producer, SendMessage, ServerError, SubType, Subscribe,
+};
 use records::TopicName;
 
 use super::rig::*;
@@ -160,24 +162,23 @@ fn a_producers_name_is_charged_while_it_is_attached() {
 
 #[test]
 fn attached_producers_keep_no_more_fingerprints_than_the_budgets_allow() {
-    let mut rig = Rig::tuned(|tuning| {
-        tuning.producer_memory_bytes = 32 << 10;
-        tuning.budgets.fixed_bytes = 256 << 10;
-    });
+    const BUDGET: usize = 256 << 10;
+    let mut rig = rig(|budgets| budgets.fixed_bytes = BUDGET);
     let names: Vec<_> =
         clients(0..200).map(|client| rig.produce(client, producer("")).producer_name).collect();
     for (client, name) in clients(0..200).zip(&names) {
-        (0..64).for_each(|number| rig.tell(client, send(name, number)));
+        (0..1_000).for_each(|number| rig.tell(client, send(name, number)));
         rig.settle();
     }
-    let bytes = rig.shared.stats().producer_memory_bytes;
-    assert!(bytes < 140 << 10, "{bytes}");
+    // One burst overdraws the namespace, and each producer may then still have 64 unread receipts.
+    let bytes = rig.shared.budgets.stats().fixed_bytes;
+    assert!(bytes < BUDGET * 9 / 8 + (1_000 + 200 * 64) * 16, "{bytes}");
 }
 
 #[test]
 fn a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover() {
     let by_count = |budgets: &mut BudgetTuning| budgets.topics_per_shard = 40;
-    let by_bytes = |budgets: &mut BudgetTuning| budgets.fixed_bytes = 54_400;
+    let by_bytes = |budgets: &mut BudgetTuning| budgets.fixed_bytes = 64_800;
     for (mut rig, limit, error) in [
         (rig(by_count), Limit::TopicsPerShard, ServerError::NotAllowed),
         (rig(by_bytes), Limit::Memory, ServerError::ServiceNotReady),
@@ -276,23 +277,30 @@ fn trims_do_not_rewrite_a_large_snapshot_each_time() {
 
 #[test]
 fn the_names_of_producers_that_have_left_make_no_large_snapshot() {
-    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_bytes = MIB);
-    for client in clients(0..1000) {
-        rig.produce(client, producer(&format!("{:01000}", client.0)));
-        rig.disconnect(client);
-    }
-    let names = 1000 - rig.shared.stats().fingerprints_evicted;
+    let mut rig = rig(|budgets| budgets.fixed_bytes = MIB);
+    let is_admitted = |client: &ClientId| {
+        let is_admitted = error_in(&rig.ask(*client, producer(&format!("{:01000}", client.0)))).is_none();
+        rig.disconnect(*client);
+        is_admitted
+    };
+    let names = clients(0..1000).filter(is_admitted).count();
     assert!((50..130).contains(&names), "{names}");
 }
 
 #[test]
-fn one_lane_takes_all_of_a_large_networks_clients_and_remembers_its_producers_through_a_reconnection() {
+fn one_lane_takes_all_of_a_large_networks_clients_and_remembers_its_producers_through_a_takeover() {
     let mut rig = Rig::new();
     let on = |number| format!("{TOPIC}-{}", number % 500);
-    for number in 0..129_000 {
-        rig.tell(A, Producer { topic: on(number), producer_id: number, ..Producer::default() });
-        rig.wait(1);
-    }
+    let publish_all = |rig: &mut Rig, epoch| {
+        for producer_id in 0..129_000 {
+            let name = format!("truck-{producer_id}");
+            rig.tell(A, Producer { topic: on(producer_id), producer_id, epoch, ..producer(&name) });
+            rig.wait(1);
+            let command = SendMessage { producer_id, ..SendMessage::default() }.into();
+            rig.ask(A, Frame { command, ..send(&name, 0) });
+        }
+    };
+    publish_all(&mut rig, 0);
     for number in 0..150_000 {
         let request =
             Subscribe { topic: on(number), consumer_id: number, ..own_subscription(ClientId(number)) };
@@ -300,6 +308,8 @@ fn one_lane_takes_all_of_a_large_networks_clients_and_remembers_its_producers_th
         rig.wait(1);
     }
     assert_eq!([rig.shared.stats().producers, rig.shared.stats().consumers], [129_000, 150_000]);
-    rig.disconnect(A);
-    assert_eq!(rig.shared.stats().fingerprints_evicted, 0);
+    rig.crash();
+    rig.wait(5_000);
+    publish_all(&mut rig, 1);
+    assert_eq!([rig.shared.stats().published_messages, rig.shared.stats().duplicates], [129_000; 2]);
 }

@@ -16,6 +16,7 @@ mod forged;
 mod hostile;
 mod log;
 mod loss;
+mod names;
 mod non_persistent;
 mod operator;
 mod options;

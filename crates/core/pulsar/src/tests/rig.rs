@@ -138,6 +138,14 @@ impl Rig {
         }
     }
 
+    /// The client answers its oldest ping.
+    pub fn pong(&mut self, client: ClientId) {
+        if let Some(address) = self.shared.connections.on_pong(client) {
+            let handle = self.handles[&address];
+            self.with(|topics, cx| topics.handle(address, handle, topics::Request::Resume, cx));
+        }
+    }
+
     pub fn greet(&mut self, client: ClientId, connect: &pulsar_wire::Connect) {
         self.shared.connections.on_connected(client, &connect.client_version, Dialect::of(connect).habits());
     }
@@ -145,6 +153,14 @@ impl Rig {
     /// The usual topic, as an operator sees it.
     pub fn inspect(&self) -> topics::admin::TopicReport {
         self.topics.inspect(&records::TopicName::parse(TOPIC).unwrap(), &self.shared).unwrap()
+    }
+
+    /// What producers' names take, by a recount that also checks the lane's totals.
+    pub fn name_bytes(&self) -> usize {
+        let mut totals = topics::Totals::default();
+        self.topics.check_invariants(&self.shared, &mut totals);
+        totals.assert_kept_by(&self.shared);
+        totals.name_bytes
     }
 
     pub fn disconnect(&mut self, client: ClientId) {

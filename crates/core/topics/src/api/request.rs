@@ -13,6 +13,8 @@ use super::refusal::Refusal;
 pub enum Request {
     /// Publishes one entry. One that the protocol layer has found fault with is refused in its place among the others.
     Send(SendId, Result<Body, Refusal>),
+    /// The client has answered a ping that its paused producer waits for.
+    Resume,
     /// Acknowledges entries.
     Ack(Ack),
     /// Lets the topic deliver this many more messages.
@@ -90,7 +92,7 @@ impl Request {
             }
             Self::Stats(request_id) => Some(Event::Stats(request_id, Err(refusal))),
             Self::Ack(Ack { request_id, .. }) => Some(Event::Acked(request_id?, Err(refusal))),
-            Self::Send(..) | Self::Flow(_) | Self::Redeliver(_) => None,
+            Self::Send(..) | Self::Resume | Self::Flow(_) | Self::Redeliver(_) => None,
         }
     }
 }

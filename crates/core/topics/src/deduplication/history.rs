@@ -32,6 +32,11 @@ impl History {
         self.entries.len()
     }
 
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// Adds the newest entry.
     pub fn push(&mut self, entry: Entry) {
         self.entries.push_back(entry);
@@ -69,14 +74,6 @@ impl History {
         }
         self.removed.push(stretch);
         count
-    }
-
-    /// Removes all but the newest `count` entries, and returns how many went.
-    pub fn keep_newest(&mut self, count: usize) -> usize {
-        match self.entries.iter().rev().nth(count) {
-            Some(newest_to_go) => self.remove(0..newest_to_go.offset.saturating_add(1)),
-            None => 0,
-        }
     }
 
     /// Whether anything has been removed since the last [`Self::take_removed`].

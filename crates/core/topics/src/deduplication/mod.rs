@@ -6,16 +6,19 @@
 //! Each name has a history: the fingerprints of those entries whose receipts its client may not have read.
 //! Clients resend in the order in which they first sent, before anything new. So the first sends of an
 //! attachment are looked for in the history, each further on than the last, and the first that is not there ends
-//! the comparing. A fingerprint goes when the client shows that it has read the receipt, by answering a later
-//! ping or by closing for good. If one has to go without that proof, a resend may be stored twice, and a
-//! metric counts it. Nothing that is forgotten can make a message be dropped.
+//! the comparing.
+//!
+//! Nothing is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
+//! shows that it has read the receipt, by answering a later ping or by closing for good. A name follows its producer
+//! if it has no fingerprints and Pulsar's rule is off. Time bounds the rest. When memory is short, new producers are
+//! refused like any new demand, and a producer with many unread receipts must read them before it sends more.
 //!
 //! Only confirmed entries are in a history, because a takeover may lose the others. That suffices: a producer's
 //! attach is answered only once everything that the name's earlier producers sent is confirmed.
 
 mod fingerprint;
+mod forgetting;
 mod history;
-mod memory;
 mod name;
 mod names;
 mod naming;
@@ -26,7 +29,6 @@ mod session;
 mod tests;
 
 pub use self::fingerprint::HashKey;
-pub use self::memory::Memory;
 pub use self::name::NameId;
 pub use self::names::{Names, Stamp, Verdict};
 pub use self::naming::Naming;

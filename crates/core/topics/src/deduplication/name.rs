@@ -1,8 +1,10 @@
 //! One producer name of one topic.
 
-use ledger::Time;
+use std::time::Duration;
+
 use smol_str::SmolStr;
 
+use super::Rule;
 use super::history::{Entry, History};
 use super::naming::Naming;
 use super::numbers::Numbers;
@@ -10,8 +12,9 @@ use super::session::Session;
 use crate::api::Address;
 use crate::settings::STORED_BYTE;
 
-/// What a name costs beside its text and its history: itself, and its places in three indexes.
-const OVERHEAD_BYTES: usize = 384;
+/// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
+const OVERHEAD_BYTES: usize = 232;
+const SESSION_BYTES: usize = 160;
 /// The overhead also pays for storing this much of a name and its subject.
 const SHORT_TEXT_BYTES: usize = 48;
 
@@ -32,18 +35,21 @@ pub struct Name {
     /// The subject of its producers' tokens. It is empty in a cluster without authentication.
     pub(super) subject: SmolStr,
     pub(super) naming: Naming,
-    /// The producer that is attached under it.
-    pub producer: Option<Address>,
-    /// It is present once that producer's attach has been answered.
-    pub(super) session: Option<Session>,
-    /// When it last had a producer, or when this broker first heard of it.
-    pub(super) left_at: Time,
+    /// The producer that is attached under it. Boxed, since most of the names that pile up have none.
+    pub(super) session: Option<Box<Session>>,
+    /// For how long it has been absent at least. Housekeeping counts this, from when it first finds it so.
+    pub(super) away: Option<Duration>,
+    /// Whether it was spent when its last producer left this owner. A successor does not judge by its own view of the
+    /// policies, which may lag, and so waits for the producers of all the names that it loads.
+    pub(super) left_spent: bool,
+    /// Whether its last producer was closed by a client that is known never to resend after that.
+    pub(super) is_closed_for_good: bool,
     /// Whether the history is all of one producer, which then closed itself. Only a producer that says that it is
     /// reconnecting can then have anything to resend.
     pub(super) is_settled: bool,
     /// Its sends that are not confirmed yet. It is not forgotten before they are: a takeover could credit their
     /// numbers to a new producer of the same name, which has been told to count from zero.
-    pub(super) unconfirmed: usize,
+    pub(super) unconfirmed: u32,
     /// The highest sequence numbers among its confirmed entries.
     pub(super) numbers: Numbers,
     pub(super) history: History,
@@ -54,14 +60,15 @@ pub struct Name {
 }
 
 impl Name {
-    pub(super) fn new(text: SmolStr, subject: SmolStr, now: Time) -> Self {
+    pub(super) fn new(text: SmolStr, subject: SmolStr) -> Self {
         Self {
             naming: Naming::of(&text),
             text,
             subject,
-            producer: None,
             session: None,
-            left_at: now,
+            away: None,
+            left_spent: false,
+            is_closed_for_good: false,
             is_settled: false,
             unconfirmed: 0,
             numbers: Numbers::default(),
@@ -71,9 +78,22 @@ impl Name {
         }
     }
 
-    /// Whether it may be forgotten.
+    /// The producer that is attached under it.
+    pub fn producer(&self) -> Option<Address> {
+        self.session.as_ref().map(|session| session.producer)
+    }
+
+    /// Whether it has no producer, and all that was sent under it is confirmed.
     pub(super) fn is_absent(&self) -> bool {
-        self.producer.is_none() && self.unconfirmed == 0
+        self.session.is_none() && self.unconfirmed == 0
+    }
+
+    /// Whether no answer would be wrong without it. An unfinished chunked message counts, because a namesake must not
+    /// take its number.
+    pub(super) fn is_spent(&self, rule: Rule) -> bool {
+        let Numbers { complete_end, begun_end } = self.numbers;
+        let needs_numbers = begun_end > if rule == Rule::BytesOrNumber { 0 } else { complete_end };
+        self.is_absent() && self.history.is_empty() && !needs_numbers
     }
 
     /// What it is charged to its namespace's budget.
@@ -83,8 +103,10 @@ impl Name {
         OVERHEAD_BYTES
             + text
             + text.saturating_sub(SHORT_TEXT_BYTES) * (STORED_BYTE - 1)
+            + self.session.as_ref().map_or(0, |_| SESSION_BYTES)
             + self.history.len() * size_of::<Entry>()
     }
 }
 
-const _: () = assert!(size_of::<Name>() + 128 <= OVERHEAD_BYTES, "a name is charged what it takes");
+const _: () = assert!(size_of::<Name>() + 64 <= OVERHEAD_BYTES, "a name is charged what it takes");
+const _: () = assert!(size_of::<Session>() <= SESSION_BYTES, "a session is charged what it takes");

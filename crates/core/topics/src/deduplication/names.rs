@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use budget::{Charge, Pressure};
-use ledger::Time;
+use budget::{Account, Charge};
 use message::{Body, Metadata};
 use probe::Bug;
 use smol_str::SmolStr;
@@ -12,11 +11,10 @@ use smol_str::SmolStr;
 use super::Rule;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::{Entry, first_match};
-use super::memory::Memory;
 use super::name::{Name, NameId};
 use super::naming::Naming;
 use super::numbers::Sequence;
-use super::session::Session;
+use super::session::{Session, Stage};
 use crate::api::{Address, Events, Habits};
 use crate::connections::Connections;
 use crate::entries::Offset;
@@ -25,6 +23,8 @@ use crate::settings::TopicTuning;
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
 /// them, because a replicator or a proxy forwarded them. No producer can have this name.
 const STRAYS: &str = "";
+/// One producer's unread receipts may take a quarter of the room that its namespace has left.
+const ROOM_PER_UNREAD_RECEIPT: usize = 4 * size_of::<Entry>();
 
 /// What has to be remembered of a send once it is confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,10 @@ pub enum Verdict {
     UsedNumber,
     /// It carries the name of another subject's producer, to which a takeover would credit its number.
     Impersonation,
+    /// Its producer has too many unread receipts, and is paused from this send on. It must be pinged.
+    Pause,
+    /// Its producer is paused, and will resend it.
+    Ignored,
 }
 
 /// The names under which producers have attached to one topic, as far as they are remembered.
@@ -57,8 +61,6 @@ pub struct Names {
     pub(super) all: BTreeMap<NameId, Box<Name>>,
     /// The same names, by the hash of their text.
     by_text: BTreeSet<(u64, NameId)>,
-    /// Those that may be forgotten, the longest absent first.
-    absent: BTreeSet<(Time, NameId)>,
     next: NameId,
     /// The names that have changed, and those that were forgotten, since the state ledger was last told.
     pub(super) changed: Vec<NameId>,
@@ -66,8 +68,11 @@ pub struct Names {
     /// What the names take, and how much of that the budget knows of.
     bytes: usize,
     charge: Option<Charge>,
-    /// A time, and where the topic's entries ended then. The fingerprints before that offset expire together.
-    ageing: Option<(Time, Offset)>,
+    /// Where the topic's entries ended some time ago, and how long ago at least. The fingerprints before that offset
+    /// expire together.
+    pub(super) ageing: (Offset, Duration),
+    /// Whether producers have left this topic with unread receipts, and have not come back.
+    pub(super) has_deserters: bool,
 }
 
 /// Attaching and detaching.
@@ -89,12 +94,12 @@ impl Names {
 
     /// The attached producers, with their names.
     pub fn attached(&self) -> impl Iterator<Item = (Address, &Name)> {
-        self.all.values().filter_map(|name| Some((name.producer?, name.as_ref())))
+        self.all.values().filter_map(|name| Some((name.producer()?, name.as_ref())))
     }
 
-    /// Starts to charge what the names take to `namespace`. Calling it again changes nothing.
-    pub fn open(&mut self, namespace: &str, memory: &mut Memory) {
-        self.charge.get_or_insert_with(|| memory.budget.account(namespace).charge(self.bytes));
+    /// Starts to charge what the names take to their namespace's account. Calling it again changes nothing.
+    pub fn open(&mut self, account: &Account) {
+        self.charge.get_or_insert_with(|| account.charge(self.bytes));
     }
 
     /// Gives a name that nobody holds to a producer. If the topic has no key yet, it takes `new_key`.
@@ -105,12 +110,15 @@ impl Names {
         new_key: HashKey,
     ) -> NameId {
         self.key.get_or_insert(new_key);
-        let id = self.find(&text, &subject).unwrap_or_else(|| self.add(text, subject, Time::default()));
-        let name = self.all.get_mut(&id).expect("just found or added");
-        assert!(name.producer.is_none(), "a name has one producer at a time");
-        name.producer = Some(producer);
-        self.absent.remove(&(name.left_at, id));
-        // The key may be new although the name is not.
+        let id = self.find(&text, &subject).unwrap_or_else(|| self.add(text, subject));
+        self.edit(id, |name| {
+            assert!(name.session.is_none(), "a name has one producer at a time");
+            name.session = Some(Box::new(Session::new(producer)));
+            name.away = None;
+            name.left_spent = false;
+            name.is_closed_for_good = false;
+        });
+        // The key may be new although the name is not, and a successor must not count the old absence.
         self.note_change(id);
         self.settle();
         id
@@ -127,44 +135,51 @@ impl Names {
             Naming::Chosen | Naming::Generated => !habits.counts_reconnections && !name.is_settled,
         };
         let may_resend = may_resend || probe::planted(Bug::NewProducerResends);
-        name.session = Some(Session::new(may_resend, name.numbers));
+        let session = name.session.as_mut().expect("its producer is attached");
+        session.stage = Stage::Sending;
+        session.resends_from = may_resend.then_some(0);
+        session.accepted = name.numbers;
         name.numbers.last(rule)
     }
 
     /// The producer itself asks to be detached. [`Self::release`] must follow.
     pub fn note_close(&mut self, id: NameId, habits: Habits) {
-        let has_strays = self.find(STRAYS, "").is_some_and(|strays| self.all[&strays].history.len() > 0);
+        let has_strays = self.find(STRAYS, "").is_some_and(|strays| !self.all[&strays].history.is_empty());
         self.edit(id, |name| {
             // A client also closes an attach that has timed out, and then tries again. That one has sent nothing.
             let Some(session) = name.session.as_mut().filter(|session| session.has_sent) else { return };
             if habits.closes_for_good || probe::planted(Bug::EveryCloseIsFinal) {
                 probe::reached("deduplication: a producer closes for good");
-                session.is_closed_for_good = true;
+                name.is_closed_for_good = true;
                 session.remove_receipted(Offset::MAX, &mut name.history);
             }
             name.is_settled = !has_strays && session.was_receipted_for_all(&name.history);
         });
     }
 
-    /// The producer has gone. A name that is remembered without one is the first thing to go when room is short.
-    pub fn release(&mut self, id: NameId, now: Time, connections: &Connections, memory: &mut Memory) {
-        self.collect_pong(id, connections);
-        let name = self.all.get_mut(&id).expect("a name in use is not forgotten");
-        let is_closed_for_good = name.session.take().is_some_and(|session| session.is_closed_for_good);
-        name.producer = None;
-        name.left_at = now;
-        self.absent.extend(name.is_absent().then_some((now, id)));
-        if is_closed_for_good && name.naming.is_generated() {
-            self.forget(id);
-        }
-        self.evict_absent(memory);
+    /// The producer has gone. Its name will go too, unless some answer may yet depend on it.
+    pub fn release(&mut self, id: NameId, rule: Rule, connections: &Connections) {
+        self.edit(id, |name| {
+            let mut session = name.session.take().expect("its producer was attached");
+            session.collect_pong(connections, &mut name.history);
+            name.history.shrink(0);
+        });
+        self.on_absent(id, rule);
+        self.settle();
     }
 }
 
 /// Publishing.
 impl Names {
     /// Judges a send of the name's producer, which must have been welcomed.
-    pub fn judge(&mut self, id: NameId, metadata: &Metadata, body: &Body, rule: Rule) -> Verdict {
+    pub fn judge(
+        &mut self,
+        id: NameId,
+        metadata: &Metadata,
+        body: &Body,
+        rule: Rule,
+        tuning: &TopicTuning,
+    ) -> Verdict {
         let key = self.key.expect("a topic has a key once it has had a producer");
         let name = &self.all[&id];
         let is_forwarded = metadata.is_replicated || metadata.producer_name != name.text;
@@ -175,11 +190,19 @@ impl Names {
         let stamp = Stamp::of(metadata, body, key, (!is_forwarded).then_some(name.naming));
         let session = name.session.as_ref().expect("only a producer that was welcomed sends");
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
-        let verdict = if is_by_number && stamp.sequence.is_some_and(|it| session.accepted.covers(it)) {
+        let verdict = if session.stage == Stage::Paused {
+            Verdict::Ignored
+        } else if is_by_number && stamp.sequence.is_some_and(|it| session.accepted.covers(it)) {
             Verdict::UsedNumber
         } else {
             let original = session.resends_from.and_then(|from| self.original(name, stamp, from));
-            original.map_or(Verdict::New(stamp), Verdict::Resend)
+            match original {
+                Some(offset) => Verdict::Resend(offset),
+                None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
+                    Verdict::New(stamp)
+                }
+                None => Verdict::Pause,
+            }
         };
 
         let name = self.all.get_mut(&id).expect("just looked at");
@@ -196,35 +219,27 @@ impl Names {
                 session.resends_from = Some(offset);
             }
             Verdict::Resend(offset) => session.resends_from = Some(offset + 1),
-            Verdict::UsedNumber | Verdict::Impersonation => {}
+            Verdict::Pause => session.stage = Stage::Paused,
+            Verdict::UsedNumber | Verdict::Impersonation | Verdict::Ignored => {}
         }
         verdict
     }
 
     /// Remembers an entry that has been confirmed at `offset`.
-    pub fn store(
-        &mut self,
-        id: NameId,
-        offset: Offset,
-        stamp: Stamp,
-        tuning: &TopicTuning,
-        memory: &mut Memory,
-    ) {
-        let assured = (self.pressure() >= Pressure::Full).then(|| self.assured(tuning));
+    pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, rule: Rule) {
         let Some(name) = self.all.get_mut(&id) else { return };
         edit(id, name, &mut self.bytes, &mut self.changed, |name| {
-            let had = name.history.len();
-            name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
+            if !name.is_closed_for_good {
+                name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
+            }
             stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
-            let room = assured.map_or(usize::MAX, |assured| had.max(assured));
-            memory.evicted += name.history.keep_newest(room.min(tuning.fingerprints_per_name_max)) as u64;
             name.unconfirmed -= 1;
         });
-        if name.is_absent() {
-            self.absent.insert((name.left_at, id));
-        }
         if !std::mem::replace(&mut name.is_changed, true) {
             self.changed.push(id);
+        }
+        if name.is_absent() {
+            self.on_absent(id, rule);
         }
         self.settle();
     }
@@ -238,18 +253,44 @@ impl Names {
         connections: &mut Connections,
         events: &mut impl Events,
     ) {
+        let has_deserters = self.has_deserters;
         self.edit(id, |name| {
-            let (Some(producer), Some(session)) = (name.producer, &mut name.session) else { return };
-            session.collect_pong(|ping| connections.is_answered(producer.client, ping), &mut name.history);
+            let Some(session) = name.session.as_mut().filter(|it| it.stage != Stage::Attaching) else {
+                return;
+            };
+            session.collect_pong(connections, &mut name.history);
             session.receipt_sent(offset, name.naming, &name.history);
-            if session.wants_ping(tuning.receipts_per_ping) {
-                session.ping_sent(connections.ping(producer.client, events));
+            // A short-lived program may exit on this receipt. With a ping right behind it, it leaves nothing to keep.
+            let may_be_last = has_deserters && session.receipts <= u64::from(tuning.receipts_per_ping);
+            let is_awaited = name.unconfirmed == 0 && (may_be_last || session.stage == Stage::Paused);
+            if is_awaited || session.wants_ping(tuning.receipts_per_ping) {
+                session.ping(connections, events);
             }
         });
     }
 
+    /// Asks the name's producer to show that it has read all its receipts.
+    pub fn ping(&mut self, id: NameId, connections: &mut Connections, events: &mut impl Events) {
+        self.edit(id, |name| name.session.iter_mut().for_each(|session| session.ping(connections, events)));
+    }
+
+    /// Whether the sends of the name's producer are being ignored.
+    pub fn is_paused(&self, id: NameId) -> bool {
+        self.all[&id].session.as_ref().is_some_and(|session| session.stage == Stage::Paused)
+    }
+
+    /// Whether the name's producer is paused, and has shown that it has read the receipts of all that was accepted.
+    pub fn may_resume(&mut self, id: NameId, connections: &Connections) -> bool {
+        let may_resume = self.edit(id, |name| {
+            let session = name.session.as_mut().expect("its producer is attached");
+            session.collect_pong(connections, &mut name.history);
+            session.stage == Stage::Paused && session.unread() == 0 && name.unconfirmed == 0
+        });
+        may_resume.expect("a name in use is not forgotten")
+    }
+
     /// Remembers an entry that a takeover has found beyond the checkpoint. Only its metadata says who sent it.
-    pub fn replay(&mut self, offset: Offset, metadata: &Metadata, body: &Body, now: Time) {
+    pub fn replay(&mut self, offset: Offset, metadata: &Metadata, body: &Body) {
         let Some(key) = self.key else { return };
         let text = metadata.producer_name;
         let mut senders: smallvec::SmallVec<[NameId; 2]> = self.spelled(text).collect();
@@ -257,7 +298,7 @@ impl Names {
         let mut stamp = Stamp::of(metadata, body, key, (!is_stray).then(|| Naming::of(text)));
         if is_stray {
             probe::reached("deduplication: a replayed entry does not say who sent it");
-            let strays = self.find(STRAYS, "").unwrap_or_else(|| self.add(STRAYS.into(), "".into(), now));
+            let strays = self.find(STRAYS, "").unwrap_or_else(|| self.add(STRAYS.into(), "".into()));
             senders = smallvec::smallvec![strays];
         }
         // Under the wrong name a fingerprint does no harm, but a sequence number could have new messages dropped.
@@ -266,6 +307,7 @@ impl Names {
             self.edit(id, |name| {
                 name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
                 stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
+                name.away = None;
             });
             self.note_change(id);
         }
@@ -277,6 +319,17 @@ impl Names {
         let strays = may_be_stray.then(|| self.find(STRAYS, "")).flatten();
         let strays = strays.into_iter().flat_map(|id| self.all[&id].history.since(from));
         first_match(stamp.fingerprint, name.history.since(from), strays)
+    }
+
+    /// Whether a producer with so many `unread` receipts may send more. Those with the most are the first to wait, and
+    /// one that answers each ping before the next never does.
+    fn has_room(&self, unread: u64, tuning: &TopicTuning) -> bool {
+        let (unread, max) = (unread as usize, tuning.unread_receipts_max);
+        if unread < tuning.fingerprints_assured().min(max) {
+            return true;
+        }
+        let account = self.charge.as_ref().expect("names are charged once they have a producer").account();
+        !account.is_overdrawn() && unread < (account.room() / ROOM_PER_UNREAD_RECEIPT).clamp(max / 256, max)
     }
 
     /// Whether `text` is a name of some other subject.
@@ -297,96 +350,6 @@ impl Stamp {
     }
 }
 
-/// Forgetting.
-impl Names {
-    /// Call it every few seconds. Pings the producers that have gone quiet, and takes the answers to earlier pings.
-    pub fn ask_quiet_producers(
-        &mut self,
-        tuning: &TopicTuning,
-        connections: &mut Connections,
-        events: &mut impl Events,
-    ) {
-        self.edit_all(|name| {
-            let mut room = 0;
-            if let (Some(producer), Some(session)) = (name.producer, &mut name.session) {
-                session
-                    .collect_pong(|ping| connections.is_answered(producer.client, ping), &mut name.history);
-                if !session.has_gone_quiet() {
-                    room = tuning.fingerprints_assured();
-                } else if session.wants_ping(1) {
-                    session.ping_sent(connections.ping(producer.client, events));
-                }
-            }
-            name.history.shrink(room);
-        });
-    }
-
-    /// Call it every few seconds. Gives up what nobody has come back for, and what the budget has no room for.
-    pub fn expire(&mut self, now: Time, end: Offset, tuning: &TopicTuning, memory: &mut Memory) {
-        self.settle();
-        let is_crowded = self.pressure() >= Pressure::High;
-        let mut patience = Duration::from_secs(tuning.producer_memory_seconds);
-        if is_crowded {
-            patience = patience.min(Duration::from_secs(tuning.crowded_producer_memory_seconds));
-        }
-        let (since, old_end) = *self.ageing.get_or_insert((now, end));
-        if now - since >= patience {
-            self.ageing = Some((now, end));
-            self.edit_all(|name| memory.expired += name.history.remove(0..old_end) as u64);
-        }
-        let long_absent = self.absent.iter().take_while(|&&(left_at, _)| now - left_at >= patience);
-        for id in long_absent.map(|&(_, id)| id).collect::<Vec<_>>() {
-            let name = &self.all[&id];
-            // An application that chose its name may count on its last number for ever.
-            if is_crowded || name.naming.is_generated() {
-                memory.expired += 1 + name.history.len() as u64;
-                self.forget(id);
-            }
-        }
-        self.evict_absent(memory);
-        if self.pressure() >= Pressure::Full {
-            let assured = self.assured(tuning);
-            self.edit_all(|name| {
-                memory.evicted += name.history.keep_newest(assured.max(name.history.len() / 2)) as u64;
-            });
-            self.settle();
-        }
-    }
-
-    /// Forgets every fingerprint, because the topic's offsets are in doubt.
-    pub fn forget_fingerprints(&mut self) {
-        self.edit_all(|name| name.history = Default::default());
-    }
-
-    /// Forgets the names that have been absent longest, until the namespace is within its share.
-    fn evict_absent(&mut self, memory: &mut Memory) {
-        self.settle();
-        while self.pressure() >= Pressure::Full
-            && let Some(&(_, id)) = self.absent.first()
-        {
-            probe::reached("deduplication: a name is evicted");
-            memory.evicted += 1 + self.all[&id].history.len() as u64;
-            self.forget(id);
-            self.settle();
-        }
-    }
-
-    fn collect_pong(&mut self, id: NameId, connections: &Connections) {
-        self.edit(id, |name| {
-            if let (Some(producer), Some(session)) = (name.producer, &mut name.session) {
-                session
-                    .collect_pong(|ping| connections.is_answered(producer.client, ping), &mut name.history);
-            }
-        });
-    }
-
-    fn forget(&mut self, id: NameId) {
-        if self.remove(id).is_some_and(|name| name.is_saved) {
-            self.forgotten.push(id);
-        }
-    }
-}
-
 /// Keeping the indexes and totals right.
 impl Names {
     /// What the names take. Panics if that, or an index, differs from a recount.
@@ -394,10 +357,7 @@ impl Names {
         let bytes = self.all.values().map(|name| name.bytes()).sum::<usize>();
         assert_eq!(self.bytes, bytes, "the names' total is right");
         assert_eq!(self.by_text.len(), self.all.len(), "every name can be found by its text");
-        let absent =
-            self.all.iter().filter(|(_, name)| name.is_absent()).map(|(&id, name)| (name.left_at, id));
-        assert_eq!(self.absent, absent.collect(), "the absent names are listed");
-        self.charge.as_ref().map_or(0, Charge::amount)
+        bytes
     }
 
     /// The names with this text, one for each subject that has used it.
@@ -407,9 +367,9 @@ impl Names {
         alike.map(|&(_, id)| id).filter(move |id| self.all[id].text == text)
     }
 
-    fn add(&mut self, text: SmolStr, subject: SmolStr, now: Time) -> NameId {
+    fn add(&mut self, text: SmolStr, subject: SmolStr) -> NameId {
         let id = self.next;
-        self.insert(id, Name::new(text, subject, now));
+        self.insert(id, Name::new(text, subject));
         id
     }
 
@@ -417,7 +377,6 @@ impl Names {
         self.next = self.next.max(NameId(id.0 + 1));
         self.bytes += name.bytes();
         self.by_text.insert((hash_of(&name.text), id));
-        self.absent.insert((name.left_at, id));
         self.all.insert(id, Box::new(name));
     }
 
@@ -425,19 +384,18 @@ impl Names {
         let name = self.all.remove(&id)?;
         self.bytes -= name.bytes();
         self.by_text.remove(&(hash_of(&name.text), id));
-        self.absent.remove(&(name.left_at, id));
         Some(name)
     }
 
-    /// Changes a name, unless it has been forgotten, as it may be while its last sends are being confirmed.
+    /// Changes a name, unless it has been forgotten, as it may be while its last receipts are on their way.
     pub(super) fn edit<R>(&mut self, id: NameId, change: impl FnOnce(&mut Name) -> R) -> Option<R> {
         let name = self.all.get_mut(&id)?;
         Some(edit(id, name, &mut self.bytes, &mut self.changed, change))
     }
 
-    fn edit_all(&mut self, mut change: impl FnMut(&mut Name)) {
+    pub(super) fn edit_all(&mut self, mut change: impl FnMut(NameId, &mut Name)) {
         for (&id, name) in &mut self.all {
-            edit(id, name, &mut self.bytes, &mut self.changed, &mut change);
+            edit(id, name, &mut self.bytes, &mut self.changed, |name| change(id, name));
         }
     }
 
@@ -448,26 +406,10 @@ impl Names {
     }
 
     /// Tells the budget what the names take now.
-    fn settle(&mut self) {
+    pub(super) fn settle(&mut self) {
         if let Some(charge) = &mut self.charge {
             charge.set(self.bytes);
         }
-    }
-
-    /// How many fingerprints a name may keep although its namespace is over its share. Those of all attached producers
-    /// may take half as much as the budget for attachments, and beyond that each keeps only its newest.
-    fn assured(&self, tuning: &TopicTuning) -> usize {
-        let held = self.charge.as_ref().map_or(0, |charge| charge.account().held());
-        if held < tuning.producer_memory_bytes.max(tuning.budgets.fixed_bytes / 4) {
-            tuning.fingerprints_assured()
-        } else {
-            1
-        }
-    }
-
-    /// How much of its share the namespace holds.
-    fn pressure(&self) -> Pressure {
-        self.charge.as_ref().map_or(Pressure::Low, |charge| charge.account().pressure())
     }
 }
 

@@ -1,6 +1,7 @@
 //! How a topic's names are written to the state ledger.
 
-use ledger::Time;
+use std::time::Duration;
+
 use smallvec::SmallVec;
 
 use super::fingerprint::{Fingerprint, HashKey};
@@ -9,7 +10,7 @@ use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
 use crate::entries::Offset;
-use crate::stored::{SavedEntry, SavedName, SavedNames};
+use crate::stored::{SavedAges, SavedEntry, SavedName, SavedNames};
 
 impl SavedName {
     /// With the entries from `from` on, and neither identity nor removals.
@@ -30,6 +31,7 @@ impl SavedName {
 
     fn apply(&self, name: &mut Name, end: Offset) -> Option<()> {
         let begun_end = self.complete_end.checked_add(self.begun_beyond)?;
+        name.away = None;
         name.numbers = Numbers { complete_end: self.complete_end, begun_end };
         for &(from, to) in &self.removed {
             name.history.remove(end.checked_sub(from)?..end.checked_sub(to)?);
@@ -60,6 +62,25 @@ impl Names {
         }
     }
 
+    /// For how long things have been kept, for a snapshot. `None` if that is under a second for all of them.
+    pub fn save_ages(&self) -> Option<SavedAges> {
+        let away = self.all.iter().filter_map(|(id, name)| Some((id.0, name.away?.as_secs())));
+        let away: Vec<_> = away.filter(|&(_, seconds)| seconds > 0).collect();
+        let (old_end, seconds) = (self.ageing.0, self.ageing.1.as_secs());
+        (seconds > 0 || !away.is_empty()).then_some(SavedAges { old_end, seconds, away })
+    }
+
+    /// `None` if it speaks of a name that is not there.
+    pub fn load_ages(&mut self, saved: &SavedAges) -> Option<()> {
+        // No true age is this great, and so adding to one cannot overflow.
+        let age = |seconds: u64| Duration::from_secs(seconds.min(u32::MAX.into()));
+        self.ageing = (saved.old_end, age(saved.seconds));
+        for &(id, seconds) in &saved.away {
+            self.all.get_mut(&NameId(id))?.away = Some(age(seconds));
+        }
+        Some(())
+    }
+
     /// Whether the state ledger has to be told anything.
     pub fn has_changes(&self) -> bool {
         !(self.changed.is_empty() && self.forgotten.is_empty())
@@ -88,7 +109,7 @@ impl Names {
     }
 
     /// Applies what was saved when the topic's entries ended at `end`. `None` if it contradicts what came before.
-    pub fn load(&mut self, saved: SavedNames, end: Offset, now: Time) -> Option<()> {
+    pub fn load(&mut self, saved: SavedNames, end: Offset) -> Option<()> {
         self.key = saved.key.map(HashKey).or(self.key);
         self.is_key_saved = self.key.is_some();
         for id in saved.forgotten {
@@ -100,7 +121,7 @@ impl Names {
                 if id >= NameId::LIMIT || self.all.contains_key(&id) || self.find(&text, &subject).is_some() {
                     return None;
                 }
-                self.insert(id, Name { is_saved: true, ..Name::new(text, subject, now) });
+                self.insert(id, Name { is_saved: true, ..Name::new(text, subject) });
             }
             self.edit(id, |name| saved.apply(name, end))??;
         }
@@ -120,14 +141,14 @@ mod tests {
     fn with_entries(end: Offset) -> Names {
         let mut names = Names::default();
         names.key = Some(HashKey([7; 16]));
-        names.insert(ID, Name::new("p".into(), "".into(), Time::default()));
+        names.insert(ID, Name::new("p".into(), "".into()));
         (0..end).for_each(|offset| store(&mut names, offset));
         names
     }
 
     fn store(names: &mut Names, offset: Offset) {
         let metadata = Metadata { producer_name: "p", sequence_id: offset, ..Metadata::default() };
-        names.replay(offset, &metadata, &Body::compose(&metadata, b"freight"), Time::default());
+        names.replay(offset, &metadata, &Body::compose(&metadata, b"freight"));
     }
 
     #[test]
@@ -143,12 +164,12 @@ mod tests {
     fn whatever_is_removed_between_two_checkpoints_they_load_as_the_names_then_are() {
         for (start, end) in (0..6).flat_map(|start| (start + 1..=6).map(move |end| (start, end))) {
             let (mut names, mut loaded) = (with_entries(3), Names::default());
-            loaded.load(names.save_changes(0, 3), 3, Time::default()).unwrap();
+            loaded.load(names.save_changes(0, 3), 3).unwrap();
             (3..6).for_each(|offset| store(&mut names, offset));
             names.edit(ID, |name| name.history.remove(start..end));
             let changes = names.save_changes(3, 6);
             assert_eq!(changes.names[0].removed.is_empty(), start >= 3, "only saved entries need removing");
-            loaded.load(changes, 6, Time::default()).unwrap();
+            loaded.load(changes, 6).unwrap();
             assert_eq!(loaded.save_all(6), names.save_all(6), "without {start}..{end}");
         }
     }
@@ -159,7 +180,7 @@ mod tests {
             let mut saved = with_entries(0).save_all(0);
             saved.names[0].id = id;
             saved.names[0].identity = Some((text.into(), "".into()));
-            with_entries(0).load(saved, 0, Time::default()).is_some()
+            with_entries(0).load(saved, 0).is_some()
         };
         assert!(is_loaded(1, "q"));
         assert_eq!([is_loaded(0, "q"), is_loaded(1, "p"), is_loaded(NameId::LIMIT.0, "q")], [false; 3]);

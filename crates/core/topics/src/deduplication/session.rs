@@ -3,12 +3,25 @@
 use super::history::{History, Stretches};
 use super::naming::Naming;
 use super::numbers::Numbers;
-use crate::connections::PingNumber;
+use crate::api::{Address, Events};
+use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 
-/// One attachment of a producer, from the moment that its attach is answered.
+/// How far a session has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Its attach has not been answered, so the name's receipts are still those of earlier producers.
+    Attaching,
+    Sending,
+    /// It had too many unread receipts. Its sends are ignored until it has read them all, and it must then resend.
+    Paused,
+}
+
+/// One attachment of a producer.
 #[derive(Debug)]
 pub struct Session {
+    pub producer: Address,
+    pub stage: Stage,
     /// While it may be resending, the offset from which its next send is looked for. This only rises, so an
     /// entry is taken for the original of one send at most, and all of a session's searches together pass over the history once.
     pub resends_from: Option<Offset>,
@@ -16,31 +29,40 @@ pub struct Session {
     pub accepted: Numbers,
     /// Whether anything has been sent on this attachment.
     pub has_sent: bool,
-    /// Whether its client has closed it, and is known never to come back after that.
-    pub is_closed_for_good: bool,
     /// The entries for which it was sent receipts. Others' entries lie between these stretches, never in them.
     receipted: Stretches,
-    /// The receipts that no ping has followed yet.
-    unpinged: u32,
-    /// The ping that is on its way, and the end of the entries whose receipts went before it.
+    /// How many receipts it has been sent.
+    pub receipts: u64,
+    /// How many of those a ping has followed, and how many it is known to have read.
+    pinged: u64,
+    read: u64,
+    /// The last ping, if it is on its way, and the end of the entries whose receipts went before it.
     ping: Option<(PingNumber, Offset)>,
     /// Whether it has been sent no receipt since the last [`Self::has_gone_quiet`].
     is_quiet: bool,
 }
 
 impl Session {
-    /// Begins under a name that has stored `numbers`.
-    pub fn new(may_resend: bool, numbers: Numbers) -> Self {
+    /// For a producer whose attach has yet to be answered.
+    pub fn new(producer: Address) -> Self {
         Self {
-            resends_from: may_resend.then_some(0),
-            accepted: numbers,
+            producer,
+            stage: Stage::Attaching,
+            resends_from: None,
+            accepted: Numbers::default(),
             has_sent: false,
-            is_closed_for_good: false,
             receipted: Stretches::new(),
-            unpinged: 0,
+            receipts: 0,
+            pinged: 0,
+            read: 0,
             ping: None,
             is_quiet: false,
         }
+    }
+
+    /// How many of its receipts it is not known to have read.
+    pub fn unread(&self) -> u64 {
+        self.receipts - self.read
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent.
@@ -51,7 +73,7 @@ impl Session {
             Some(last) if is_alone || !history.has_any(last.end..offset) => last.end = offset + 1,
             _ => self.receipted.push(if is_alone { 0 } else { offset }..offset + 1),
         }
-        self.unpinged = self.unpinged.saturating_add(1);
+        self.receipts += 1;
         self.is_quiet = false;
     }
 
@@ -63,7 +85,7 @@ impl Session {
 
     /// Whether at least `receipts` wait for a ping, and none is on its way.
     pub fn wants_ping(&self, receipts: u32) -> bool {
-        self.ping.is_none() && self.unpinged >= receipts.max(1)
+        self.ping.is_none() && self.receipts - self.pinged >= u64::from(receipts.max(1))
     }
 
     /// Whether it has been sent no receipt since the last call.
@@ -71,15 +93,22 @@ impl Session {
         std::mem::replace(&mut self.is_quiet, true)
     }
 
-    /// Notes that `ping` has been sent behind all the receipts so far.
-    pub fn ping_sent(&mut self, ping: PingNumber) {
-        self.ping = self.receipted.last().map(|last| (ping, last.end));
-        self.unpinged = 0;
+    /// Sends a ping behind all the receipts so far. The answer to an earlier ping is no longer waited for.
+    pub fn ping(&mut self, connections: &mut Connections, events: &mut impl Events) {
+        let Some(last) = self.receipted.last() else { return };
+        let ping = connections.ping(self.producer.client, events);
+        self.ping = Some((ping, last.end));
+        self.pinged = self.receipts;
+        if self.stage == Stage::Paused {
+            connections.await_pong(self.producer, ping);
+        }
     }
 
-    /// If its ping `is_answered`, removes from `history` the entries whose receipts went before that.
-    pub fn collect_pong(&mut self, is_answered: impl FnOnce(PingNumber) -> bool, history: &mut History) {
-        if let Some((_, end)) = self.ping.take_if(|(ping, _)| is_answered(*ping)) {
+    /// If its ping has been answered, removes from `history` the entries whose receipts went before that.
+    pub fn collect_pong(&mut self, connections: &Connections, history: &mut History) {
+        let client = self.producer.client;
+        if let Some((_, end)) = self.ping.take_if(|(ping, _)| connections.is_answered(client, *ping)) {
+            self.read = self.pinged;
             let end = if probe::planted(probe::Bug::PongVouchesForLaterReceipts) { Offset::MAX } else { end };
             self.remove_receipted(end, history);
         }
@@ -99,12 +128,13 @@ mod tests {
     use super::super::fingerprint::Fingerprint;
     use super::super::history::Entry;
     use super::*;
+    use crate::api::{Attachment, ClientId};
 
     /// A name has the entries `stored`, and its holder has been sent the receipts of `receipted`.
     fn after_receipts(naming: Naming, stored: &[Offset], receipted: &[Offset]) -> (Session, History) {
         let mut history = History::default();
         stored.iter().for_each(|&offset| history.push(Entry { offset, fingerprint: Fingerprint(0) }));
-        let mut session = Session::new(true, Numbers::default());
+        let mut session = Session::new(Address { client: ClientId(1), attachment: Attachment::Producer(0) });
         receipted.iter().for_each(|&offset| session.receipt_sent(offset, naming, &history));
         (session, history)
     }

@@ -1,13 +1,12 @@
 //! The parts, each on its own. The whole is tested with Pulsar's commands, beside the code that parses those.
 
-use ledger::Time;
+use budget::Budget;
 use message::{Body, Chunk, Metadata};
 use rand::SeedableRng;
 
 use super::Rule;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::{Entry, History, first_match};
-use super::memory::Memory;
 use super::name::NameId;
 use super::names::{Names, Verdict};
 use super::naming::Naming;
@@ -67,7 +66,7 @@ fn a_history_knows_what_lies_in_any_stretch() {
 #[test]
 fn removals_with_nothing_between_them_are_reported_as_one() {
     let mut history = history_of(&[1, 2, 3, 4, 5, 6]);
-    assert_eq!([6, 5, 3].map(|count| history.keep_newest(count)), [0, 1, 2]);
+    assert_eq!([1, 2, 4].map(|end| history.remove(0..end)), [0, 1, 2]);
     history.remove(5..6);
     assert_eq!(history.take_removed().as_slice(), [0..4, 5..6]);
     assert_eq!((offsets_in(&history), history.has_removed()), (vec![4, 6], false));
@@ -128,15 +127,14 @@ const CLIENT: ClientId = ClientId(1);
 struct Publisher {
     names: Names,
     id: NameId,
-    memory: Memory,
     connections: Connections,
     tuning: TopicTuning,
 }
 
 impl Publisher {
     fn new() -> Self {
-        let (mut names, mut memory) = (Names::default(), Memory::new(1 << 20));
-        names.open("a/b", &mut memory);
+        let mut names = Names::default();
+        names.open(&Budget::<String>::new(1 << 20).account("a/b"));
         let route = Address { client: CLIENT, attachment: Attachment::Producer(0) };
         let id = names.hold(("p".into(), "".into()), route, HashKey([7; 16]));
         names.welcome(
@@ -145,13 +143,13 @@ impl Publisher {
             0,
             Rule::Bytes,
         );
-        Self { names, id, memory, connections: Connections::default(), tuning: TopicTuning::default() }
+        Self { names, id, connections: Connections::default(), tuning: TopicTuning::default() }
     }
 
     fn publish(&mut self, offset: u64, body: &Body) {
-        let verdict = self.names.judge(self.id, &body.metadata().unwrap(), body, Rule::Bytes);
+        let verdict = self.names.judge(self.id, &body.metadata().unwrap(), body, Rule::Bytes, &self.tuning);
         let Verdict::New(stamp) = verdict else { panic!("{verdict:?}") };
-        self.names.store(self.id, offset, stamp, &self.tuning, &mut self.memory);
+        self.names.store(self.id, offset, stamp, Rule::Bytes);
         self.names.receipt_sent(self.id, offset, &self.tuning, &mut self.connections, &mut Deaf);
     }
 }
@@ -169,7 +167,7 @@ fn publishing_allocates_nothing_once_it_is_under_way() {
         };
         run(0..100);
         assert_eq!(allocation_counter::measure(|| run(100..10_000)).count_total, 0);
-        assert!(publisher.memory.budget.used() <= 385 + 33 * 16);
+        assert!(publisher.names.recount_bytes() <= 393 + 33 * 16);
     }
 }
 
@@ -189,15 +187,37 @@ fn the_memory_of_a_burst_is_given_back() {
 }
 
 #[test]
+fn a_name_without_a_producer_takes_no_more_than_it_is_charged() {
+    const NAMES: usize = 10_000;
+    let Publisher { mut names, connections, tuning, .. } = Publisher::new();
+    let producer = Address { client: CLIENT, attachment: Attachment::Producer(1) };
+    let taken = allocation_counter::measure(|| {
+        for number in 0..NAMES as u64 {
+            let text = format!("truck-{number:06}");
+            let body = Body::compose(&Metadata { producer_name: &text, ..Metadata::default() }, b"");
+            let id = names.hold((text.as_str().into(), "".into()), producer, HashKey([7; 16]));
+            names.welcome(id, Habits::default(), 0, Rule::Bytes);
+            let verdict = names.judge(id, &body.metadata().unwrap(), &body, Rule::Bytes, &tuning);
+            let Verdict::New(stamp) = verdict else { panic!("{verdict:?}") };
+            names.store(id, number, stamp, Rule::Bytes);
+            names.release(id, Rule::Bytes, &connections);
+            names.save_changes(number, number + 1);
+        }
+    });
+    let (taken, charged) = (taken.bytes_current as usize / NAMES, names.recount_bytes() / NAMES);
+    println!("a name with one fingerprint takes {taken} bytes, and is charged {charged}");
+    assert!(taken <= charged && charged <= 260);
+}
+
+#[test]
 fn saved_names_that_contradict_each_other_are_refused() {
     let body = Body::compose(&Metadata { producer_name: "p", ..Metadata::default() }, b"freight");
     let mut publisher = Publisher::new();
     publisher.publish(5, &body);
-    let now = Time::default();
     let names = &mut publisher.names;
     let loaded = |saved: Vec<(crate::stored::SavedNames, u64)>| {
         let mut names = Names::default();
-        saved.into_iter().try_for_each(|(saved, end)| names.load(saved, end, now)).is_some()
+        saved.into_iter().try_for_each(|(saved, end)| names.load(saved, end)).is_some()
     };
     assert!(loaded(vec![(names.save_all(6), 6)]));
     assert!(!loaded(vec![(names.save_all(6), 6), (names.save_all(6), 7)]), "a name is new twice");

@@ -67,7 +67,7 @@ pub fn admit_producer(
     }
     let new_key = HashKey(cx.shared.secrets.random());
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
-    topic.producers.names.open(topic.name.namespace(), &mut cx.shared.names);
+    topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
     shard.writer.touch(topic.ledger, cx.now);
     cx.shared.stats.producers += 1;
@@ -81,7 +81,8 @@ pub fn admit_producer(
     Ok((ledger, Producer { name, welcomed: false, reconnections: request.reconnections }))
 }
 
-fn producer_at(
+/// The producer that is attached at this address, and its topic.
+pub fn producer_at(
     shard: &Shard,
     address: Address,
     cx: &Context<impl Log, impl Events>,
@@ -104,7 +105,7 @@ fn free_name(
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Obstacle> {
     let names = &shard.table[ledger].producers.names;
-    let Some(other) = names.find(text, subject).and_then(|id| names.get(id)?.producer) else {
+    let Some(other) = names.find(text, subject).and_then(|id| names.get(id)?.producer()) else {
         return Ok(());
     };
     let (_, rival) = producer_at(shard, other, cx).expect("a name's producer is attached");

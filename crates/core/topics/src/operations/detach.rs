@@ -9,6 +9,7 @@ use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Party, Shared, SubscriptionKey};
 use crate::subscription::Consumer;
+use crate::topic::Topic;
 
 /// Ends the attachment at this address, if there is one, without a word to its client. Returns whether the client
 /// had been told that it was attached.
@@ -31,8 +32,10 @@ pub fn remove_attachment(
     match party {
         Party::Producer(producer) => {
             cx.shared.attachments.remove(address, &mut shard.roster);
-            let producers = &mut shard.table[ledger].producers;
-            producers.remove(address, producer.name, cx.now.time, cx.shared);
+            let Topic { name, producers, .. } = &mut shard.table[ledger];
+            // If Pulsar's rule has just been turned on, the name's number must stay.
+            producers.rule = cx.shared.policies.rule_of(name);
+            producers.remove(address, producer.name, cx.shared);
             if producers.names.has_changes() {
                 shard.writer.touch(ledger, cx.now);
             }

@@ -78,7 +78,7 @@ impl Housekeeper {
             topic.ttl_seconds = policy.and_then(|policy| policy.ttl_seconds);
             drop_lost_readers(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
-            review_producers(shard, ledger, cx);
+            review_producers(shard, ledger, elapsed, cx);
             if let Some(policy) = policy {
                 retention::apply_ttl(shard, ledger, cx);
                 retention::limit_backlog(shard, ledger, policy, cx);
@@ -105,14 +105,21 @@ impl Housekeeper {
 }
 
 /// Lets fingerprints and producer names go.
-fn review_producers(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+fn review_producers(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    elapsed: Duration,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     let topic = &mut shard.table[ledger];
     let shared = &mut *cx.shared;
     topic.producers.rule = shared.policies.rule_of(&topic.name);
-    topic.producers.names.ask_quiet_producers(&shared.tuning, &mut shared.connections, cx.events);
-    topic.producers.names.expire(cx.now.time, topic.entries.chain.end(), &shared.tuning, &mut shared.names);
-    if topic.producers.names.has_changes() {
-        shard.writer.touch(topic.ledger, cx.now);
+    let names = &mut topic.producers.names;
+    names.ask_quiet_producers(&shared.tuning, &mut shared.connections, cx.events);
+    shared.stats.fingerprints_expired +=
+        names.expire(elapsed, topic.entries.chain.end(), topic.producers.rule, &shared.tuning);
+    if names.has_changes() {
+        shard.writer.touch(ledger, cx.now);
     }
 }
 

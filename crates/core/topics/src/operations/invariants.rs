@@ -17,7 +17,8 @@ pub struct Totals {
     read_bytes: usize,
     delayed_entries: usize,
     delaying_subscriptions: usize,
-    producer_memory_bytes: usize,
+    /// What producers' names take. The lane keeps it only as a part of each namespace's memory.
+    pub name_bytes: usize,
 }
 
 impl Totals {
@@ -31,7 +32,7 @@ impl Totals {
             read_bytes: shared.stats.read_bytes,
             delayed_entries: shared.stats.delayed_entries,
             delaying_subscriptions: shared.stats.delaying_subscriptions,
-            producer_memory_bytes: shared.names.budget.used(),
+            name_bytes: self.name_bytes,
         };
         assert_eq!(kept, *self, "the lane's totals differ from a recount");
         assert_eq!(shared.attachments.len(), self.producers + self.consumers, "each is charged once");
@@ -44,7 +45,7 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     shard.pending.check_invariants();
     let mut consumers = 0;
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {
-        totals.producer_memory_bytes += topic.producers.names.recount_bytes();
+        totals.name_bytes += topic.producers.names.recount_bytes();
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
         for subscription in topic.subscriptions.iter() {
             subscription.check_invariants();

@@ -10,7 +10,7 @@ use message::{Body, Metadata};
 use probe::Bug;
 use records::TopicName;
 
-use super::detach;
+use super::{attach_producer, detach};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
 use crate::deduplication::{Rule, Verdict};
 use crate::entries::{CachedEntry, Summary, body_of};
@@ -53,7 +53,7 @@ pub fn publish(
         // When the policy is turned on, the topic can wait for housekeeping to notice.
         topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     }
-    match topic.producers.names.judge(name, &metadata, &body, topic.producers.rule) {
+    match topic.producers.names.judge(name, &metadata, &body, topic.producers.rule, &cx.shared.tuning) {
         Verdict::New(stamp) => {
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now.time };
             append(shard, publish, body, cx);
@@ -71,11 +71,37 @@ pub fn publish(
             // The send that used the number may not be confirmed yet, but it is ahead of this barrier.
             shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));
         }
+        Verdict::Ignored => {}
+        Verdict::Pause => {
+            // Its socket cannot be left unread instead, because the answer to a ping comes behind its sends.
+            topic.producers.names.ping(name, &mut cx.shared.connections, cx.events);
+            if cx.shared.budgets.log_rate.allows(cx.now.time) {
+                tracing::warn!(
+                    topic = %topic.name,
+                    producer = metadata.producer_name,
+                    "a producer has too many unread receipts; its sends wait until it has answered a ping"
+                );
+            }
+        }
         Verdict::Impersonation => {
             let message =
                 "the message carries the name of another subject's producer; send it under your own";
             fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
         }
+    }
+}
+
+/// Has a paused producer resend what was ignored, if it has now read all its receipts.
+pub fn resume(
+    shard: &mut Shard,
+    address: Address,
+    ledger: LedgerId,
+    producer: Producer,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections) {
+        probe::reached("publish: a paused producer goes on");
+        detach::evict(shard, address, cx);
     }
 }
 
@@ -119,7 +145,7 @@ pub fn published(
     topic.meter.totals.bytes_in += body.bytes.len() as u64;
     let offset =
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
-    topic.producers.names.store(publish.name, offset, publish.stamp, &cx.shared.tuning, &mut cx.shared.names);
+    topic.producers.names.store(publish.name, offset, publish.stamp, topic.producers.rule);
     topic.producers.names.receipt_sent(
         publish.name,
         offset,
@@ -148,6 +174,12 @@ pub fn fail_send(
     refusal: Refusal,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let producer = attach_producer::producer_at(shard, address, cx);
+    if producer.is_some_and(|(ledger, producer)| shard.table[ledger].producers.names.is_paused(producer.name))
+    {
+        // The error would be taken for an earlier send's, which was ignored. This one will be resent too.
+        return;
+    }
     if refusal.kind == RefusalKind::Damaged {
         probe::reached("publish: a damaged send");
     }

@@ -83,7 +83,7 @@ pub fn move_cursor(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
-    subscription.kept_until = cx.now.time + cx.shared.tuning.timers.reader_grace();
+    subscription.kept_until = cx.now.time + cx.shared.tuning.timers.reconnection();
     detach::evict_consumers(shard, key, cx);
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);

@@ -68,7 +68,7 @@ impl Phase {
         for (offset, body) in (first..).zip(payloads.into_iter().map(body_of)) {
             let metadata = metadata_of(&body);
             topic.entries.replay(offset, &metadata);
-            topic.producers.names.replay(offset, &metadata, &body, cx.now.time);
+            topic.producers.names.replay(offset, &metadata, &body);
         }
         shard.writer.touch(topic.ledger, cx.now);
         replay_from(shard, ledger, next, cx);
@@ -165,9 +165,9 @@ fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Con
 /// After a takeover, charges the names that were loaded to their namespaces.
 fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for topic in shard.table.iter_mut().filter(|topic| topic.life == Life::Live) {
-        topic.producers.names.open(topic.name.namespace(), &mut cx.shared.names);
+        topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
         if probe::planted(probe::Bug::ForgetDeduplication) {
-            topic.producers.names.forget_fingerprints();
+            topic.producers.names.forget_entries();
         }
     }
 }

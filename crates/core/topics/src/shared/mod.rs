@@ -31,7 +31,6 @@ pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attachment, ClientId, Event, Events, Handle};
 use crate::connections::Connections;
-use crate::deduplication::Memory;
 use crate::settings::TopicTuning;
 
 /// The parts that all of a lane's shards use. Each keeps its own state.
@@ -56,8 +55,6 @@ pub struct Shared {
     pub(crate) shards: u32,
     pub(crate) stats: TopicStats,
     pub(crate) backlog_pace: BacklogPace,
-    /// The memory for producers' names and fingerprints.
-    pub(crate) names: Memory,
     /// For what clients must not be able to guess.
     pub(crate) secrets: StdRng,
 }
@@ -75,7 +72,6 @@ impl Shared {
             budgets: Budgets::new(&tuning.budgets),
             policies: Policies::default(),
             connections: Connections::default(),
-            names: Memory::new(tuning.producer_memory_bytes),
             secrets: StdRng::from_seed(secret),
             tuning,
             stats: TopicStats::default(),
@@ -117,11 +113,6 @@ impl Shared {
 
     /// For the metrics.
     pub fn stats(&self) -> TopicStats {
-        TopicStats {
-            fingerprints_evicted: self.names.evicted,
-            fingerprints_expired: self.names.expired,
-            producer_memory_bytes: self.names.budget.used(),
-            ..self.stats
-        }
+        self.stats
     }
 }

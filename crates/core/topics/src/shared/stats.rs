@@ -11,9 +11,7 @@ pub struct TopicStats {
     pub published_bytes: u64,
     /// Sends that were acknowledged without being stored again.
     pub duplicates: u64,
-    /// Fingerprints and producer names that were given up for want of room.
-    pub fingerprints_evicted: u64,
-    /// Those that were given up because no producer came back for them.
+    /// Fingerprints and producer names that were given up because no producer came back for them.
     pub fingerprints_expired: u64,
     /// Messages sent to consumers.
     pub delivered_messages: u64,
@@ -46,6 +44,4 @@ pub struct TopicStats {
     pub delayed_entries: usize,
     /// How many subscriptions share it.
     pub delaying_subscriptions: usize,
-    /// What producers' names and fingerprints take.
-    pub producer_memory_bytes: usize,
 }

@@ -67,6 +67,7 @@ pub fn gather<'a>(
                 Record::Unsubscribed(id) => drop(topic.subscriptions.remove(&id)),
                 Record::Trimmed(_)
                 | Record::Checkpoint { .. }
+                | Record::Aged(_)
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated
@@ -163,7 +164,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
         topic.entries.checkpoint = topic.entries.chain.end();
         topic.entries.timeline = Timeline::default();
-        topic.producers.names.forget_fingerprints();
+        topic.producers.names.forget_entries();
         topic
             .subscriptions
             .iter_mut()

@@ -1,7 +1,5 @@
 //! A topic's producers: their names, and who may publish. That is many at once, one alone, or nobody any more.
 
-use ledger::Time;
-
 use super::obstacle::Obstacle;
 use crate::api::{Access, Address, ProducerOptions, Refusal, RefusalKind};
 use crate::deduplication::{NameId, Names, Rule};
@@ -85,9 +83,9 @@ impl Producers {
         self.exclusive_epoch.filter(|_| self.exclusive == Some(producer))
     }
 
-    /// Lets a producer go. Its name is remembered, for its resends.
-    pub fn remove(&mut self, producer: Address, name: NameId, now: Time, shared: &mut Shared) {
-        self.names.release(name, now, &shared.connections, &mut shared.names);
+    /// Lets a producer go. Its name is remembered if it may have something to resend.
+    pub fn remove(&mut self, producer: Address, name: NameId, shared: &mut Shared) {
+        self.names.release(name, self.rule, &shared.connections);
         self.exclusive.take_if(|exclusive| *exclusive == producer);
         shared.stats.producers -= 1;
     }

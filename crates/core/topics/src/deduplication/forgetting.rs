@@ -1,0 +1,93 @@
+//! When fingerprints and names go: once no answer depends on them, or once nobody has come back for them.
+//!
+//! Time is counted by each owner's monotonic clock, and handed on in snapshots. So a wrong wall clock expires nothing
+//! early, and what a shard keeps still expires although the shard moves often.
+
+use std::time::Duration;
+
+use super::Rule;
+use super::name::NameId;
+use super::names::Names;
+use crate::api::Events;
+use crate::connections::Connections;
+use crate::entries::Offset;
+use crate::settings::TopicTuning;
+
+impl Names {
+    /// Call it every few seconds. Pings the producers that have gone quiet, and takes the answers to earlier pings.
+    pub fn ask_quiet_producers(
+        &mut self,
+        tuning: &TopicTuning,
+        connections: &mut Connections,
+        events: &mut impl Events,
+    ) {
+        self.edit_all(|_, name| {
+            let mut room = 0;
+            if let Some(session) = &mut name.session {
+                session.collect_pong(connections, &mut name.history);
+                if !session.has_gone_quiet() {
+                    room = tuning.fingerprints_assured();
+                } else if session.wants_ping(1) {
+                    session.ping(connections, events);
+                }
+            }
+            name.history.shrink(room);
+        });
+    }
+
+    /// Call it every few seconds, with the time that has `elapsed` since, and the `end` of the topic's entries. Gives
+    /// up what nobody has come back for, and returns how many names and fingerprints those were.
+    pub fn expire(&mut self, elapsed: Duration, end: Offset, rule: Rule, tuning: &TopicTuning) -> u64 {
+        let patience = Duration::from_secs(tuning.producer_memory_seconds);
+        let (old_end, age) = (self.ageing.0, self.ageing.1 + elapsed);
+        let is_due = age >= patience;
+        self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
+
+        let (mut expired, mut long_absent, mut has_deserters) = (0, Vec::new(), false);
+        self.edit_all(|id, name| {
+            // A name that is in use has these too: those of its earlier attachments, for which no pong can speak.
+            if is_due {
+                expired += name.history.remove(0..old_end);
+            }
+            name.away = name.is_absent().then(|| name.away.map_or(Duration::ZERO, |away| away + elapsed));
+            if name.away >= Some(patience) {
+                expired += 1 + name.history.len();
+                long_absent.push(id);
+            } else if name.left_spent
+                && name.is_spent(rule)
+                && name.away >= Some(tuning.timers.reconnection())
+            {
+                long_absent.push(id);
+            }
+            has_deserters |= name.away >= Some(tuning.timers.client_backoff()) && !name.history.is_empty();
+        });
+        long_absent.into_iter().for_each(|id| self.forget(id));
+        self.has_deserters = has_deserters;
+        self.settle();
+        expired as u64
+    }
+
+    /// Forgets what is stored under each name, because some of the topic's entries may have been given up. A resend
+    /// of one of those must not be taken for a duplicate, by its bytes or by its number.
+    pub fn forget_entries(&mut self) {
+        self.ageing = Default::default();
+        self.edit_all(|_, name| (name.history, name.numbers) = Default::default());
+    }
+
+    /// Its producer may have left for good. If it may also be reconnecting, then even a spent name is kept for as long
+    /// as that takes, so that its return is not refused as new demand.
+    pub(super) fn on_absent(&mut self, id: NameId, rule: Rule) {
+        let name = self.all.get_mut(&id).expect("it has just been used");
+        name.left_spent = name.is_spent(rule);
+        if name.left_spent && name.is_closed_for_good {
+            probe::reached("deduplication: a name goes with its producer");
+            self.forget(id);
+        }
+    }
+
+    fn forget(&mut self, id: NameId) {
+        if self.remove(id).is_some_and(|name| name.is_saved) {
+            self.forgotten.push(id);
+        }
+    }
+}
