@@ -290,7 +290,7 @@ fn bodies_and_answers_have_a_largest_size() {
     succeeds(&cluster, "PUT T/partitions", "1000");
     succeeds(&cluster, "PUT T/subscription/a", "");
     succeeds(&cluster, "GET T/partitioned-stats", "");
-    for number in 0..12 {
+    for number in 0..20 {
         succeeds(&cluster, &format!("PUT T/subscription/{number}"), "");
     }
     is_refused(&cluster, "GET T/partitioned-stats", "", "one partition at a time");
@@ -348,7 +348,7 @@ fn the_commands_keep_what_they_are_not_told_to_change() {
 
 #[test]
 fn large_answers_that_nobody_reads_do_not_pile_up() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::up(&format!("{SHAPE} --set broker:{LEAST_MEMORY} --set broker:wait_seconds=2"));
     succeeds(&cluster, "PUT N", "");
     for version in 0..32 {
         let schema =
@@ -359,9 +359,9 @@ fn large_answers_that_nobody_reads_do_not_pile_up() {
     let mut deaf = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-0"))).unwrap();
     deaf.write_all(b"GET /admin/v2/schemas/public/east/freight/schemas HTTP/1.1\r\n\r\n").unwrap();
     deaf.peek(&mut [0]).unwrap();
-    let large = "GET schemas/public/east/freight/schemas";
+    let large = "GET schemas/public/east/freight/schema";
     is_refused(&cluster, large, "", "unread");
-    succeeds(&cluster, "GET N", "");
+    succeeds(&cluster, "GET namespaces/public/default", "");
     drop(deaf);
     eventually("there is room again", || call(&cluster, large, "").status == 200);
 }

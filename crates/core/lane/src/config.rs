@@ -72,12 +72,6 @@ pub struct InquiryTuning {
     /// The memory of all unanswered questions, of which one namespace may use three quarters. A question for
     /// which there is no room is treated as if the metadata store had not answered.
     pub bytes: usize,
-    /// How many questions may be with the catalogue. The others queue.
-    pub in_flight: usize,
-    /// How many of those may be one namespace's.
-    pub namespace_in_flight: usize,
-    /// How many schemas or lists of topics one connection may be waiting for. Its other requests for them queue.
-    pub connection_reads: usize,
     /// Topic watchers, of which one namespace may have three quarters. A client that is refused one polls.
     pub watchers: usize,
     /// How long a new topic's first producers may be kept waiting for its watchers' consumers. Zero is not at all.
@@ -86,13 +80,6 @@ pub struct InquiryTuning {
 
 impl Default for InquiryTuning {
     fn default() -> Self {
-        Self {
-            bytes: 24 << 20,
-            in_flight: 4096,
-            namespace_in_flight: 256,
-            connection_reads: 4,
-            watchers: 2048,
-            head_start_millis: 1000,
-        }
+        Self { bytes: 64 << 20, watchers: 2048, head_start_millis: 1000 }
     }
 }

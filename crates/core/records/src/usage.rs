@@ -49,7 +49,7 @@ impl Usage {
     ) -> Result<(), Refusal> {
         if is_crowded && self.own_quota.is_none() && charge.grows() {
             return Err(Refusal::OverLimit(format!(
-                "the metadata store holds more than `catalogue.store_bytes`, so {namespace} may grow only once the \
+                "the metadata store holds more than the brokers' `metadata_bytes_max`, so {namespace} may grow only once the \
                  cluster's operator has given it a quota with `ledgerline namespaces quota`"
             )));
         }

@@ -1,6 +1,7 @@
 //! What a handler has to work with.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::FromRequestParts;
@@ -8,14 +9,17 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use ledger::BrokerRecord;
-use metadata::catalogue::{Service, Share};
+use metadata::catalogue::{Pass, Service, Share, Work};
 use serde_json::Value;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 use topics::admin::{Outcome, Request};
 
 use crate::failure::Failure;
 use crate::path::Names;
-use crate::permits::Permits;
+
+/// How many of a topic's partitions, or of a namespace's topics, one request works on at a time.
+pub const AT_ONCE: usize = 16;
 
 /// The broker that serves the API.
 pub trait Broker: Send + Sync + 'static {
@@ -31,8 +35,8 @@ pub trait Broker: Send + Sync + 'static {
     /// Whether the record is this broker's own. It may be unable to reach itself by the name that clients use.
     fn is_me(&self, record: &BrokerRecord) -> bool;
 
-    /// The queues in which each namespace's requests wait.
-    fn permits(&self) -> &Permits;
+    /// How long a request waits for its turn, for its body, or for a topic's owner.
+    fn patience(&self) -> Duration;
 
     /// Whether its lanes have been told that the namespace requires encryption.
     fn requires_encryption(&self, namespace: &str) -> bool;
@@ -52,26 +56,52 @@ pub struct Api {
     /// The store, as the namespace that the request names may use it.
     pub store: Share,
     pub broker: Arc<dyn Broker>,
+    /// The request's turn among those of its namespace.
+    pub(crate) pass: Arc<Pass>,
+    /// Keeps its calls to other brokers to [`AT_ONCE`], even when it goes through many topics and their partitions.
+    pub(crate) sockets: Arc<Semaphore>,
     /// The caller's credentials, with which other brokers are asked on its behalf.
     pub authorization: Option<HeaderValue>,
     /// Whether the caller is a web browser, which any page can make send a `GET`.
     pub is_browser: bool,
 }
 
-impl FromRequestParts<Arc<dyn Broker>> for Api {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
+impl Api {
+    /// Waits for the request's turn.
+    pub(crate) async fn enter(
+        parts: &mut Parts,
+        broker: &Arc<dyn Broker>,
+        work: Work,
+    ) -> Result<Self, Failure> {
         let catalogue =
             broker.catalogue().ok_or_else(|| Failure::unavailable("this broker is waiting for etcd"))?;
         // Requests about the whole cluster share a placeholder for a namespace.
-        let names = Names::from_request_parts(parts, broker).await?;
+        let store = catalogue.share(Names::from_request_parts(parts, broker).await?.namespace());
+        let pass = timeout(broker.patience(), store.enter(work)).await.map_err(|_| {
+            let reason = "too many requests about this namespace are under way, or their answers are unread; \
+                          nothing was done, so try again";
+            Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
+        })?;
         Ok(Self {
-            store: catalogue.share(names.namespace()),
+            store,
             broker: broker.clone(),
+            pass: Arc::new(pass),
+            sockets: Arc::new(Semaphore::new(AT_ONCE)),
             authorization: parts.headers.get(header::AUTHORIZATION).cloned(),
             is_browser: transport::browser::is_browser(&parts.headers),
         })
+    }
+}
+
+impl FromRequestParts<Arc<dyn Broker>> for Api {
+    type Rejection = Failure;
+
+    /// This crate's routes have waited for their turn already. The console's wait here.
+    async fn from_request_parts(parts: &mut Parts, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
+        match parts.extensions.remove() {
+            Some(api) => Ok(api),
+            None => Self::enter(parts, broker, Work::Request).await,
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 //! that we would fail to honour must therefore be declared in the handler's type, and refused there.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
@@ -16,8 +17,12 @@ use serde_json::Value;
 use tokio::time::timeout;
 use transport::LoggedOnce;
 
+use crate::Broker;
 use crate::failure::Failure;
-use crate::{Broker, Limits};
+
+const BODY_BYTES_MAX: usize = 64 << 10;
+/// JSON may spend six bytes on each byte of a schema.
+const SCHEMA_BODY_BYTES_MAX: usize = 2 << 20;
 
 /// The query of a handler that takes none.
 #[derive(Deserialize)]
@@ -73,16 +78,15 @@ impl<T: DeserializeOwned, const IS_SCHEMA: bool> FromRequest<Arc<dyn Broker>> fo
     type Rejection = Failure;
 
     async fn from_request(request: Request, broker: &Arc<dyn Broker>) -> Result<Self, Failure> {
-        let limits = broker.permits().limits();
-        let bytes_max = if IS_SCHEMA { limits.schema_body_bytes } else { limits.body_bytes };
-        let bytes = read_body(request.into_body(), bytes_max, limits).await?;
+        let bytes_max = if IS_SCHEMA { SCHEMA_BODY_BYTES_MAX } else { BODY_BYTES_MAX };
+        let bytes = read_body(request.into_body(), bytes_max, broker.patience()).await?;
         let json = if bytes.is_empty() { b"null" } else { &bytes[..] };
         from_json(&serde_json::from_slice(json).map_err(Failure::malformed)?).map(Self)
     }
 }
 
-async fn read_body(body: axum::body::Body, bytes_max: usize, limits: &Limits) -> Result<Bytes, Failure> {
-    match timeout(limits.patience(), axum::body::to_bytes(body, bytes_max)).await {
+async fn read_body(body: axum::body::Body, bytes_max: usize, patience: Duration) -> Result<Bytes, Failure> {
+    match timeout(patience, axum::body::to_bytes(body, bytes_max)).await {
         Ok(Ok(bytes)) => Ok(bytes),
         Ok(Err(error)) => {
             let reason = format!("this request's body may have {bytes_max} bytes at most: {error}");

@@ -9,13 +9,11 @@ mod cluster;
 mod deduplication;
 mod failure;
 mod input;
-mod limits;
 mod listing;
 mod namespaces;
 mod owner;
 mod path;
 mod peek;
-mod permits;
 mod policies;
 mod quota;
 mod retention;
@@ -24,7 +22,6 @@ mod schemas;
 mod stats;
 mod subscriptions;
 mod topics;
-mod weight;
 
 use std::sync::Arc;
 
@@ -34,9 +31,7 @@ use axum::routing::any;
 
 pub use self::api::{Api, Broker};
 pub use self::failure::Failure;
-pub use self::limits::Limits;
 pub use self::path::escape;
-pub use self::permits::Permits;
 use self::route::Routes;
 
 /// The routes under `/admin` and `/lookup`.

@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use metadata::catalogue::listing::TopicPages;
-use metadata::catalogue::{CatalogueStore, Share, namespaces};
+use metadata::catalogue::{Share, namespaces};
 use pulsar_wire::TopicsMode;
 use records::TopicName;
 use tokio::sync::mpsc;
@@ -76,10 +76,6 @@ impl Writer {
         mode: TopicsMode,
         listed: Listed,
     ) -> Result<(), Failure> {
-        let _permit = tokio::select! {
-            permit = store.begin_listing() => permit,
-            () = self.chunks.closed() => return Err(gone()),
-        };
         while let Some(page) = pages.next(&store).await? {
             for (path, partitions) in page {
                 let Some(topic) =
@@ -110,12 +106,9 @@ impl Writer {
     }
 
     async fn flush(&mut self) -> Result<(), Failure> {
-        self.chunks.send_timeout(std::mem::take(&mut self.text).into(), STALL_MAX).await.map_err(|_| gone())
+        let sent = self.chunks.send_timeout(std::mem::take(&mut self.text).into(), STALL_MAX).await;
+        sent.map_err(|_| Failure::unavailable("the caller has stopped reading"))
     }
-}
-
-fn gone() -> Failure {
-    Failure::unavailable("the caller has stopped reading")
 }
 
 /// Does `work` on all of a namespace's plain topics and partitions, a batch at a time.

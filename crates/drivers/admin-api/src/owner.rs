@@ -12,32 +12,25 @@ use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
 use records::TopicName;
 use smol_str::SmolStr;
-use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use transport::call::{self, Error};
 
-use crate::api::{Api, DONE, Done};
+use crate::api::{AT_ONCE, Api, DONE, Done};
 use crate::failure::Failure;
 use crate::input::Body;
 use crate::path::{Names, escape};
-use crate::permits::Queue;
-use crate::{Limits, weight};
 
 /// A question can be asked again. So it need not wait for a frozen owner, whose successor is soon ready.
 pub const QUESTION_PATIENCE: Duration = Duration::from_secs(3);
-/// Of a topic's partitions, or a namespace's topics.
-const AT_ONCE: usize = 16;
 pub const RETRY: Duration = Duration::from_millis(25);
-/// Timers cannot measure less, and an answer that earns so little rest cost the lane next to nothing.
-const REST_MIN: Duration = Duration::from_millis(1);
+/// The largest answer that is read from another broker.
+const FORWARDED_BYTES_MAX: usize = 32 << 20;
+/// What a producer, a consumer, a subscription or a ledger takes in a report and in its JSON, apart from its text.
+const ITEM_BYTES: usize = 1 << 10;
 const UNCERTAIN: &str =
     "the topic's owner did not answer, and may or may not have done it; check, and try again";
 
 impl Api {
-    pub(crate) fn limits(&self) -> &Limits {
-        self.broker.permits().limits()
-    }
-
     /// Has the topic's owner carry out `verb`, waiting for a takeover if need be.
     pub async fn ask(&self, topic: &TopicName, verb: Verb) -> Result<Outcome, Failure> {
         let until_answered = async {
@@ -61,7 +54,7 @@ impl Api {
                 }
             }
         };
-        match timeout(self.limits().patience(), until_answered).await {
+        match timeout(self.broker.patience(), until_answered).await {
             Ok(Outcome::Refused(reason)) => Err(Failure::refused(format!("{topic}: {reason}"))),
             Ok(Outcome::Interrupted) | Err(_) => Err(Failure::unavailable(UNCERTAIN)),
             Ok(outcome) => Ok(outcome),
@@ -92,17 +85,14 @@ impl Api {
         barrier: bool,
         shorten: fn(&mut TopicReport),
     ) -> Result<Vec<TopicReport>, Failure> {
-        let items = &AtomicUsize::new(0);
-        let items_max = self.limits().answer_items;
+        let total = &AtomicUsize::new(0);
         for_each(topics, |topic| async move {
             let mut report = self.inspect(topic, barrier).await?;
             shorten(&mut report);
-            let own = weight::of_report(&report);
-            if topics.len() > 1 && items.fetch_add(own, Ordering::Relaxed) + own > items_max {
-                let reason = format!(
-                    "the answer would cover over {items_max} producers, subscriptions, consumers and ledgers; \
-                     ask about one partition at a time, or raise the broker's `admin.answer_items`"
-                );
+            let own = bytes_of(&report);
+            if !self.pass.hold(total.fetch_add(own, Ordering::Relaxed) + own) {
+                let reason = "the broker has no room for an answer about so many producers, subscriptions, \
+                              consumers and ledgers; ask about one partition at a time";
                 return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, reason));
             }
             Ok(report)
@@ -147,27 +137,9 @@ impl Api {
     }
 
     async fn ask_lane(&self, topic: &TopicName, verb: Verb) -> Outcome {
-        let request = Request { topic: topic.clone(), verb };
-        // The lane answers this at once, from its directory.
-        if request.verb == Verb::Locate {
-            return self.broker.ask(request).await.unwrap_or(Outcome::NotNow);
-        }
-        let permit = self.broker.permits().take(topic.namespace(), Queue::Lanes).await;
-        let asked = self.broker.ask(request);
-        let limits = *self.limits();
-        let (sender, outcome) = oneshot::channel();
-        // A task of its own keeps the permit even if the caller hangs up, since the lane does the work anyway.
-        tokio::spawn(async move {
-            let answer = timeout(limits.patience(), asked).await;
-            let answer = answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow));
-            let rest = limits.rest_after(weight::of_outcome(&answer));
-            sender.send(answer).ok();
-            if rest >= REST_MIN {
-                sleep(rest).await;
-            }
-            drop(permit);
-        });
-        outcome.await.unwrap_or(Outcome::Interrupted)
+        let answer = self.broker.ask(Request { topic: topic.clone(), verb });
+        let answer = timeout(self.broker.patience(), answer).await;
+        answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow))
     }
 
     async fn forward(&self, owner: &Location, topic: &TopicName, verb: &Verb) -> Outcome {
@@ -175,30 +147,25 @@ impl Api {
         let url =
             format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
         let is_question = matches!(verb, Verb::Inspect { .. });
-        let patience = if is_question { QUESTION_PATIENCE } else { self.limits().patience() };
+        let patience = if is_question { QUESTION_PATIENCE } else { self.broker.patience() };
         let mut request = call::Request::post(url);
         if let Some(credentials) = &self.authorization {
             request = request.header(header::AUTHORIZATION, credentials);
         }
         let body = transport::json::encode(verb);
-        let bytes_max = self.limits().forwarded_bytes;
-        let permit = self.broker.permits().take(namespace, Queue::Calls).await;
-        // The owner works on if the caller gives up, so the call has a task of its own, which keeps the permit.
-        let call = async move {
-            let _permit = permit;
-            let json = call::success(call::send(request, body, patience, bytes_max as usize).await?)?;
-            // It may be megabytes.
-            let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
-            Ok(decoded.expect("a panic ends the process").unwrap_or_else(|error| {
-                Outcome::Refused(format!(
-                    "its owner may or may not have done it, but the answer cannot be read: {error}"
-                ))
-            }))
-        };
-        match tokio::spawn(call).await.expect("a panic ends the process") {
-            Ok(outcome) => outcome,
+        let _socket = self.sockets.acquire().await;
+        match call::send(request, body, patience, FORWARDED_BYTES_MAX).await.and_then(call::success) {
+            Ok(json) => {
+                // It may be megabytes.
+                let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
+                decoded.expect("a panic ends the process").unwrap_or_else(|error| {
+                    Outcome::Refused(format!(
+                        "its owner may or may not have done it, but the answer cannot be read: {error}"
+                    ))
+                })
+            }
             Err(Error::TooLong) => Outcome::Refused(format!(
-                "the answer has over {bytes_max} bytes; ask the owner itself, {}:{}",
+                "the answer has over {FORWARDED_BYTES_MAX} bytes; ask the owner itself, {}:{}",
                 owner.host, owner.http_port
             )),
             // The owner's queue was full, or it is not running. Either way it did nothing.
@@ -211,6 +178,18 @@ impl Api {
             Err(_) => Outcome::Interrupted,
         }
     }
+}
+
+fn bytes_of(report: &TopicReport) -> usize {
+    let producers = report.producers.iter().map(|each| (&each.name, &each.client.properties));
+    let subscriptions = report.subscriptions.iter().map(|each| (&each.name, &each.properties));
+    let consumers = report.subscriptions.iter().flat_map(|each| &each.consumers);
+    let consumers = consumers.map(|each| (&each.name, &each.client.properties));
+    let items = producers.chain(subscriptions).chain(consumers).map(|(name, properties)| {
+        let pairs = properties.iter().map(|(key, value)| 2 * size_of::<String>() + key.len() + value.len());
+        ITEM_BYTES + name.len() + pairs.sum::<usize>()
+    });
+    items.sum::<usize>() + report.ledgers.len() * ITEM_BYTES
 }
 
 /// Merges a report's ledgers into one, for answers that need only their sum.

@@ -1,4 +1,4 @@
-//! The only way to add a route, so that every request waits for one of its namespace's permits and is read whole.
+//! The only way to add a route, so that every request waits for its namespace's turn and is read whole.
 //!
 //! These stand in for axum's functions of the same names. They take only handlers whose arguments are this
 //! crate's, and they log the names in the query or the body of a handler that has no argument for it.
@@ -7,25 +7,21 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::{Bytes, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::extract::{FromRequest, Request, State};
 use axum::handler::Handler;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
+use metadata::catalogue::{Pass, Work};
 use serde_json::Value;
-use tokio::time::timeout;
 
 use crate::api::{Api, Broker};
 use crate::failure::Failure;
 use crate::input::{self, Body, NoQuery, Query};
 use crate::path::Names;
-use crate::permits::{Permit, Queue};
 
 type Shared = Arc<dyn Broker>;
-
-/// Only a request that changes nothing has a larger answer than this, so such an answer can still be refused.
-const SMALL_ANSWER_BYTES: usize = 1 << 20;
 
 /// Paths, each with its methods.
 #[derive(Default)]
@@ -62,7 +58,7 @@ macro_rules! methods {
 
         impl Methods {
             pub fn $name<H: Handler<T, Shared>, T: Arguments + 'static>(self, handler: H) -> Self {
-                self.on(MethodFilter::$filter, Queue::Requests, handler)
+                self.on(MethodFilter::$filter, Work::Request, handler)
             }
         }
     )*};
@@ -78,73 +74,70 @@ impl Default for Methods {
 
 impl Methods {
     pub fn delete<H: Handler<T, Shared>, T: Arguments + 'static>(self, handler: H) -> Self {
-        self.on(MethodFilter::DELETE, Queue::Requests, handler)
+        self.on(MethodFilter::DELETE, Work::Request, handler)
     }
 
-    /// Adds a handler whose requests wait in `queue`.
+    /// Adds a handler whose requests count as this kind of `work`.
     pub fn on<H: Handler<T, Shared>, T: Arguments + 'static>(
         self,
         method: MethodFilter,
-        queue: Queue,
+        work: Work,
         handler: H,
     ) -> Self {
-        let checked = move |State(broker), request| serve(handler, queue, broker, request);
+        let checked = move |State(broker), request| serve(handler, work, broker, request);
         Self { router: self.router.on(method, checked) }
     }
 }
 
 /// A `GET` that clients make in order to attach, and that must not wait behind an administrator's.
 pub fn lookup<H: Handler<T, Shared>, T: Arguments + 'static>(handler: H) -> Methods {
-    Methods::default().on(MethodFilter::GET, Queue::Lookups, handler)
+    Methods::default().on(MethodFilter::GET, Work::Lookup, handler)
 }
 
 async fn serve<H: Handler<T, Shared>, T: Arguments>(
     handler: H,
-    queue: Queue,
+    work: Work,
     broker: Shared,
     request: Request,
 ) -> Result<Response, Failure> {
     let (mut parts, mut body) = request.into_parts();
-    let names = Names::from_request_parts(&mut parts, &broker).await?;
     if !T::READS_QUERY {
         input::from_query::<NoQuery>(&parts.uri)?;
     }
-    let permits = broker.permits();
-    let permit = timeout(permits.limits().patience(), permits.take(names.namespace(), queue)).await;
-    let permit = permit.map_err(|_| {
-        let reason = "too many requests about this namespace are under way; nothing was done, so try again";
-        Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
-    })?;
+    let api = Api::enter(&mut parts, &broker, work).await?;
+    let pass = Arc::clone(&api.pass);
+    parts.extensions.insert(api);
     if !T::READS_BODY {
         let request = Request::new(std::mem::take(&mut body));
         let Body(unread) = Body::<Value>::from_request(request, &broker).await?;
         unread.as_object().into_iter().flatten().for_each(|(name, _)| input::pass_over(name));
     }
-    let (head, body) = handler.call(Request::from_parts(parts, body), broker.clone()).await.into_parts();
+    // The work goes on in a task of its own, with its pass, if the caller hangs up. Otherwise a caller could start
+    // any amount of work in lanes and in other brokers, which do not stop for that.
+    let response = handler.call(Request::from_parts(parts, body), broker);
+    let (response, pass) =
+        tokio::spawn(async move { (response.await, pass) }).await.expect("a panic ends the process");
+    let (head, body) = response.into_parts();
     if body.size_hint().exact().is_none() {
-        // A listing is written as it is read, and keeps the permit until it ends.
+        // A listing is written as it is read, and keeps the pass until it ends.
         let pieces = body.into_data_stream().inspect(move |_| {
-            let _permit = &permit;
+            let _pass = &pass;
         });
         return Ok(Response::from_parts(head, axum::body::Body::from_stream(pieces)));
     }
     let bytes = axum::body::to_bytes(body, usize::MAX).await.map_err(Failure::unavailable)?;
-    let no_room = || {
-        let reason = "too many large answers about this namespace are unread; try again, or raise the broker's \
-                      `admin.unsent_bytes`";
-        Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
-    };
-    let is_large = bytes.len() > SMALL_ANSWER_BYTES;
-    let room =
-        is_large.then(|| permits.room_for(names.namespace(), bytes.len()).ok_or_else(no_room)).transpose()?;
-    Ok(Response::from_parts(head, Bytes::from_owner(Unsent { bytes, _permit: permit, _room: room }).into()))
+    // Only a request that changes nothing has an answer of more than it was charged, so it can still be refused.
+    if !pass.hold(bytes.len()) {
+        let reason = "too many large answers about this namespace are unread; try again";
+        return Err(Failure::new(StatusCode::TOO_MANY_REQUESTS, reason));
+    }
+    Ok(Response::from_parts(head, Bytes::from_owner(Unsent { bytes, _pass: pass }).into()))
 }
 
-/// An answer keeps its permit until the socket has taken it, so a caller that does not read pins only so many.
+/// An answer keeps its pass until the socket has taken it, so a caller that does not read pins only so much.
 struct Unsent {
     bytes: Bytes,
-    _permit: Permit,
-    _room: Option<Permit>,
+    _pass: Arc<Pass>,
 }
 
 impl AsRef<[u8]> for Unsent {

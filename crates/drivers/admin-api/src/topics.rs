@@ -6,6 +6,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::MethodFilter;
+use metadata::catalogue::Work;
 use metadata::catalogue::{namespaces, topics};
 use pulsar_wire::TopicsMode;
 use records::partitions::PARTITIONS_MAX;
@@ -20,7 +21,6 @@ use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
 use crate::owner::{self, for_each, members_of};
 use crate::path::{Names, TOPIC};
-use crate::permits::Queue;
 use crate::retention::View;
 use crate::route::{Methods, Routes, get, lookup, post, put};
 use crate::stats;
@@ -46,7 +46,7 @@ pub fn routes() -> Routes {
         .route(&at("internalStats"), get(stats::internal))
         .route(&at("partitioned-internalStats"), get(stats::partitioned_internal))
         .route(&at("lastMessageId"), get(stats::last_message_id))
-        .route(&at("owner"), Methods::default().on(MethodFilter::POST, Queue::Forwarded, owner::serve))
+        .route(&at("owner"), Methods::default().on(MethodFilter::POST, Work::Forwarded, owner::serve))
 }
 
 fn mode_of(names: &Names) -> TopicsMode {

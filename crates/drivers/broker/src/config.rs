@@ -79,7 +79,7 @@ pub struct Config {
     /// How long a lookup, a new producer or consumer, or a request to the admin API may wait, as for a takeover,
     /// before its client is told to try again. Keep it below the clients' operation timeout.
     #[serde_inline_default(Tuning::default().hold_seconds)]
-    wait_seconds: u64,
+    pub wait_seconds: u64,
     /// How long a broker that is told to stop waits for others to take its shards.
     #[serde_inline_default(Limits::default().handover_seconds)]
     pub handover_seconds: u64,
@@ -147,16 +147,10 @@ impl Config {
         if self.pacing { usual } else { Pacing { turn_micros: 0, delivery_micros: 0, ..usual } }
     }
 
-    pub(crate) fn admin(&self) -> admin_api::Limits {
-        let answer_items = self.lane_bytes() / (24 << 10);
-        admin_api::Limits {
-            patience_seconds: self.wait_seconds,
-            answer_items,
-            ..admin_api::Limits::default()
-        }
-    }
-
     pub(crate) fn catalogue(&self) -> catalogue::Limits {
-        catalogue::Limits { store_bytes: self.metadata_bytes_max, ..catalogue::Limits::default() }
+        let usual = catalogue::Limits::default();
+        // More than the usual would only put more on etcd at once.
+        let work_bytes = usual.work_bytes.min(self.lane_bytes() / 16);
+        catalogue::Limits { work_bytes, store_bytes: self.metadata_bytes_max, ..usual }
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
-use admin_api::Permits;
 use ledger::{BrokerRecord, ShardId};
 use metadata::catalogue::Service;
 use records::Change;
@@ -21,7 +21,6 @@ pub struct Desk {
     started: OnceLock<(Service, Vec<LaneHandle>)>,
     requests: AtomicU64,
     config: Config,
-    permits: Permits,
     /// The namespaces of which the lanes have been told that they require encryption.
     encrypted: Mutex<BTreeSet<String>>,
 }
@@ -33,7 +32,6 @@ impl Desk {
             started: OnceLock::new(),
             requests: AtomicU64::new(0),
             config: config.clone(),
-            permits: Permits::new(config.admin()),
             encrypted: Mutex::default(),
         }
     }
@@ -83,8 +81,8 @@ impl admin_api::Broker for Desk {
         record.host == self.config.advertise && record.port == self.config.listen.port()
     }
 
-    fn permits(&self) -> &Permits {
-        &self.permits
+    fn patience(&self) -> Duration {
+        Duration::from_secs(self.config.wait_seconds)
     }
 
     fn requires_encryption(&self, namespace: &str) -> bool {

@@ -1,8 +1,8 @@
 //! The questions that a lane has yet to have answered by the catalogue.
 //!
-//! Each namespace has its own queue, and a bound on how many of its questions are with the catalogue at once.
-//! So a flood from one delays no other. An answer can also be far larger than its question, as a schema or a
-//! list of topics is. A client gets only a few of those at a time, and none while it is not reading.
+//! The lane only pays for their memory; it is the catalogue that makes namespaces take turns. But an answer can be
+//! far larger than its question, as a schema or a list of topics is. A client gets only a few of those at a time,
+//! and none while it is not reading.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,8 +14,10 @@ use smol_str::SmolStr;
 
 use topics::ClientId;
 
-use crate::config::InquiryTuning;
-
+/// How many schemas or lists of topics one connection may be waiting for. Its other requests for them queue.
+const READS_MAX: usize = 4;
+/// What the catalogue keeps of a question while it waits for its turn.
+const TURN_BYTES: usize = 512;
 /// What a property of a schema takes in memory beyond its text.
 const PROPERTY_OVERHEAD: usize = size_of::<(String, String)>();
 
@@ -29,57 +31,29 @@ pub struct Inquiry<A> {
     _charge: Charge,
 }
 
-/// One namespace's or one client's questions.
+/// One client's questions with large answers.
 #[derive(Debug)]
-struct Queue<A> {
+struct Reads<A> {
     waiting: VecDeque<Inquiry<A>>,
     /// Those that have left the queue and have no answer yet.
     ahead: usize,
 }
 
-impl<A> Default for Queue<A> {
-    fn default() -> Self {
-        Self { waiting: VecDeque::new(), ahead: 0 }
-    }
-}
-
-impl<A> Queue<A> {
-    fn can_advance(&self, ahead_max: usize) -> bool {
-        !self.waiting.is_empty() && self.ahead < ahead_max
-    }
-
-    fn advance(&mut self, ahead_max: usize) -> Option<Inquiry<A>> {
-        let next = if self.ahead < ahead_max { self.waiting.pop_front()? } else { return None };
-        self.ahead += 1;
-        Some(next)
-    }
-
-    fn is_idle(&self) -> bool {
-        self.waiting.is_empty() && self.ahead == 0
-    }
-}
-
 #[derive(Debug)]
 pub struct Inquiries<A> {
-    tuning: InquiryTuning,
     budget: Budget,
-    /// A question with a large answer goes through its client's queue first.
-    readers: FxHashMap<ClientId, Queue<A>>,
-    namespaces: BTreeMap<SmolStr, Queue<A>>,
-    /// Each namespace whose queue can advance, once, in the order in which they will.
-    ready: VecDeque<SmolStr>,
-    in_flight: FxHashMap<MetaId, Inquiry<A>>,
+    readers: FxHashMap<ClientId, Reads<A>>,
+    unsent: VecDeque<Inquiry<A>>,
+    in_flight: BTreeMap<MetaId, Inquiry<A>>,
 }
 
 impl<A> Inquiries<A> {
-    pub fn new(tuning: InquiryTuning) -> Self {
+    pub fn new(bytes: usize) -> Self {
         Self {
-            tuning,
-            budget: Budget::new(tuning.bytes),
+            budget: Budget::new(bytes),
             readers: FxHashMap::default(),
-            namespaces: BTreeMap::new(),
-            ready: VecDeque::new(),
-            in_flight: FxHashMap::default(),
+            unsent: VecDeque::new(),
+            in_flight: BTreeMap::new(),
         }
     }
 
@@ -90,30 +64,32 @@ impl<A> Inquiries<A> {
         asker: A,
         question: Question,
         reader: Option<ClientId>,
-    ) -> Result<(), (A, Box<Question>)> {
-        let bytes = size_of::<Inquiry<A>>() + bytes_of(&question);
+    ) -> Result<(), Box<Question>> {
+        let turn_bytes = if reader.is_none() { TURN_BYTES } else { 0 };
+        let bytes = size_of::<Inquiry<A>>() + turn_bytes + bytes_of(&question);
         let Some(charge) = self.budget.account(question.namespace()).try_charge(bytes) else {
-            return Err((asker, question.into()));
+            return Err(question.into());
         };
-        let inquiry = Inquiry { asker, question, reader, _charge: charge };
-        match reader {
-            Some(client) => self.readers.entry(client).or_default().waiting.push_back(inquiry),
-            None => self.join_namespace(inquiry),
-        }
+        let no_reads = || Reads { waiting: VecDeque::new(), ahead: 0 };
+        let queue = match reader {
+            Some(client) => &mut self.readers.entry(client).or_insert_with(no_reads).waiting,
+            None => &mut self.unsent,
+        };
+        queue.push_back(Inquiry { asker, question, reader, _charge: charge });
         Ok(())
     }
 
     /// Lets a client's next few reads go on. Call it only while the client is taking what it is sent.
     pub fn release_reads(&mut self, client: ClientId) {
-        let most = self.tuning.connection_reads;
-        while let Some(inquiry) = self.readers.get_mut(&client).and_then(|queue| queue.advance(most)) {
-            self.join_namespace(inquiry);
-        }
+        let Some(reads) = self.readers.get_mut(&client) else { return };
+        let count = reads.waiting.len().min(READS_MAX - reads.ahead);
+        reads.ahead += count;
+        self.unsent.extend(reads.waiting.drain(..count));
     }
 
     /// Whether a client has reads that wait for [`Self::release_reads`].
     pub fn holds_reads_of(&self, client: ClientId) -> bool {
-        self.readers.get(&client).is_some_and(|queue| !queue.waiting.is_empty())
+        self.readers.get(&client).is_some_and(|reads| !reads.waiting.is_empty())
     }
 
     /// Drops the reads that have not left a client's queue.
@@ -123,20 +99,18 @@ impl<A> Inquiries<A> {
 
     /// The next question to ask. Hand it to [`Self::asked`] or to [`Self::finish`].
     pub fn next(&mut self) -> Option<Inquiry<A>> {
-        if self.in_flight.len() >= self.tuning.in_flight {
-            return None;
-        }
-        let namespace = self.ready.pop_front()?;
-        let queue = self.namespaces.get_mut(&namespace).expect("a ready namespace has a queue");
-        let inquiry = queue.advance(self.tuning.namespace_in_flight).expect("a ready queue can advance");
-        if queue.can_advance(self.tuning.namespace_in_flight) {
-            self.ready.push_back(namespace);
-        }
-        Some(inquiry)
+        self.unsent.pop_front()
     }
 
     pub fn asked(&mut self, id: MetaId, inquiry: Inquiry<A>) {
         self.in_flight.insert(id, inquiry);
+    }
+
+    /// Stops waiting for the answers about partitions, and queues those questions again.
+    pub fn recall_partitions(&mut self) {
+        let recalled =
+            self.in_flight.extract_if(.., |_, it| matches!(it.question, Question::Partitions { .. }));
+        self.unsent.extend(recalled.map(|(_, inquiry)| inquiry));
     }
 
     /// The question that this reply answers, which is then finished.
@@ -146,45 +120,22 @@ impl<A> Inquiries<A> {
         Some(inquiry)
     }
 
-    /// Makes way for the questions behind this one.
+    /// Makes way for the reads behind this one.
     pub fn finish(&mut self, inquiry: &Inquiry<A>) {
-        self.change_queue(inquiry.question.namespace().into(), |queue| queue.ahead -= 1);
         let Some(client) = inquiry.reader else { return };
-        let Some(queue) = self.readers.get_mut(&client) else { return };
-        queue.ahead -= 1;
-        if queue.is_idle() {
+        let Some(reads) = self.readers.get_mut(&client) else { return };
+        reads.ahead -= 1;
+        if reads.ahead == 0 && reads.waiting.is_empty() {
             self.readers.remove(&client);
         }
     }
 
-    /// Panics if the counts or the list of ready namespaces differ from what they stand for.
+    /// Panics if a client's count of reads differs from what it stands for.
     pub fn check_invariants(&self) {
-        for (namespace, queue) in &self.namespaces {
-            let asked = self.in_flight.values().filter(|inquiry| inquiry.question.namespace() == namespace);
-            assert_eq!(queue.ahead, asked.count(), "a queue counts its questions in flight");
-            let listed = self.ready.iter().filter(|ready| *ready == namespace).count();
-            assert_eq!(
-                listed,
-                usize::from(queue.can_advance(self.tuning.namespace_in_flight)),
-                "a queue that can advance is listed once"
-            );
-        }
-    }
-
-    fn join_namespace(&mut self, inquiry: Inquiry<A>) {
-        self.change_queue(inquiry.question.namespace().into(), |queue| queue.waiting.push_back(inquiry));
-    }
-
-    /// Makes a change that cannot hold a queue back, and lists it as ready if it has become so.
-    fn change_queue(&mut self, namespace: SmolStr, change: impl FnOnce(&mut Queue<A>)) {
-        let most = self.tuning.namespace_in_flight;
-        let queue = self.namespaces.entry(namespace.clone()).or_default();
-        let was_ready = queue.can_advance(most);
-        change(queue);
-        if queue.is_idle() {
-            self.namespaces.remove(&namespace);
-        } else if !was_ready && queue.can_advance(most) {
-            self.ready.push_back(namespace);
+        for (&client, reads) in &self.readers {
+            let ahead =
+                self.unsent.iter().chain(self.in_flight.values()).filter(|it| it.reader == Some(client));
+            assert_eq!(reads.ahead, ahead.count(), "a client's queue counts the reads that have left it");
         }
     }
 }
@@ -209,6 +160,8 @@ fn bytes_of(question: &Question) -> usize {
 mod tests {
     use super::*;
 
+    const BYTES: usize = 1 << 20;
+
     fn question(namespace: &str) -> Question {
         Question::Schema { topic: format!("{namespace}/topic").into(), version: None }
     }
@@ -226,32 +179,37 @@ mod tests {
 
     #[test]
     fn a_flood_is_bounded_and_another_namespace_is_asked_for_at_once() {
-        let tuning = InquiryTuning::default();
-        let mut inquiries = Inquiries::new(tuning);
+        let mut inquiries = Inquiries::new(BYTES);
         let taken =
             (0..1_000_000).take_while(|&n| inquiries.push(n, question("evil/ns"), None).is_ok()).count();
-        assert!(taken * size_of::<Inquiry<u64>>() < tuning.bytes, "{taken} are kept");
-        assert_eq!(ask_all(&mut inquiries).len(), tuning.namespace_in_flight);
+        assert!(taken * (size_of::<Inquiry<u64>>() + TURN_BYTES) < BYTES, "{taken} are kept");
+        assert_eq!(ask_all(&mut inquiries).len(), taken);
         inquiries.push(u64::MAX, question("freight/eu"), None).unwrap();
         assert_eq!(ask_all(&mut inquiries), [u64::MAX]);
     }
 
     #[test]
-    fn namespaces_alternate_when_the_lane_is_at_its_limit() {
-        let mut inquiries = Inquiries::new(InquiryTuning { in_flight: 1, ..InquiryTuning::default() });
-        for (asker, namespace) in (0..).zip(["a/a", "a/a", "a/a", "b/b", "b/b"]) {
-            inquiries.push(asker, question(namespace), None).unwrap();
+    fn three_services_can_ask_one_lane_for_the_schemas_of_fifty_thousand_topics_at_once() {
+        let mut inquiries = Inquiries::new(crate::config::InquiryTuning::default().bytes);
+        for n in 0..150_000 {
+            inquiries.push(n, question("harbormesh/shipments-in-transit"), Some(ClientId(1))).unwrap();
         }
-        for expected in [0, 3, 1, 4, 2] {
-            assert_eq!(ask_all(&mut inquiries), [expected]);
-            inquiries.answered(MetaId(expected)).unwrap();
-        }
-        assert!(inquiries.namespaces.is_empty() && inquiries.budget.used() == 0);
+    }
+
+    #[test]
+    fn only_questions_about_partitions_are_recalled_and_their_late_answers_are_dropped() {
+        let mut inquiries = Inquiries::new(BYTES);
+        inquiries.push(0, question("a/a"), None).unwrap();
+        inquiries.push(1, Question::Partitions { topic: "a/a/t".into(), may_create: true }, None).unwrap();
+        ask_all(&mut inquiries);
+        inquiries.recall_partitions();
+        assert!(inquiries.next().is_some_and(|inquiry| inquiry.asker == 1) && inquiries.next().is_none());
+        assert!(inquiries.answered(MetaId(1)).is_none() && inquiries.answered(MetaId(0)).is_some());
     }
 
     #[test]
     fn a_client_gets_a_few_large_answers_at_a_time_and_only_when_it_reads() {
-        let mut inquiries = Inquiries::new(InquiryTuning::default());
+        let mut inquiries = Inquiries::new(BYTES);
         let client = ClientId(1);
         (0..100).for_each(|n| inquiries.push(n, question("a/a"), Some(client)).unwrap());
         inquiries.release_reads(client);

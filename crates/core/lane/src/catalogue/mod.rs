@@ -37,6 +37,8 @@ pub struct Catalogue {
     /// Attaches that ask the same share one inquiry. Those of a new topic would otherwise race to list it.
     admissions: BTreeMap<Admission, AdmissionId>,
     next_admission: AdmissionId,
+    /// Whether the lane was following the metadata store at the last flush.
+    was_following: bool,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
 }
@@ -51,9 +53,10 @@ impl Catalogue {
     pub fn new(tuning: InquiryTuning) -> Self {
         Self {
             partitions: BTreeMap::new(),
-            inquiries: Inquiries::new(tuning),
+            inquiries: Inquiries::new(tuning.bytes),
             admissions: BTreeMap::new(),
             next_admission: AdmissionId(0),
+            was_following: false,
             watchers: Watchers::new(tuning.watchers),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
         }
@@ -75,7 +78,7 @@ impl Catalogue {
             has_large_answer.then_some(client),
         ) {
             Ok(()) => self.release_reads(client, out),
-            Err((_, question)) => self.respond(client, request_id, &question, None, out),
+            Err(question) => self.respond(client, request_id, &question, None, out),
         }
     }
 
@@ -91,14 +94,19 @@ impl Catalogue {
         Some(id)
     }
 
-    /// Passes on as many of the queued questions as the catalogue may have at once.
+    /// Passes on the queued questions.
     pub fn flush(&mut self, cluster: &mut Cluster, out: &mut impl Protocol) {
         for (id, question) in self.watchers.unsent.drain(..) {
             out.peers().catalogue(id, question);
         }
+        let is_following = cluster.directory.is_following();
+        if std::mem::replace(&mut self.was_following, is_following) && !is_following {
+            // In the catalogue's queue they would wait for each timeout ahead of them, and keep clients from attaching.
+            self.inquiries.recall_partitions();
+        }
         while let Some(inquiry) = self.inquiries.next() {
             match inquiry.asker {
-                Asker::Client { client, request_id } if !cluster.directory.is_following() => {
+                Asker::Client { client, request_id } if !is_following => {
                     self.inquiries.finish(&inquiry);
                     self.respond(client, request_id, &inquiry.question, None, out);
                 }

@@ -76,7 +76,7 @@ impl Watchers {
         self.close(id);
         let Some(place) = self.places.account(selection.namespace.as_str()).try_charge(1) else {
             let refusal = Refusal::OverLimit(format!(
-                "the namespace {} has its share of the {} topic watchers that `tuning.inquiries.watchers` allows",
+                "the namespace {} has its share of the {} topic watchers that a broker's thread can serve",
                 selection.namespace,
                 self.places.limit()
             ));

@@ -14,7 +14,6 @@ use crate::failure::Failure;
 use crate::input::{Body, Lenient, from_json};
 use crate::owner::{QUESTION_PATIENCE, RETRY, for_each};
 use crate::path::{NAMESPACE, Names};
-use crate::permits::Queue;
 use crate::route::{Routes, get, lookup};
 
 pub const REQUIRED: Policy = Policy {
@@ -49,7 +48,7 @@ async fn is_enforced(api: Api, names: Names) -> Json<bool> {
 
 /// A broker that has died is waited for until its lease ends. One that starts later reads the policy first.
 pub async fn await_enforcement(api: &Api, names: &Names) -> Result<(), Failure> {
-    let deadline = Instant::now() + api.limits().patience();
+    let deadline = Instant::now() + api.broker.patience();
     let mut confirmed = BTreeSet::new();
     loop {
         let mut brokers = metadata::cluster::brokers(&api.store).await?;
@@ -78,6 +77,5 @@ async fn enforces(api: &Api, names: &Names, broker: &BrokerRecord) -> Result<boo
     let BrokerRecord { host, http_port, .. } = broker;
     let url =
         format!("http://{host}:{http_port}/admin/v2/namespaces/{namespace}/encryptionRequired/enforced");
-    let _permit = api.broker.permits().take(namespace, Queue::Calls).await;
     Ok(transport::call::get(&url, QUESTION_PATIENCE).await.is_ok_and(|answer| answer == "true"))
 }

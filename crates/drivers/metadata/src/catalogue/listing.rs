@@ -17,8 +17,6 @@ use crate::kv::{Item, Op, Txn};
 
 /// etcd walks the rest of the range for every page, so small pages would cost it far more in all.
 const PAGE_RECORDS: usize = 2048;
-/// A little more than a key with the longest name.
-const RECORD_BYTES_MAX: usize = 1100;
 /// How much of the names one step tries a pattern on.
 const STEP_BYTES: usize = 4 << 10;
 /// News for a watcher with more bytes of names than this waits in a queue, as a whole list does.
@@ -38,7 +36,6 @@ impl Pages {
 
     pub async fn next(&mut self, store: &impl CatalogueStore) -> Result<Option<Vec<Item>>, Failure> {
         let Some(from) = self.from.clone() else { return Ok(None) };
-        let _room = store.reserve(PAGE_RECORDS * RECORD_BYTES_MAX).await;
         let page = Op::Page { prefix: self.prefix.clone(), from, limit: PAGE_RECORDS };
         let items = store.transact(Txn::of([page])).await?.reads.swap_remove(0);
         self.from = items.get(PAGE_RECORDS - 1).map(|last| format!("{}\0", last.key));

@@ -23,5 +23,5 @@ pub mod watchers;
 
 pub use self::answer::answer;
 pub use self::failure::Failure;
-pub use self::service::{Limits, Service, Share};
+pub use self::service::{Limits, Pass, Service, Share, Work};
 pub use self::store::CatalogueStore;

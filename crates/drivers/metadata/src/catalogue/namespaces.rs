@@ -59,7 +59,6 @@ pub async fn remove_tenant(store: &impl CatalogueStore, name: &str) -> Result<()
 /// A tenant's namespaces, as `tenant/namespace`; or everyone's, if `tenant` is empty.
 pub async fn list(store: &impl CatalogueStore, tenant: &str) -> Result<BTreeSet<String>, Failure> {
     let prefix = if tenant.is_empty() { String::new() } else { format!("{tenant}/") };
-    let _permit = store.begin_listing().await;
     let mut names =
         BTreeSet::from_iter(DEFAULT_NAMESPACE.starts_with(&prefix).then(|| DEFAULT_NAMESPACE.to_owned()));
     let mut recorded = Pages::under(key::namespace(&prefix));

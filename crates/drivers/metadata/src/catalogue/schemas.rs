@@ -68,11 +68,10 @@ impl<'a> Index<'a> {
     ) -> Result<Result<(), String>, Failure> {
         let schema = new.clone();
         let mut verdict = store.compute(move || compatibility::check_alone(&schema)).await;
-        for (version, summary) in self.versions.live().rev().take(compatibility::versions_to_check(rule)) {
+        for (version, _) in self.versions.live().rev().take(compatibility::versions_to_check(rule)) {
             if verdict.is_err() {
                 break;
             }
-            let _room = store.reserve(summary.bytes as usize).await;
             let Some(old) = self.fetch(store, version).await? else { continue };
             let new = new.clone();
             verdict = store.compute(move || compatibility::check(&new, &old, version, rule)).await;
@@ -86,11 +85,9 @@ pub async fn versions(
     store: &impl CatalogueStore,
     topic: &str,
 ) -> Result<Vec<(SchemaVersion, Schema)>, Failure> {
-    let _permit = store.begin_listing().await;
     let index = Index::of_topic(store, topic).await?;
     let mut versions = Vec::new();
-    for (version, summary) in index.versions.live() {
-        let _room = store.reserve(summary.bytes as usize).await;
+    for (version, _) in index.versions.live() {
         versions.extend(index.fetch(store, version).await?.map(|schema| (version, schema)));
     }
     Ok(versions)
@@ -104,8 +101,7 @@ pub async fn get(
 ) -> Result<(SchemaVersion, Schema), Failure> {
     let index = Index::of_topic(store, topic).await?;
     let found = index.versions.live().rfind(|&(version, _)| wanted.is_none_or(|wanted| wanted == version));
-    let (version, summary) = found.ok_or_else(|| missing(topic))?;
-    let _room = store.reserve(summary.bytes as usize).await;
+    let (version, _) = found.ok_or_else(|| missing(topic))?;
     let schema = index.fetch(store, version).await?.ok_or_else(|| missing(topic))?;
     Ok((version, schema))
 }
@@ -172,7 +168,6 @@ pub async fn admit(
         }
         let next = index.versions.0.len() as SchemaVersion;
         let versions = index.versions.with(topic, summary)?;
-        let _room = store.reserve(schema.bytes()).await;
         let put = Op::put(key::schema(index.family, next), schema);
         if store.commit(namespace_of(topic), index.replace(versions, [put].into_iter())).await? {
             return Ok(next);

@@ -20,12 +20,7 @@ pub trait CatalogueStore: Store {
         async { work() }
     }
 
-    /// Waits for room to hold so many bytes from the store, until the result is dropped. Never hold two.
-    fn reserve(&self, _bytes: usize) -> impl Future<Output = impl Send> {
-        async {}
-    }
-
-    /// Waits for a permit to gather a long answer, until the result is dropped. Take it before any reservation.
+    /// Waits for room to gather a list of topics for a client, until the result is dropped.
     fn begin_listing(&self) -> impl Future<Output = impl Send> {
         async {}
     }

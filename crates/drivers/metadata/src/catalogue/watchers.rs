@@ -5,20 +5,15 @@
 //! some time, and one that is too low leaves a consumer to race the producer, as it would with no count at all.
 
 use records::pattern::Pattern;
-use records::watchers::{CENSUS_BYTES_MAX, Census};
+use records::watchers::Census;
 use records::{TopicName, namespace_of};
 
 use super::{CatalogueStore, Failure};
 use crate::key;
 
-/// Most namespaces have no census at all, and their new topics must not queue for room. If one has a full census
-/// at each of 40 brokers, it holds ten times its share of bytes.
-const READ_BYTES: usize = 4 * CENSUS_BYTES_MAX;
-
 /// The watchers whose patterns match a topic.
 pub async fn count(store: &impl CatalogueStore, topic: &str) -> Result<u32, Failure> {
     let Some(name) = TopicName::from_path(topic).ok().filter(TopicName::is_persistent) else { return Ok(0) };
-    let _room = store.reserve(READ_BYTES).await;
     let mut watchers = 0_u32;
     for item in store.list(key::watchers_of(namespace_of(topic))).await? {
         for (pattern, count) in item.decode::<Census>()? {

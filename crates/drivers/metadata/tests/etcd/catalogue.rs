@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use ledger::Revision;
 use metadata::Client;
-use metadata::catalogue::{CatalogueStore, Limits, Service, Share, answer, quota, topics};
+use metadata::catalogue::{CatalogueStore, Limits, Service, Share, Work, answer, quota, topics};
 use metadata::kv::Store;
 use records::catalogue::{Admission, Answer, Question, Refusal, Selection, TopicChanges};
 use records::quota::Amounts;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, unconstrained};
+use tokio::time::timeout;
 
 use crate::cluster::{Members, eventually, eventually_some};
 
@@ -26,6 +28,7 @@ async fn ask(store: &Share, question: Question) -> Answer {
 
 async fn admit(store: Share, topic: String) -> Answer {
     let admission = Admission { topic: topic.into(), is_new: false, may_create: true, schema: None };
+    let _pass = store.enter(Work::Question).await;
     loop {
         if let Ok(answer) = answer(&store, Question::Admit(admission.clone())).await {
             return answer;
@@ -80,6 +83,7 @@ async fn brokers_that_race_fill_a_quota_exactly_in_few_transactions_and_deleting
     for (name, broker) in names.into_iter().zip(brokers.iter().cycle()) {
         let store = broker.share(NAMESPACE);
         removals.spawn(async move {
+            let _pass = store.enter(Work::Question).await;
             while topics::remove(&store, &name["persistent://".len()..]).await.is_err() {}
         });
     }
@@ -106,7 +110,12 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
         broker(&members, Limits { deleted_bytes_per_second: NonZeroU32::MIN, ..Limits::default() }).await;
     let evil = service.share("evil/ns");
     let (release, released) = std::sync::mpsc::channel::<()>();
-    let _held = (evil.reserve(usize::MAX).await, evil.begin_listing().await, evil.begin_listing().await);
+    let mut held = Vec::new();
+    for work in [Work::Listing, Work::Request, Work::Forwarded, Work::Lookup, Work::Question] {
+        while let Ok(pass) = timeout(Duration::ZERO, unconstrained(evil.enter(work))).await {
+            held.push(pass);
+        }
+    }
     topics::create(&evil, "evil/ns/t", 0).await.unwrap();
     topics::remove(&evil, "evil/ns/t").await.unwrap();
     let store = service.share(NAMESPACE);
@@ -121,8 +130,8 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
         biased;
         _ = evil.compute(move || released.recv()) => unreachable!("its worker is stuck"),
         _ = evil.compute(|| ()) => panic!("it got a second worker"),
-        _ = evil.reserve(1) => panic!("it got more bytes"),
-        _ = evil.begin_listing() => panic!("it got a third listing"),
+        _ = evil.enter(Work::Question) => panic!("it got another question in"),
+        _ = evil.begin_listing() => panic!("it got another listing"),
         _ = topics::create(&evil, "evil/ns/t", 0) => panic!("it has not paid for its deletion"),
         () = others_carry_on => drop(release),
     }

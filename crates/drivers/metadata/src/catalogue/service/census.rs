@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 use tokio::sync::Notify;
 
 use super::by_namespace::lock;
-use super::resources::Gated;
+use super::resources::Resources;
 use crate::kv::{Lease, Op, Store, Txn};
 use crate::{Error, key};
 
@@ -87,9 +87,14 @@ pub enum Published {
 
 impl Published {
     /// Brings the store up to date, if it is not.
-    pub async fn update(&mut self, store: &Gated, questions: &Questions) -> Result<(), Error> {
-        let Some(broker) = store.service.broker.get() else { return Ok(()) };
-        let key = format!("{}{}", key::watchers_of(&store.namespace), broker.name());
+    pub async fn update(
+        &mut self,
+        service: &Resources,
+        namespace: &str,
+        questions: &Questions,
+    ) -> Result<(), Error> {
+        let Some(broker) = service.broker.get() else { return Ok(()) };
+        let key = format!("{}{}", key::watchers_of(namespace), broker.name());
         let census = questions.census();
         let (op, wanted) = if census.is_empty() {
             (Op::Delete(key), Self::Nothing)
@@ -99,7 +104,7 @@ impl Published {
         };
         if *self != wanted {
             *self = Self::Unknown;
-            store.transact(Txn::of([op])).await?;
+            service.client.transact(Txn::of([op])).await?;
             *self = wanted;
         }
         Ok(())

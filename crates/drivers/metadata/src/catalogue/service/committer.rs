@@ -15,15 +15,18 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Limits;
 use super::by_namespace::{ByNamespace, lock};
-use super::resources::{Gated, Resources};
+use super::resources::Resources;
 use crate::Error;
 use crate::catalogue::Failure;
 use crate::catalogue::usage::{self, Change};
 
+/// How much of its pace a namespace may use at once for deletions.
+const DELETION_BURST: Duration = Duration::from_secs(60);
+
 type Author = oneshot::Sender<Result<bool, Failure>>;
 
 /// The queue of each namespace that has a committer running. Every author waits for its verdict, and the
-/// authors are bounded by the lanes and the admin API.
+/// authors are bounded by the gate.
 #[derive(Clone, Default)]
 pub struct Committers(Arc<ByNamespace<mpsc::UnboundedSender<(Change, Author)>>>);
 
@@ -37,8 +40,7 @@ impl Committers {
         let (author, verdict) = oneshot::channel();
         let start = |namespace: &SmolStr| {
             let (sender, queue) = mpsc::unbounded_channel();
-            let store = Gated { service: Arc::clone(service), namespace: namespace.clone() };
-            service.runtime.spawn(self.clone().run(store, queue));
+            service.runtime.spawn(self.clone().run(Arc::clone(service), namespace.clone(), queue));
             sender
         };
         // Sent under the lock, so that the committer cannot end in between.
@@ -46,8 +48,13 @@ impl Committers {
         verdict.await.unwrap_or_else(|_| Err(Error::Unknown("this process is stopping".into()).into()))
     }
 
-    async fn run(self, store: Gated, mut queue: mpsc::UnboundedReceiver<(Change, Author)>) {
-        let mut pace = DeletionPace { limits: store.service.limits, paid_at: Instant::now() };
+    async fn run(
+        self,
+        service: Arc<Resources>,
+        namespace: SmolStr,
+        mut queue: mpsc::UnboundedReceiver<(Change, Author)>,
+    ) {
+        let mut pace = DeletionPace { limits: service.limits, paid_at: Instant::now() };
         let mut waiting = VecDeque::new();
         loop {
             if waiting.is_empty() {
@@ -56,7 +63,7 @@ impl Committers {
                 let mut committers = lock(&self.0);
                 waiting.extend(next.ok().flatten());
                 if waiting.is_empty() && queue.is_empty() {
-                    committers.remove(&store.namespace);
+                    committers.remove(&namespace);
                     return;
                 }
             }
@@ -71,9 +78,9 @@ impl Committers {
                 group.push(change);
                 authors.push(author);
             }
-            let is_crowded = store.service.is_crowded.load(Ordering::Relaxed);
+            let is_crowded = service.is_crowded.load(Ordering::Relaxed);
             let draw = || rand::random_range(0..STRIPES - 1);
-            let verdicts = usage::commit(&store, &store.namespace, group, is_crowded, draw).await;
+            let verdicts = usage::commit(&service.client, &namespace, group, is_crowded, draw).await;
             for (index, author) in authors.into_iter().enumerate() {
                 let verdict = match &verdicts {
                     Ok(verdicts) => verdicts[index].clone().map_err(Failure::from),
@@ -104,9 +111,8 @@ impl DeletionPace {
     }
 
     async fn wait(&self) {
-        let burst = Duration::from_secs(self.limits.deletion_burst_seconds);
-        if self.paid_at.duration_since(Instant::now()) > burst {
-            sleep_until(self.paid_at - burst).await;
+        if self.paid_at.duration_since(Instant::now()) > DELETION_BURST {
+            sleep_until(self.paid_at - DELETION_BURST).await;
         }
     }
 }

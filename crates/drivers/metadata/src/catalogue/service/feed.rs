@@ -18,12 +18,16 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::by_namespace::{ByNamespace, lock};
 use super::census::{Published, Questions};
-use super::resources::{Gated, Resources};
+use super::resources::Resources;
 use crate::catalogue::Failure;
 use crate::catalogue::listing::Pages;
 use crate::feed::Event;
-use crate::{Error, Fatal, key};
+use crate::{Client, Error, Fatal, key};
 
+/// The most namespaces in which clients may watch topics. A watcher of one more is refused, and its client polls.
+const NAMESPACES_MAX: usize = 512;
+/// How long a watcher's question waits for a change.
+const POLL: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(250);
 /// A watcher is counted for one or two of these after its last question has ended.
 const CENSUS_PERIOD: Duration = Duration::from_secs(2);
@@ -61,8 +65,7 @@ impl Feeds {
         let mut history = feed.history.subscribe();
         let has_news =
             |history: &Option<History>| history.as_ref().is_some_and(|history| Some(history.now) > after);
-        let patience = Duration::from_millis(service.limits.watch_poll_millis);
-        drop(timeout(patience, history.wait_for(has_news)).await);
+        drop(timeout(POLL, history.wait_for(has_news)).await);
         match (&*history.borrow(), after) {
             (Some(history), Some(after)) if after >= history.since => {
                 let first = history.events.partition_point(|&(revision, _)| revision <= after);
@@ -76,10 +79,9 @@ impl Feeds {
 
     fn feed_of(&self, service: &Arc<Resources>, namespace: &str) -> Result<Arc<Feed>, Refusal> {
         let mut feeds = lock(&self.0);
-        let most = service.limits.watched_namespaces;
-        if feeds.len() >= most && !feeds.contains_key(namespace) {
+        if feeds.len() >= NAMESPACES_MAX && !feeds.contains_key(namespace) {
             let reason =
-                format!("this broker watches {most} namespaces, its limit of `catalogue.watched_namespaces`");
+                format!("this broker already watches {NAMESPACES_MAX} namespaces, and can watch no more");
             return Err(Refusal::OverLimit(reason));
         }
         let feed = feeds.entry(namespace.into()).or_insert_with_key(|namespace: &SmolStr| {
@@ -88,20 +90,22 @@ impl Feeds {
                 was_asked: AtomicBool::new(false),
                 questions: Questions::default(),
             });
-            let store = Gated { service: Arc::clone(service), namespace: namespace.clone() };
-            service.runtime.spawn(self.clone().run(store, Arc::clone(&feed)));
+            service.runtime.spawn(self.clone().run(
+                Arc::clone(service),
+                namespace.clone(),
+                Arc::clone(&feed),
+            ));
             feed
         });
         feed.was_asked.store(true, Ordering::Relaxed);
         Ok(Arc::clone(feed))
     }
 
-    async fn run(self, store: Gated, feed: Arc<Feed>) {
-        let service = &store.service;
+    async fn run(self, service: Arc<Resources>, namespace: SmolStr, feed: Arc<Feed>) {
         let follow_for_ever = async {
             loop {
-                if let Err(Failure::Store(error)) = follow(&store, &feed).await {
-                    tracing::debug!(namespace = %store.namespace, %error, "the watch on topics starts afresh");
+                if let Err(Failure::Store(error)) = follow(&service, &namespace, &feed).await {
+                    tracing::debug!(%namespace, %error, "the watch on topics starts afresh");
                     service.client.report(&error);
                 }
                 sleep(RETRY).await;
@@ -109,20 +113,18 @@ impl Feeds {
         };
         tokio::select! {
             () = follow_for_ever => {}
-            () = self.count_while_wanted(&store, &feed) => {}
+            () = self.count_while_wanted(&service, &namespace, &feed) => {}
         }
     }
 
     /// Keeps the census of the feed's watchers in the store. It ends the feed once nobody has asked for a while.
-    async fn count_while_wanted(&self, store: &Gated, feed: &Feed) {
-        let service = &store.service;
-        let idle_max = 2 * Duration::from_millis(service.limits.watch_poll_millis);
+    async fn count_while_wanted(&self, service: &Resources, namespace: &str, feed: &Feed) {
         let mut published = Published::default();
         let mut asked_at = Instant::now();
         loop {
             let period_end = Instant::now() + CENSUS_PERIOD;
             loop {
-                if let Err(error) = published.update(store, &feed.questions).await {
+                if let Err(error) = published.update(service, namespace, &feed.questions).await {
                     service.client.report(&error);
                 }
                 // However fast watchers come, they cost the store only a few writes a second.
@@ -137,8 +139,8 @@ impl Feeds {
             let mut feeds = lock(&self.0);
             if feed.was_asked.swap(false, Ordering::Relaxed) {
                 asked_at = Instant::now();
-            } else if asked_at.elapsed() > idle_max && published == Published::Nothing {
-                feeds.remove(&store.namespace);
+            } else if asked_at.elapsed() > 2 * POLL && published == Published::Nothing {
+                feeds.remove(namespace);
                 return;
             }
         }
@@ -146,16 +148,16 @@ impl Feeds {
 }
 
 /// Starts a new history, and adds to it until the store can no longer say what happened next.
-async fn follow(store: &Gated, feed: &Feed) -> Result<(), Failure> {
-    let scope = format!("{}/", store.namespace);
+async fn follow(service: &Resources, namespace: &str, feed: &Feed) -> Result<(), Failure> {
+    let scope = format!("{namespace}/");
     let mut counts = PartitionCounts::default();
     // The counts are read after this point, and the changes that follow it correct whatever was misread.
-    let tail = store.service.client.tail().await?;
+    let tail = service.client.tail().await?;
     let start = tail.position();
-    counts.read(store, &scope).await?;
+    counts.read(&service.client, &scope).await?;
     let empty = History { since: start, now: start, events: VecDeque::new(), bytes: 0 };
     feed.history.send_replace(Some(empty));
-    let bytes_max = store.service.limits.watch_history_bytes;
+    let bytes_max = service.limits.watch_history_bytes;
     let deliver = |revision, events: Vec<Event>| {
         let events = events.iter().map(|event| counts.apply(event)).collect::<Result<Vec<_>, _>>()?;
         feed.history.send_modify(|history| {
@@ -186,7 +188,7 @@ impl History {
 struct PartitionCounts(BTreeMap<TopicPath, u32>);
 
 impl PartitionCounts {
-    async fn read(&mut self, store: &Gated, scope: &str) -> Result<(), Failure> {
+    async fn read(&mut self, store: &Client, scope: &str) -> Result<(), Failure> {
         let mut pages = Pages::under(key::partitioned(scope));
         while let Some(page) = pages.next(store).await? {
             for item in page {

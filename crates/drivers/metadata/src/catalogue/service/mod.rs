@@ -1,8 +1,8 @@
 //! A broker's catalogue at work: it answers all namespaces at once, and lets none of them crowd out another.
 //!
 //! It runs on a thread and an etcd client of its own, so claims, rolls and leases never queue behind it.
-//! Parsing and matching run on further threads. Each scarce thing has a [gate] at which the
-//! namespaces queue.
+//! Parsing and matching run on further threads. Every question, and every request to the admin API, waits at
+//! the [gate] before it begins.
 
 mod by_namespace;
 mod census;
@@ -17,11 +17,14 @@ use std::sync::Arc;
 use ledger::{ClusterSettings, Revision};
 use records::catalogue::{Answer, Question, Selection};
 use records::listing::Recent;
+use smol_str::SmolStr;
 
 use self::committer::Committers;
 use self::feed::Feeds;
+pub use self::gate::Pass;
 pub use self::limits::Limits;
-use self::resources::{Gated, Resources};
+use self::resources::Resources;
+pub use self::resources::Work;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
 use crate::kv::{Outcome, Store, Txn};
@@ -38,9 +41,8 @@ pub struct Service {
 /// The catalogue's store as one namespace may use it.
 #[derive(Clone)]
 pub struct Share {
-    store: Gated,
-    committers: Committers,
-    feeds: Feeds,
+    service: Service,
+    namespace: SmolStr,
 }
 
 impl Service {
@@ -58,8 +60,7 @@ impl Service {
 
     /// The store for work on behalf of a namespace. Work for the whole cluster may use any name that is none.
     pub fn share(&self, namespace: &str) -> Share {
-        let store = Gated { service: Arc::clone(&self.resources), namespace: namespace.into() };
-        Share { store, committers: self.committers.clone(), feeds: self.feeds.clone() }
+        Share { service: self.clone(), namespace: namespace.into() }
     }
 
     /// Calls `reply` exactly once, with `None` if the store did not answer.
@@ -67,9 +68,12 @@ impl Service {
     pub fn ask(&self, question: Question, reply: impl FnOnce(Option<Answer>) + Send + 'static) {
         let share = self.share(question.namespace());
         self.resources.runtime.spawn(async move {
-            let answer = super::answer(&share, question).await;
-            let answer = answer.inspect_err(|error| share.store.service.client.report(error));
-            reply(answer.ok());
+            // A watcher waits for news first, so a list takes its pass only when it is gathered.
+            let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
+            let _pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
+            // The future takes kilobytes, so it is not made for a question that still waits.
+            let answer = Box::pin(super::answer(&share, question)).await;
+            reply(answer.inspect_err(|error| share.service.client().report(error)).ok());
         });
     }
 
@@ -82,34 +86,35 @@ impl Service {
 impl Share {
     /// The cluster's settings.
     pub fn settings(&self) -> ClusterSettings {
-        self.store.service.client.settings()
+        self.service.client().settings()
+    }
+
+    /// Waits until the namespace has room for more of this work.
+    pub async fn enter(&self, work: Work) -> Pass {
+        self.service.resources.enter(&self.namespace, work).await
     }
 }
 
 impl Store for Share {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
-        self.store.transact(txn).await
+        self.service.client().transact(txn).await
     }
 }
 
 impl CatalogueStore for Share {
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.store.compute(work).await
-    }
-
-    async fn reserve(&self, bytes: usize) -> impl Send {
-        self.store.reserve(bytes).await
+        self.service.resources.compute(&self.namespace, work).await
     }
 
     async fn begin_listing(&self) -> impl Send {
-        self.store.begin_listing().await
+        self.enter(Work::Listing).await
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
-        self.committers.commit(&self.store.service, namespace, change).await
+        self.service.committers.commit(&self.service.resources, namespace, change).await
     }
 
     async fn recent(&self, selection: &Selection, after: Option<Revision>) -> Result<Recent, Failure> {
-        self.feeds.recent(&self.store.service, selection, after).await
+        self.service.feeds.recent(&self.service.resources, selection, after).await
     }
 }

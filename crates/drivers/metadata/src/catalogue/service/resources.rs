@@ -1,4 +1,4 @@
-//! What all namespaces share: the etcd client, and the gates at which they queue for it.
+//! What all namespaces share: the etcd client, and the gates at which they wait.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -8,30 +8,57 @@ use smol_str::SmolStr;
 use tokio::runtime::Handle;
 
 use super::Limits;
-use super::gate::Gate;
-use crate::catalogue::CatalogueStore;
-use crate::kv::{Outcome, Store, Txn};
-use crate::{Client, Error, Membership};
+use super::gate::{Gate, Pass};
+use crate::{Client, Membership};
+
+/// How much work may be under way in all, which also bounds what a broker asks of etcd at once.
+const WORK_MAX: usize = 2048;
+/// The threads that parse schemas and match patterns.
+const WORKERS: usize = 4;
+/// How often etcd is asked how much it holds.
+const STORE_CHECK: Duration = Duration::from_secs(2);
+
+/// The kinds of control work. Each kind of each namespace is a holder of its own, so that a namespace's slow work
+/// does not hold up its attaches, and work can wait for another kind without waiting for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Work {
+    /// A client's question about one topic: its partitions, its schema, or whether it may attach.
+    Question,
+    /// A list of topics for a client.
+    Listing,
+    /// A client's lookup over HTTP.
+    Lookup,
+    /// An administrator's request.
+    Request,
+    /// An administrator's request that another broker has passed on.
+    Forwarded,
+}
+
+impl Work {
+    /// What it is charged at first.
+    fn bytes(self) -> usize {
+        match self {
+            // The largest schema.
+            Self::Question | Self::Lookup => 256 << 10,
+            // A frame of names, and a page of the store.
+            Self::Listing => 8 << 20,
+            // The largest body, or a page of the store, and what is made of it.
+            Self::Request | Self::Forwarded => 4 << 20,
+        }
+    }
+}
 
 pub struct Resources {
     pub client: Client,
     pub runtime: Handle,
     pub limits: Limits,
-    pub transactions: Gate,
-    pub bytes: Gate,
-    pub listings: Gate,
-    pub workers: Gate,
+    work: Gate<(SmolStr, Work)>,
+    /// It has no bytes to share, so each namespace has one worker at a time.
+    workers: Gate<SmolStr>,
     /// Under whose name and lease the watchers are counted. It is empty until the broker has joined.
     pub broker: OnceLock<Membership>,
     /// Whether etcd held more than [`Limits::store_bytes`] when it was last asked.
     pub is_crowded: AtomicBool,
-}
-
-/// The store as one namespace reaches it: through the gates.
-#[derive(Clone)]
-pub struct Gated {
-    pub service: Arc<Resources>,
-    pub namespace: SmolStr,
 }
 
 impl Resources {
@@ -40,12 +67,33 @@ impl Resources {
             client,
             runtime: Handle::current(),
             limits,
-            transactions: Gate::new(limits.transactions_in_flight, limits.namespace_share),
-            bytes: Gate::new(limits.bytes_in_flight, limits.namespace_share),
-            listings: Gate::new(limits.listings, limits.namespace_share),
-            workers: Gate::new(limits.workers, limits.namespace_share),
+            work: Gate::new(limits.work_bytes, WORK_MAX),
+            workers: Gate::new(0, WORKERS),
             broker: OnceLock::new(),
             is_crowded: AtomicBool::new(false),
+        }
+    }
+
+    pub async fn enter(&self, namespace: &SmolStr, work: Work) -> Pass {
+        self.work.enter((namespace.clone(), work), work.bytes()).await
+    }
+
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        namespace: &SmolStr,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let pass = self.workers.enter(namespace.clone(), 1).await;
+        // The worker holds the pass, because it carries on if its caller gives up.
+        let work = move || {
+            let _pass = pass;
+            work()
+        };
+        match self.runtime.spawn_blocking(work).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The process is stopping.
+            Err(_) => std::future::pending().await,
         }
     }
 
@@ -55,39 +103,7 @@ impl Resources {
             if let Ok(bytes) = self.client.bytes_in_use().await {
                 self.is_crowded.store(bytes > self.limits.store_bytes, Ordering::Relaxed);
             }
-            tokio::time::sleep(Duration::from_millis(self.limits.store_check_millis)).await;
+            tokio::time::sleep(STORE_CHECK).await;
         }
-    }
-}
-
-impl Store for Gated {
-    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
-        let _pass = self.service.transactions.enter(&self.namespace, 1).await;
-        self.service.client.transact(txn).await
-    }
-}
-
-impl CatalogueStore for Gated {
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let pass = self.service.workers.enter(&self.namespace, 1).await;
-        // The worker holds the pass, because it carries on if its caller gives up.
-        let work = move || {
-            let _pass = pass;
-            work()
-        };
-        match self.service.runtime.spawn_blocking(work).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The process is stopping.
-            Err(_) => std::future::pending().await,
-        }
-    }
-
-    async fn reserve(&self, bytes: usize) -> impl Send {
-        self.service.bytes.enter(&self.namespace, bytes).await
-    }
-
-    async fn begin_listing(&self) -> impl Send {
-        self.service.listings.enter(&self.namespace, 1).await
     }
 }
