@@ -64,14 +64,14 @@ impl Checker {
                     .skip(now, log, end);
             }
             Verb::Skip { name, entries } => {
-                let log = &self.topics[topic].log;
-                let subscription =
-                    self.subscriptions.get_mut(&(topic, name.to_string())).expect("it was listed");
+                let (log, key) = (&self.topics[topic].log, (topic, name.to_string()));
                 // An entry that the broker must deliver is unacked there too, so the skip cannot reach further.
-                let mut unacked =
-                    (0..log.len()).filter(|&ordinal| subscription.protects(ordinal, &log[ordinal]));
-                let end = unacked.nth(*entries as usize).unwrap_or(log.len());
-                subscription.skip(now, log, end);
+                let is_unacked = |&ordinal: &usize| {
+                    self.subscriptions[&key].protects(ordinal, &log[ordinal])
+                        && !self.is_beyond_backlog_limit(&self.topics[topic], ordinal)
+                };
+                let end = (0..log.len()).filter(is_unacked).nth(*entries as usize).unwrap_or(log.len());
+                self.subscriptions.get_mut(&key).expect("it was listed").skip(now, log, end);
                 if *entries == u64::MAX {
                     self.await_answer(
                         CONSOLE,
