@@ -103,6 +103,10 @@ impl Checker {
         if self.topic_asked_about(CONSOLE, id.0).is_some_and(|topic| self.topics[topic].is_forgotten) {
             return;
         }
+        if let Some(&(_, Asked::Delete { topic, .. })) = self.asked.get(&(CONSOLE, id.0)) {
+            // It may have applied at any time until now.
+            self.forget_topic(topic);
+        }
         let Some(&(asked_at, ref asked)) = self.asked.get(&(CONSOLE, id.0)) else { return };
         match (asked, outcome) {
             (Asked::LastMessageId { .. }, Outcome::Report(report)) => {
@@ -139,6 +143,7 @@ impl Checker {
                 probe::reached("operator: deletes a topic");
                 self.check_fresh(line, topic, asked_at, "a deletion");
                 self.topics[topic].deletions.push(Deletion { asked_at, done_at: self.now, last_id });
+                self.asked.remove(&(CONSOLE, id.0));
             }
             _ => self.on_outcome(line, id.0, *outcome == Outcome::Done),
         }
@@ -169,10 +174,14 @@ impl Checker {
     }
 
     /// A topic that has been deleted has no one true log. But nothing that it held before, and nothing of
-    /// another topic's, may ever come out of it.
-    pub(super) fn check_forgotten_delivery(&self, line: Line, message: &Message, body: &Body) {
-        let attachment = &self.attachments[&(line.socket, message.consumer_id)];
+    /// another topic's, may ever come out of it, and a reader must pass over nothing that it has acknowledged since.
+    pub(super) fn check_forgotten_delivery(&mut self, line: Line, message: &Message, body: &Body) {
+        let attachment =
+            self.attachments.get_mut(&(line.socket, message.consumer_id)).expect("it has attached");
         let (topic, id) = (&self.topics[attachment.topic], message.message_id);
+        if let Some(position) = position_of(id.ledger, id.entry) {
+            attachment.check_read_in_order(topic, position);
+        }
         let copies =
             position_of(id.ledger, id.entry).into_iter().flat_map(|at| self.ledgers.all_at(topic.shard, at));
         let Some(written_at) =

@@ -8,7 +8,7 @@ use pulsar_wire::{HashRange, InitialPosition, Message, MessageId, SubType, Subsc
 
 use super::subscription::{Messages, Subscription};
 use super::topic::{Ordinal, Stored, Topic, position_of};
-use super::{Step, violated};
+use super::{Step, ensure, violated};
 
 /// Where a reader starts. A durable subscription starts where its acks say.
 #[derive(Clone, Copy)]
@@ -33,6 +33,8 @@ pub struct Attachment {
     /// Everything before this was delivered here since the last rewind, or did not have to be.
     next: Ordinal,
     delivered: BTreeSet<Ordinal>,
+    /// The last delivery from a topic that has no true log.
+    last_read: Option<Position>,
     /// What it has ever asked to have redelivered.
     pub refused: BTreeSet<Ordinal>,
     /// The key slots that it has asked for, if any.
@@ -65,6 +67,7 @@ impl Attachment {
             epoch: None,
             next: 0,
             delivered: BTreeSet::new(),
+            last_read: None,
             refused: BTreeSet::new(),
             slots: subscribe.key_shared.iter().flat_map(|keys| keys.hash_ranges.clone()).collect(),
         }
@@ -138,6 +141,24 @@ impl Attachment {
             _ => self.next = self.next.max(ordinal + 1),
         }
         overtaken
+    }
+
+    /// A reader of a topic that has no true log can still be held to the receipts that producers have heard.
+    pub fn check_read_in_order(&mut self, topic: &Topic, position: Position) {
+        if self.subscription.is_some() {
+            return;
+        }
+        let last = self.last_read.replace(position);
+        ensure!(last < Some(position), Order, "{}: a reader gets {position:?} after {last:?}", topic.name);
+        let is_owed = |&&before: &&Position| match (last, self.start) {
+            (Some(last), _) => last < before,
+            (None, Start::Earliest) => true,
+            (None, Start::At(start)) => start <= before,
+            (None, Start::Latest) => false,
+        };
+        if let Some(skipped) = topic.receipts_since.range(..position).next_back().filter(is_owed) {
+            violated!(NeverLost, "{}: a reader gets {position:?} without {skipped:?}", topic.name);
+        }
     }
 
     /// Whether this is a reader that asked for the latest, when the entry was already there.

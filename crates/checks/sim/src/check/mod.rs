@@ -213,7 +213,8 @@ impl Checker {
     fn forget_topic(&mut self, index: usize) {
         let topic = &mut self.topics[index];
         topic.former_ledgers.extend(topic.chain());
-        (topic.is_forgotten, topic.ledger, topic.log, topic.last_since_loss) = (true, None, Vec::new(), None);
+        (topic.is_forgotten, topic.ledger, topic.log) = (true, None, Vec::new());
+        topic.receipts_since.clear();
         topic.times_forgotten += 1;
         self.subscriptions.retain(|(topic, _), _| *topic != index);
     }
@@ -222,8 +223,8 @@ impl Checker {
         self.topics[topic].times_forgotten
     }
 
-    /// A client has got a receipt, and takes it to mean that `body` is stored. After an accepted loss, that
-    /// is all that there is to go by.
+    /// A client has got a receipt, and takes it to mean that `body` is stored. After a deletion or an
+    /// accepted loss, that is all that there is to go by.
     pub fn on_receipt_heard(
         &mut self,
         topic: usize,
@@ -234,6 +235,13 @@ impl Checker {
         if id != MessageId::NONE {
             self.check_id(topic, id, body);
         }
+        let is_deleting =
+            |(_, asked): &(_, Asked)| matches!(asked, Asked::Delete { topic: of, .. } if *of == topic);
+        let must_stay = self.topics[topic].is_forgotten
+            && self.topics[topic].times_forgotten == times_forgotten_when_sent
+            && self.retention.is_none()
+            && !self.has_strayed(self.topics[topic].shard)
+            && !self.asked.values().any(is_deleting);
         let topic = &mut self.topics[topic];
         ensure!(
             topic.is_forgotten
@@ -247,8 +255,8 @@ impl Checker {
             topic.name,
             body.metadata()
         );
-        if self.forgiven.contains(&topic.shard) && topic.times_forgotten == times_forgotten_when_sent {
-            topic.last_since_loss = topic.last_since_loss.max(position_of(id.ledger, id.entry));
+        if must_stay {
+            topic.receipts_since.extend(position_of(id.ledger, id.entry));
         }
     }
 
@@ -266,7 +274,12 @@ impl Checker {
     /// The topic's last entry, unless it has none left.
     pub fn end_of(&self, topic: usize) -> Option<Position> {
         let topic = &self.topics[topic];
-        topic.log.last().filter(|last| !last.trimmed).map(|last| last.position).or(topic.last_since_loss)
+        topic
+            .log
+            .last()
+            .filter(|last| !last.trimmed)
+            .map(|last| last.position)
+            .or(topic.receipts_since.last().copied())
     }
 
     /// A message that some subscription has still to deliver, or to have acked.

@@ -58,7 +58,8 @@ pub struct Topic {
     /// When somebody was first told that it is.
     pub terminated_at: Option<Step>,
     pub former_ledgers: Vec<Chain>,
-    pub last_since_loss: Option<Position>,
+    /// Where the messages are that were sent and acknowledged since it was last forgotten. Readers must get them all.
+    pub receipts_since: BTreeSet<Position>,
     pub deletions: Vec<Deletion>,
     /// The highest id that any consumer has been given.
     pub highest_delivered: (i64, i64),
@@ -104,7 +105,7 @@ impl Topic {
             may_be_terminated: false,
             terminated_at: None,
             former_ledgers: Vec::new(),
-            last_since_loss: None,
+            receipts_since: BTreeSet::new(),
             deletions: Vec::new(),
             highest_delivered: (-1, -1),
             numbers_given: BTreeSet::new(),
