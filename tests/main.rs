@@ -9,6 +9,7 @@ mod scenarios {
     mod admin;
     mod admin_input;
     mod bad_input;
+    mod behind;
     mod catalogue;
     mod client_features;
     mod commands;

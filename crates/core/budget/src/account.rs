@@ -152,6 +152,16 @@ impl Account {
         free.saturating_mul(SHARE_OF_FREE).saturating_sub(self.held()) / (SHARE_OF_FREE + 1)
     }
 
+    /// The most that any one of its charges should grow to, once it has taken `more`. That is all of its room while it
+    /// holds nothing, and an ever smaller part as the room shrinks. So its largest charges stop first, and thousands
+    /// of them come to equal parts with room to spare.
+    #[inline]
+    pub fn part_of_room(&self, more: usize) -> usize {
+        let room = self.room();
+        let left = room.saturating_sub(more) as f64;
+        (left * left / (room + self.held()).max(1) as f64) as usize
+    }
+
     /// Whether it would be beyond its share even if the budget were half as large again. Only what is owed can lead
     /// here. A client can claim to be returning, or ack what it was never sent, and this is where that ends.
     #[inline]

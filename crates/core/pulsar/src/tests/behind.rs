@@ -173,3 +173,24 @@ fn clients_return_to_a_successor_that_has_no_room_for_newcomers() {
         assert_eq!(error_in(&rig.ask(A, newcomer)), Some(ServerError::ServiceNotReady));
     }
 }
+
+#[test]
+fn slow_consumers_leave_a_healthy_one_its_turn_at_reading_a_backlog() {
+    let mut rig = Rig::tuned(|tuning| {
+        tuning.read_budget_bytes = 2 * MIB;
+        tuning.backlog_bytes_per_second = u64::MAX;
+    });
+    rig.fill(5000);
+    rig.crash();
+    for client in clients(0..40) {
+        rig.consume(client, named(client.0, SubType::Shared), PREFETCH);
+    }
+    rig.consume(A, named("alerting", SubType::Shared), PREFETCH);
+    let mut received = 0;
+    for _ in 0..40 {
+        rig.wait(100);
+        clients(0..40).for_each(|client| rig.flow(client, 1));
+        received += work(&mut rig, A);
+    }
+    assert_eq!(received, 5000);
+}

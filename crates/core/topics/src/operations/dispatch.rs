@@ -73,8 +73,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
 
 /// Takes memory back from consumers that have stalled, so that they cannot starve the others.
 pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    let budget_is_tight = cx.shared.are_reads_tight();
     let stats = &mut cx.shared.stats;
-    let budget_is_tight = stats.read_bytes > cx.shared.tuning.read_budget_bytes / 4;
     for ledger in shard.agenda.take_sweep() {
         let topic = &mut shard.table[ledger];
         topic.entries.tail.sweep(true, &mut stats.tail_cache_bytes);

@@ -95,6 +95,11 @@ impl Shared {
         self.backlog_pace.observe(now, publishes, self.tuning.backlog_bytes_per_second);
     }
 
+    /// Whether so much has been read that nobody should keep more than it is about to deliver.
+    pub(crate) fn are_reads_tight(&self) -> bool {
+        self.stats.read_bytes > self.tuning.read_budget_bytes / 4
+    }
+
     /// Tells a client that it has to attach again.
     pub(crate) fn announce_eviction(
         &mut self,

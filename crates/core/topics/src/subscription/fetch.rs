@@ -20,6 +20,8 @@ use crate::stored::SubscriptionId;
 
 /// A reader that is further behind than this, or than a reconnection explains, is catching up.
 const TAIL_BYTES: u64 = 128 << 10;
+/// A read may ask for this many entries however tight the budget is.
+const READ_ENTRIES_MIN: u64 = 32;
 
 #[derive(Debug, Default)]
 pub struct Fetcher {
@@ -30,6 +32,8 @@ pub struct Fetcher {
     booking: Option<Booking>,
     /// What the last read brought, if that was dropped for being far more than it had reserved.
     dropped_bytes: u32,
+    /// Where the last read began.
+    last_start: Option<Offset>,
 }
 
 impl Fetcher {
@@ -41,7 +45,7 @@ impl Fetcher {
     pub fn request(
         &mut self,
         id: SubscriptionId,
-        offsets: Range<Offset>,
+        mut offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) {
         if self.read.is_some() {
@@ -49,6 +53,11 @@ impl Fetcher {
         }
         let Round { chain, cx, .. } = round;
         self.window.clear(&mut cx.shared.stats.read_bytes);
+        if cx.shared.are_reads_tight() {
+            // Slow consumers would fill the budget with entries that they do not get to, and leave others no turn.
+            let used = self.last_start.map_or(0, |last| last.abs_diff(offsets.start));
+            offsets.end = offsets.end.min(offsets.start + (2 * used).max(READ_ENTRIES_MIN));
+        }
         let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.end());
         let span =
             chain.span(round.ledger, offsets.start..offsets.end.min(cached), cx.shared.tuning.read_bytes);
@@ -76,6 +85,7 @@ impl Fetcher {
             return;
         }
         self.booking = None;
+        self.last_start = Some(offsets.start);
         // A tiny entry takes several times its size in a window.
         let entries = (span.entries.end - span.entries.start).min(u64::from(span.bytes_max) / mean_bytes);
         let overhead = u32::try_from(entries * size_of::<CachedEntry>() as u64).unwrap_or(u32::MAX);

@@ -1,8 +1,9 @@
 //! What a subscription is charged, and what it may still do when its namespace is short of memory.
 //!
-//! An ack is owed, so it is the deliveries that wait. A subscription may hold as many entries, or as many gaps between
-//! its acks, as its namespace still has room for. So the largest stop first, and those that keep acking end up with
-//! equal parts. Every consumer keeps a window however little room is left, or a hung one would stop the others.
+//! An ack is owed, so it is the deliveries that wait. A subscription's entries, and the gaps between its acks, may
+//! each take only a part of the room that its namespace has left. So the largest stop first, and those that keep acking
+//! end up with equal parts. Every consumer keeps a window however little room is left, or a hung one would stop
+//! the others.
 //!
 //! A client can also ack what it was never sent, or send far more bits than a batch has messages. That is stopped
 //! only once the gaps alone have overdrawn the budget, long after deliveries have stopped adding to them.
@@ -117,6 +118,6 @@ impl Subscription {
 #[inline]
 fn may_grow(charge: &Charge, bytes: usize, part: usize) -> bool {
     let account = charge.account();
-    bytes + bytes.saturating_sub(charge.amount()) < account.room()
-        || (part < WINDOW_BYTES && !account.is_overdrawn())
+    (part < WINDOW_BYTES && !account.is_overdrawn())
+        || bytes < account.part_of_room(bytes.saturating_sub(charge.amount()))
 }
