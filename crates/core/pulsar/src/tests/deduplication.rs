@@ -454,6 +454,8 @@ fn neither_a_fingerprint_nor_a_number_outlives_an_entry_that_was_given_up() {
 fn closed_with_sends_on_their_way(mut rig: Rig) -> (Rig, String, u64) {
     rig.connect(A, JAVA);
     let name = rig.produce(A, producer("")).producer_name;
+    // While this commit is on its way, the close and the attach both join the next, which comes before any receipt.
+    rig.tell(B, producer("other"));
     (0..5).for_each(|number| rig.tell(A, send(&name, number)));
     rig.tell(A, CloseProducer::default());
     rig.tell(A, producer(&name));
