@@ -5,8 +5,8 @@ import java.util.Random;
 import org.apache.pulsar.client.api.*;
 import org.apache.pulsar.client.api.PulsarClientException.ProducerBusyException;
 
-final class Producers extends Scenarios {
-    Producers(PulsarClient client) {
+final class Producers extends Administered {
+    Producers(PulsarClient client) throws Exception {
         super(client);
     }
 
