@@ -31,9 +31,7 @@ pub trait CatalogueStore: Store {
     where
         Self: Sized,
     {
-        async move {
-            usage::commit(self, namespace, vec![change], false, || 0).await?.remove(0).map_err(Failure::from)
-        }
+        async move { usage::commit(self, namespace, &[change], false, 0).await?.remove(0).map_err(Failure::from) }
     }
 
     /// The topics that have come and gone in a watcher's namespace after a revision. It may wait a while for there to be some.

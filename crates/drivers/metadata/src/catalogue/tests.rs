@@ -221,7 +221,7 @@ impl<F: AsyncFnOnce()> Store for Overtaken<'_, F> {
 impl<F: AsyncFnOnce()> CatalogueStore for Overtaken<'_, F> {}
 
 #[tokio::test]
-async fn a_creation_that_was_decided_while_there_was_room_does_not_pass_the_quota() {
+async fn a_creation_is_judged_again_if_another_has_changed_its_stripe_meanwhile() {
     let store = store();
     quota::update(&store, "harbor/east", |quota| quota.topics = 1000).await.unwrap();
     let take_all = async || topics::create(&store, "harbor/east/wide", 1000).await.unwrap();

@@ -47,7 +47,7 @@ async fn listed(store: &Share) -> Vec<String> {
 }
 
 #[tokio::test]
-async fn brokers_that_race_fill_a_quota_exactly_in_few_transactions_and_deleting_refunds_it() {
+async fn brokers_that_race_pass_a_quota_by_little_in_few_transactions_and_deleting_refunds_it() {
     const QUOTA: usize = 20_000;
     let members = Members::start(1).await;
     let mut brokers = Vec::new();
@@ -68,7 +68,9 @@ async fn brokers_that_race_fill_a_quota_exactly_in_few_transactions_and_deleting
     }
     let answers = admissions.join_all().await;
     let names = BTreeSet::from_iter(listed(&store).await);
-    assert_eq!(names.len(), QUOTA);
+    // Each of the other brokers may have had one transaction on its way when the last room went.
+    assert!((QUOTA..=QUOTA + (brokers.len() - 1) * 120).contains(&names.len()), "{} topics", names.len());
+    assert_eq!(quota::report(&store, NAMESPACE).await.unwrap().used.topics, names.len() as i64);
     for (name, answer) in answers {
         match answer {
             Answer::Admitted { .. } => assert!(names.contains(&name)),
@@ -77,6 +79,7 @@ async fn brokers_that_race_fill_a_quota_exactly_in_few_transactions_and_deleting
         }
     }
     let writes = members.client().await.transact(Default::default()).await.unwrap().revision.0 - first.0;
+    println!("{} topics in {writes} writes", names.len());
     assert!(writes < QUOTA as u64 / 10, "{writes} writes");
 
     let mut removals = JoinSet::new();

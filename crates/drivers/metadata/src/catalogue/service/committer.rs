@@ -79,8 +79,8 @@ impl Committers {
                 authors.push(author);
             }
             let is_crowded = service.is_crowded.load(Ordering::Relaxed);
-            let draw = || rand::random_range(0..STRIPES - 1);
-            let verdicts = usage::commit(&service.client, &namespace, group, is_crowded, draw).await;
+            let stripe = rand::random_range(0..STRIPES);
+            let verdicts = usage::commit(&service.client, &namespace, &group, is_crowded, stripe).await;
             for (index, author) in authors.into_iter().enumerate() {
                 let verdict = match &verdicts {
                     Ok(verdicts) => verdicts[index].clone().map_err(Failure::from),
