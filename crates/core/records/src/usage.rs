@@ -9,6 +9,10 @@ use crate::quota::Amounts;
 
 /// How many records a namespace's usage is spread over.
 pub const STRIPES: usize = 32;
+/// By default a namespace has this much room for schemas...
+const SCHEMA_BYTES_AT_FIRST: i64 = 128 << 20;
+/// ...and this much more for each topic, which is seven versions of an ordinary Avro record.
+const SCHEMA_BYTES_PER_TOPIC: i64 = 16 << 10;
 
 /// A namespace's quota and usage, as read at one moment.
 pub struct Usage {
@@ -19,9 +23,11 @@ pub struct Usage {
 }
 
 impl Usage {
-    /// The quota in force.
+    /// The quota in force. Every topic has its own copy of its schemas, so the default for them grows with the topics.
     pub fn quota(&self) -> Amounts {
-        self.own_quota.unwrap_or(Amounts::DEFAULT_QUOTA)
+        let earned = SCHEMA_BYTES_AT_FIRST + self.used().topics * SCHEMA_BYTES_PER_TOPIC;
+        let schema_bytes = earned.min(Amounts::DEFAULT_QUOTA.schema_bytes);
+        self.own_quota.unwrap_or(Amounts { schema_bytes, ..Amounts::DEFAULT_QUOTA })
     }
 
     /// The sum of the stripes.
@@ -45,5 +51,34 @@ impl Usage {
             )));
         }
         self.quota().check(namespace, used, charge)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOPIC: &str = "harbormesh/shipments-in-transit/container-MSKU-0123456-position";
+
+    /// How many topics the default quota takes if each costs this much, up to `wanted`.
+    fn topics_that_fit(wanted: i64, schemas_and_policies: Amounts) -> i64 {
+        let mut usage = Usage { own_quota: None, stripes: [Amounts::default(); STRIPES] };
+        let charge = Amounts::of_topic(TOPIC, 1) + schemas_and_policies;
+        while usage.used().topics < wanted && usage.check("a/b", usage.used(), charge, false).is_ok() {
+            usage.stripes[0] = usage.stripes[0] + charge;
+        }
+        usage.used().topics
+    }
+
+    #[test]
+    fn fifty_thousand_topics_can_each_have_policies_and_seven_versions_of_an_ordinary_schema() {
+        let schemas = [Amounts::of_schema(TOPIC, 2000); 7].into_iter();
+        let each = schemas.chain([Amounts::of_policy(TOPIC); 3]).sum();
+        assert_eq!(topics_that_fit(50_000, each), 50_000);
+    }
+
+    #[test]
+    fn schemas_of_the_largest_size_are_stopped_early() {
+        assert!(topics_that_fit(4000, Amounts::of_schema(TOPIC, 256 << 10)) < 600);
     }
 }
