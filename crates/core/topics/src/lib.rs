@@ -50,7 +50,7 @@ pub use self::api::{
 pub use self::connections::Connections;
 pub use self::entries::generation_of;
 pub use self::operations::invariants::Totals;
-pub use self::settings::{BudgetTuning, Timers, TopicTuning};
+pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
     BudgetStats, Budgets, BusyTopic, Context, Laggard, Latencies, Policies, Shared, TopTen, TopicStats, Wait,
     WaitingAttach, Waitlist,

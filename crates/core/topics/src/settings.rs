@@ -4,6 +4,23 @@ use std::time::Duration;
 
 /// The shortest time that a lane's timers can wait.
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// Any shard of the lane may give some of the read budget back, so a read that found none looks again this soon.
+pub const READ_BUDGET_POLL: Duration = Duration::from_millis(10);
+/// An attach looks this often whether its rival has answered a ping.
+pub const RIVAL_POLL: Duration = Duration::from_millis(20);
+/// Any subscription of a namespace may free memory, but only as fast as its consumers ack.
+pub const MEMORY_POLL: Duration = Duration::from_millis(500);
+/// The wall clock may jump, so a message with a long delay is looked at again this often.
+pub const CLOCK_POLL: Duration = Duration::from_secs(10);
+/// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
+pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
+pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
+/// How long a client that was sent away may take to come back, if one attempt fails.
+pub const RECONNECTION: Duration = CLIENT_BACKOFF.saturating_mul(2);
+/// A ledger goes only once its newest message has expired, and a busy topic's open one never has. So under an age
+/// limit a generation stays open for a quarter of that age, or for this long if that is more.
+pub const OPEN_FOR_MIN: Duration = Duration::from_secs(30);
 
 /// A byte of a snapshot counts this many times. It is copied for each storage node when it is written, and a
 /// successor holds up to three snapshots' worth while it loads. This also keeps a snapshot small enough to
@@ -50,8 +67,6 @@ pub struct TopicTuning {
     pub small_roll_seconds: u64,
     /// The limits on what clients can make the lane keep.
     pub budgets: BudgetTuning,
-    /// How long the topics wait for things.
-    pub timers: Timers,
 }
 
 impl Default for TopicTuning {
@@ -74,7 +89,6 @@ impl Default for TopicTuning {
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,
             budgets: BudgetTuning::default(),
-            timers: Timers::default(),
         }
     }
 }
@@ -83,67 +97,6 @@ impl TopicTuning {
     /// How many unread receipts a producer may have however short memory is: enough if it answers each ping before the next.
     pub(crate) fn fingerprints_assured(&self) -> usize {
         2 * self.receipts_per_ping as usize
-    }
-}
-
-/// The durations from which the topics' other waits are derived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Timers {
-    /// How soon a read looks again for room in the lane's budget. Whatever else has to poll waits a multiple of this.
-    pub poll_millis: u64,
-    /// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
-    pub tail_cache_millis: u64,
-    /// The longest that a client waits before it reconnects.
-    pub client_backoff_seconds: u64,
-    /// A ledger goes only once its newest message has expired, and a busy topic's open one never has. So under an age
-    /// limit a generation stays open for a quarter of that age, or for this long if that is more.
-    pub roll_interval_seconds_min: u64,
-}
-
-impl Default for Timers {
-    fn default() -> Self {
-        Self {
-            poll_millis: 10,
-            tail_cache_millis: 1_000,
-            client_backoff_seconds: 60,
-            roll_interval_seconds_min: 30,
-        }
-    }
-}
-
-impl Timers {
-    /// Any shard of the lane may give some of the read budget back, so a read that found none looks again.
-    pub(crate) fn read_budget_poll(&self) -> Duration {
-        Duration::from_millis(self.poll_millis).max(TIMER_RESOLUTION)
-    }
-
-    /// An attach looks this often whether its rival has answered a ping.
-    pub(crate) fn rival_poll(&self) -> Duration {
-        2 * self.read_budget_poll()
-    }
-
-    /// Any subscription of a namespace may free memory, but only as fast as its consumers ack.
-    pub(crate) fn memory_poll(&self) -> Duration {
-        50 * self.read_budget_poll()
-    }
-
-    /// The wall clock may jump, so a message with a long delay is looked at again this often.
-    pub(crate) fn clock_poll(&self) -> Duration {
-        1_000 * self.read_budget_poll()
-    }
-
-    pub(crate) fn sweep_interval(&self) -> Duration {
-        Duration::from_millis(self.tail_cache_millis).max(TIMER_RESOLUTION)
-    }
-
-    /// How long a client that was sent away may take to come back, if one attempt fails.
-    pub(crate) fn reconnection(&self) -> Duration {
-        2 * self.client_backoff()
-    }
-
-    /// A consumer that is further behind than a reconnection explains is catching up on a backlog.
-    pub(crate) fn client_backoff(&self) -> Duration {
-        Duration::from_secs(self.client_backoff_seconds)
     }
 }
 

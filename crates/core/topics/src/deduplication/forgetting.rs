@@ -11,7 +11,7 @@ use super::names::Names;
 use crate::api::Events;
 use crate::connections::Connections;
 use crate::entries::Offset;
-use crate::settings::TopicTuning;
+use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
 
 impl Names {
     /// Call it every few seconds. Pings the producers that have gone quiet, and takes the answers to earlier pings.
@@ -53,13 +53,10 @@ impl Names {
             if name.away >= Some(patience) {
                 expired += 1 + name.history.len();
                 long_absent.push(id);
-            } else if name.left_spent
-                && name.is_spent(rule)
-                && name.away >= Some(tuning.timers.reconnection())
-            {
+            } else if name.left_spent && name.is_spent(rule) && name.away >= Some(RECONNECTION) {
                 long_absent.push(id);
             }
-            has_deserters |= name.away >= Some(tuning.timers.client_backoff()) && !name.history.is_empty();
+            has_deserters |= name.away >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
         });
         long_absent.into_iter().for_each(|id| self.forget(id));
         self.has_deserters = has_deserters;

@@ -7,6 +7,7 @@ use super::{attach_consumer, attach_producer, detach, rivals};
 use crate::api::{Access, Attach, Event, Events, Handle, NAME_BYTES_MAX, Role};
 use crate::deduplication::Naming;
 use crate::log::Action;
+use crate::settings::RIVAL_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
 use crate::subscription::STORED_BYTE;
@@ -77,7 +78,7 @@ pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>
         }
     }
     if !passed_over.is_empty() {
-        shard.agenda.retry_standbys_by(cx.now.time + cx.shared.tuning.timers.rival_poll());
+        shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
         // They come first the next time, or the same few would take all the steps again.
         cx.waitlist.put_first(passed_over);
     }
@@ -102,7 +103,7 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
             if rivals::is_any_alive(shard, &rivals, &waiting, cx) {
                 rivals::refuse_attach(shard, waiting, refusal, cx);
             } else {
-                shard.agenda.retry_standbys_by(cx.now.time + cx.shared.tuning.timers.rival_poll());
+                shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
                 cx.waitlist.push(waiting, Wait::Rival);
             }
         }

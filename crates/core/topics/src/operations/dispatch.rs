@@ -7,6 +7,7 @@ use ledger::{LedgerId, Time};
 
 use super::seek;
 use crate::api::Events;
+use crate::settings::SWEEP_INTERVAL;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::Round;
@@ -64,7 +65,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     let cached = &mut cx.shared.stats.tail_cache_bytes;
     topic.entries.trim_tail(oldest_wanted, cached, cx.shared.tuning.tail_cache_bytes);
     if topic.has_cached_entries() {
-        shard.agenda.sweep_by(ledger, cx.now.time + cx.shared.tuning.timers.sweep_interval());
+        shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);
     }
     for (id, offset) in found {
         seek::finish_search(shard, SubscriptionKey { ledger, id }, offset, cx);
@@ -82,7 +83,7 @@ pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
             fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
         }
         if topic.has_cached_entries() {
-            shard.agenda.sweep_by(ledger, cx.now.time + cx.shared.tuning.timers.sweep_interval());
+            shard.agenda.sweep_by(ledger, cx.now.time + SWEEP_INTERVAL);
         }
     }
 }

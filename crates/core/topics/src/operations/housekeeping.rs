@@ -61,7 +61,6 @@ impl Housekeeper {
         shard.shrink();
         cx.shared.top_ten.withdraw(shard.id);
         let open_for = self.open_for(shard.id, cx);
-        let open_for_min = Duration::from_secs(cx.shared.tuning.timers.roll_interval_seconds_min);
         let mut expired_bytes = 0;
         let mut overdue_bytes = 0;
         for ledger in shard.table.ledgers() {
@@ -83,8 +82,7 @@ impl Housekeeper {
                 retention::apply_ttl(shard, ledger, cx);
                 retention::limit_backlog(shard, ledger, policy, cx);
                 expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
-                overdue_bytes +=
-                    overdue(&shard.table[ledger], policy, self.opened.0, open_for, open_for_min, cx.now.wall);
+                overdue_bytes += overdue(&shard.table[ledger], policy, self.opened.0, open_for, cx.now.wall);
             }
         }
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;

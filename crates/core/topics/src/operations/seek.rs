@@ -9,6 +9,7 @@ use ledger::log::Log;
 use super::detach;
 use crate::api::{Address, Event, Events, RefusalKind, SeekTarget};
 use crate::entries::Offset;
+use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
@@ -83,7 +84,7 @@ pub fn move_cursor(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
-    subscription.kept_until = cx.now.time + cx.shared.tuning.timers.reconnection();
+    subscription.kept_until = cx.now.time + RECONNECTION;
     detach::evict_consumers(shard, key, cx);
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);

@@ -15,6 +15,7 @@ use super::round::Round;
 use crate::api::Events;
 use crate::entries::{CachedEntry, Offset, Window};
 use crate::log::{Reader, Reads};
+use crate::settings::{CLIENT_BACKOFF, READ_BUDGET_POLL};
 use crate::shared::{Booking, Context, Shared, SubscriptionKey, weight};
 use crate::stored::SubscriptionId;
 
@@ -64,9 +65,7 @@ impl Fetcher {
         let age = cx.now.wall.0.saturating_sub(chain.link_of(offsets.start).newest.0);
         let mean_bytes = chain.mean_bytes(offsets.start);
         let behind_bytes = (chain.end() - offsets.start - 1).saturating_mul(mean_bytes);
-        let (class, budget) = if behind_bytes > TAIL_BYTES
-            || Duration::from_millis(age) > cx.shared.tuning.timers.client_backoff()
-        {
+        let (class, budget) = if behind_bytes > TAIL_BYTES || Duration::from_millis(age) > CLIENT_BACKOFF {
             let entries =
                 (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
             let start = self.start_time(round.name.namespace(), weight(entries, entries * mean_bytes), cx);
@@ -81,7 +80,7 @@ impl Fetcher {
         };
         if cx.shared.stats.read_bytes > budget {
             probe::reached("dispatch: a read waits for the budget");
-            round.alarm = round.alarm.min(cx.now.time + cx.shared.tuning.timers.read_budget_poll());
+            round.alarm = round.alarm.min(cx.now.time + READ_BUDGET_POLL);
             return;
         }
         self.booking = None;

@@ -10,6 +10,7 @@ use records::TopicName;
 use crate::api::Events;
 use crate::entries::{Chain, Offset, Timeline, Window};
 use crate::log::{Pending, Reads};
+use crate::settings::MEMORY_POLL;
 use crate::shared::Context;
 
 /// What a subscription may use during a round, and what the round has to report.
@@ -50,7 +51,7 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     pub fn await_memory(&mut self) {
         probe::reached("dispatch: held back for want of memory");
         self.cx.shared.budgets.limits_hit.count(Limit::Memory);
-        self.wake_after(self.cx.shared.tuning.timers.memory_poll());
+        self.wake_after(MEMORY_POLL);
     }
 
     /// Whether the rest must wait for another round, which then follows by itself.

@@ -15,7 +15,7 @@ use super::round::Round;
 use super::sharing::Slot;
 use crate::api::Events;
 use crate::entries::Offset;
-use crate::settings::TopicTuning;
+use crate::settings::{CLOCK_POLL, TopicTuning};
 use crate::shared::TopicStats;
 
 impl Subscription {
@@ -77,8 +77,7 @@ impl Subscription {
             .next_due()
             .and_then(|due| due.0.checked_sub(now.wall.0))
             .filter(|&millis| millis > 0);
-        let clock_poll = shared.tuning.timers.clock_poll();
-        round.wake_after(later.map_or(clock_poll, Duration::from_millis).min(clock_poll));
+        round.wake_after(later.map_or(CLOCK_POLL, Duration::from_millis).min(CLOCK_POLL));
         if !delays.is_behind(now.wall) {
             delays.fetcher.cancel(round.reads, round.cx);
         }

@@ -11,6 +11,7 @@ use records::{BacklogPolicy, Retention};
 use super::Topic;
 use crate::api::{Refusal, RefusalKind};
 use crate::entries::{Link, Offset};
+use crate::settings::OPEN_FOR_MIN;
 
 /// A shard rolls for the sake of retention only if that frees this much. Otherwise a tiny limit would cause a write to
 /// etcd every few seconds.
@@ -58,10 +59,9 @@ pub fn overdue(
     retention: Retention,
     open: GenerationId,
     open_for: Duration,
-    open_for_min: Duration,
     now: WallTime,
 ) -> u64 {
-    let is_late = |age| open_for >= open_for_min.max(Duration::from_secs(age) / 4);
+    let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
     let first = || topic.entries.chain.offset_from(topic.entries.chain.ledger_number(open), 0);
     let is_reached = || released(topic, retention, now) > first();
     match topic.entries.chain.links().last() {
