@@ -98,7 +98,7 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | demanded that the *first* seed to fail with a planted bug show a wrong answer | a bug that loses data sometimes wedges a shard first | the search goes on until some seed shows one, within the same 50,000 |
 | held a key to be still lent after a backlog limit had skipped its message | nothing on the wire shows when that happens | a message does not hold its key once the limit may have skipped it |
 | demanded that the balancer rest while consumers still sought and asked again | their load did change | the traffic ends first |
-| demanded an ack quorum of copies after a move from a node that was declared lost | that node is the one bad disk, and its copy is forfeit | one copy fewer is demanded in just that move |
+| demanded an ack quorum of copies after a move from a node that was declared lost | that node is the one bad disk, and its copy is forfeit | one copy fewer was demanded in just that move. That was our mistake: see [the bug](bugs/seat-moved-onto-the-other-copy.md) |
 | demanded copies of entries that an operator had given up | | they are left out |
 | did not count a write that only a backup had kept | the restored disk does hold it, durably | a restored backup reports what it kept |
 | counted only the copies on nodes that a restored record named | the holders that the store has forgotten keep theirs, and a released seat may have had a spare copy from outside its share | it counts those too, before and after, and checks that they delete nothing |

@@ -104,9 +104,7 @@ impl World {
         {
             return;
         }
-        // A node that is declared lost is the one bad disk, even if it is in fact alive.
-        let forfeited = old.difference(&new).filter(|&&node| self.nemesis.lost == Some(node)).count();
-        let needed = self.scenario.settings.replication.ack_quorum() - forfeited;
+        let needed = self.scenario.settings.replication.ack_quorum();
         // After a restore, a holder that has lost its place without being released, or on stale vouching, still counts.
         // It must keep its copy, which `on_task` checks.
         let keeps_its_copy = |node: &usize| {

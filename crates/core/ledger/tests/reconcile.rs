@@ -169,6 +169,27 @@ fn a_seat_does_not_move_onto_the_only_other_copy() {
 }
 
 #[test]
+fn a_lost_seat_moves_onto_the_only_other_copy_only_if_no_seat_is_left_to_make_another() {
+    let mut closed = ClosedGeneration { extra_holders: vec![holder("x")], ..closed(&["a", "b"], 1) };
+    closed.seats.push(None);
+    closed.repairs.push(Repair { seat: 2, target: holder("t") });
+    let mut roster = roster(&["a", "b", "t", "x"]);
+    let declare_lost = |roster: &mut Roster, node: &str| {
+        let record = StorageRecord { state: StorageState::Lost, ..roster.record(node).unwrap().clone() };
+        roster.set_record(START, node.into(), record);
+    };
+    let moves_to_x = |planner, closed: &ClosedGeneration, roster: &Roster| {
+        plan_by(planner, closed, roster, 0)
+            .is_some_and(|planned| planned.repairs.iter().any(|repair| repair.target == holder("x")))
+    };
+    declare_lost(&mut roster, "a");
+    assert!(!moves_to_x("b", &closed, &roster));
+    assert!(moves_to_x("b", &ClosedGeneration { vouched: seats(&[1]), ..closed.clone() }, &roster));
+    declare_lost(&mut roster, "b");
+    assert!(moves_to_x("x", &closed, &roster));
+}
+
+#[test]
 fn extra_holders_go_only_when_every_seat_has_vouched() {
     let plain = closed(&["a", "b", "c"], 1);
     let mut closed = ClosedGeneration { extra_holders: vec![holder("x")], ..plain.clone() };

@@ -77,19 +77,24 @@ fn choose_target(
 }
 
 /// Whether the seat may move to a node that is already an extra holder. The two may have two of a recovered entry's
-/// Qa copies, which the move would turn into one. So the seat's holder must be lost already, or the other seats
-/// must have vouched for enough copies.
+/// Qa copies, which the move would turn into one. If the holder is lost already, the move would hide that a copy is
+/// missing, and its node would call itself caught up. So the other seats must have vouched for enough copies, as far
+/// as any are left to vouch.
 fn may_go_to_an_extra_holder(
     closed: &ClosedGeneration,
     seat: usize,
     roster: &Roster,
     replication: Replication,
 ) -> bool {
-    let others = closed.vouched.without(SeatSet::from_iter([seat]));
-    let mut write_sets =
-        replication.for_seats(closed.seats.len()).write_sets().filter(|set| set.contains(seat));
-    closed.seats[seat].as_ref().is_none_or(|holder| roster.is_lost(holder))
-        || write_sets.all(|set| set.and(others).len() + 1 >= replication.ack_quorum())
+    let is_left = |seat: &usize| closed.seats[*seat].as_ref().is_some_and(|holder| !roster.is_lost(holder));
+    let is_covered = |set: SeatSet| {
+        let others = set.without(SeatSet::from_iter([seat]));
+        let needed = replication.ack_quorum() - 1;
+        let needed = if is_left(&seat) { needed } else { needed.min(others.iter().filter(is_left).count()) };
+        others.and(closed.vouched).len() >= needed
+    };
+    let write_sets = replication.for_seats(closed.seats.len()).write_sets();
+    closed.seats[seat].is_none() || write_sets.filter(|set| set.contains(seat)).all(is_covered)
 }
 
 /// Records that `me` holds every entry of the seats in `complete`, synced. A seat under repair becomes its
