@@ -1,7 +1,7 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
 .PHONY: build bench test golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
-.PHONY: help audit pulsar peers yardstick first-model plots advisories
+.PHONY: help audit client-suites pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
 build: tools
@@ -76,6 +76,11 @@ audit: build
 	tools/audit/audit run tools/audit/workloads/$(WORKLOAD).json --out target/audit \
 		--init '$(CURDIR)/target/release/ledgerline cluster init'
 
+## Run five clients' own test suites against standalone: make client-suites SUITES='go node'. See tools/client-suites.
+client-suites: build
+	@scripts/provide python3 go client-suites
+	tools/client-suites/run target/release/ledgerline $(SUITES)
+
 ## Put Apache Pulsar under the same auditor: make pulsar WORKLOAD=broker-crash.
 pulsar:
 	@scripts/provide java python3
@@ -117,7 +122,7 @@ advisories:
 
 ## List these targets.
 help:
-	@awk '/^## / { text = substr($$0, 4) } /^[a-z-]+:/ && text { sub(/:.*/, ""); printf "%-12s %s\n", $$0, text; text = "" }' Makefile
+	@awk '/^## / { text = substr($$0, 4) } /^[a-z-]+:/ && text { sub(/:.*/, ""); printf "%-14s %s\n", $$0, text; text = "" }' Makefile
 
 ## Check the formatting, and deny every warning of clippy and rustdoc.
 lint: tools

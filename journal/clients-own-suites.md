@@ -1,5 +1,8 @@
 # Running the clients' own test suites
 
+**Verdict.** The clients' own suites find what ours do not, so they are one command with a list of expected failures. **This stands.**
+Repeat with `make client-suites`.
+
 **Problem.** Our client tests were written by the people who wrote the broker, from the same reading of the protocol. They
 all passed. They could not show what we had not thought of.
 
@@ -48,3 +51,28 @@ stopped there.
 maps do. And our guide told pulsar-rs users that a 1 s keep-alive would get them off a frozen broker. We tried it, and it failed three
 times in three: the topics had their new owner after 2 s, but the client only logs a failed ping, and 4 of its 9 consumers never
 moved. No broker can mend that, so the guide now says so, and only Go's test of its settings was kept.
+
+## From a run by hand to one command
+
+We had run the suites once, by hand. The next round's refusals then broke seven of their tests, and we did not notice
+([what to refuse](refusals.md)). With those mended, 1,194 of 1,277 pass. The build before the refusals passed 1,165, but most of the
+gain is in how the suites are run, and none is a better broker:
+
+| | Tests |
+|---|--:|
+| Before the refusals, run by hand with standalone's defaults | 1,165 |
+| Rightly refused since: a limit on producers, which used to be accepted and ignored | −1 |
+| The largest message that the suites configure for Pulsar | +10 |
+| The host name that they configure, `localhost` | +4 |
+| C++'s tests linked with one copy of its library, and not two | +3 |
+| pulsar-rs 6.9.1, which has the earlier 50 tests and more. The crate 6.8.0 has only 45. | +13 |
+
+**Each test gets a standalone and a network namespace of its own.** The suites have Pulsar's ports written into them, so one shared
+server was the obvious way. But there tests that ran at once collided on topic names. A standalone starts in a fraction of a second, and
+a namespace also keeps the tests from calling hosts on the internet. The price showed in Rust's suite, where one test
+asserts that an ID from a global counter is above zero, and so fails when it runs alone. That suite runs as one process.
+
+**Nothing is tried twice.** A second try would hide a race of ours as well as one of theirs. A test with a known race is listed as such,
+with its cause.
+
+**The C++ suite is not fetched or built by the command.** No registry has it, and its build needs a dozen system libraries.
