@@ -9,7 +9,7 @@ tests:
       - {series: ledgerline_broker_ready, values: 1x70}
       - {series: ledgerline_broker_shards_stuck, values: 0x70}
       - {series: ledgerline_broker_shards_forked, values: 0x70}
-      - {series: ledgerline_storage_brokers_refused_total, values: 0x40 3x29}
+      - {series: ledgerline_broker_roll_call_absent, values: 0x70}
       - {series: ledgerline_broker_throttled_clients, values: 0x70}
       - {series: ledgerline_meta_ready, values: 1x70}
       - {series: ledgerline_meta_database_bytes, values: 1e8x70}
@@ -31,7 +31,7 @@ tests:
       - {series: 'up{job="ledgerline-broker"}', values: 0x70}
       - {series: ledgerline_broker_shards_stuck, values: 1x70}
       - {series: ledgerline_broker_shards_forked, values: 1x70}
-      - {series: ledgerline_storage_brokers_refused_total, values: 0+20x70}
+      - {series: 'ledgerline_broker_roll_call_absent{node="storage-3"}', values: 1x70}
       - {series: ledgerline_broker_throttled_clients, values: 40x70}
       - {series: ledgerline_meta_ready, values: 0x70}
       - {series: ledgerline_meta_database_bytes, values: 5e9x70}

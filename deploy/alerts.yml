@@ -16,12 +16,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped shards of which etcd has lost history"
 
-      - alert: UnknownBroker
-        expr: increase(ledgerline_storage_brokers_refused_total[5m]) > 0
-        for: 10m
-        labels: {severity: ticket}
+      - alert: RollCallWaiting
+        expr: max by (node) (ledgerline_broker_roll_call_absent) > 0
+        for: 30s
+        labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} keeps refusing a broker that it does not find in etcd"
+          summary: "etcd has restarted, and no shard can be opened until {{ $labels.node }} or another absent node returns"
 
       - alert: EntriesUnavailable
         expr: ledgerline_storage_generations_stuck > 0

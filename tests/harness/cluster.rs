@@ -92,6 +92,15 @@ impl Cluster {
         Role::START_ORDER.iter().for_each(|role| self.start(role.name()));
     }
 
+    /// Starts every node, but stops the `spare` storage nodes again before any broker can give them a seat. They have
+    /// then joined, which they could not do later if the others were dead.
+    pub fn start_all_with_spares(&mut self, spare: &[&str]) {
+        self.start("meta");
+        self.start("storage");
+        spare.iter().for_each(|node| self.kill(node));
+        self.start("broker");
+    }
+
     /// Starts nodes and waits until they are ready.
     pub fn start(&mut self, nodes: &str) {
         self.launch(nodes);

@@ -14,10 +14,11 @@ const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
 fn recovery_waits_for_the_only_intact_copy(mut cluster: Cluster, mut load: Load, harm: impl Fn(&Cluster)) {
     cluster.kill("storage-2");
     load.advance();
-    cluster.kill_all();
+    // etcd keeps running, or its roll call would hold the recovery back before it could be misled.
+    ["broker", "storage"].iter().for_each(|nodes| cluster.kill(nodes));
     harm(&cluster);
 
-    for nodes in ["meta", "storage-0", "storage-2", "broker"] {
+    for nodes in ["storage-0", "storage-2", "broker"] {
         cluster.start(nodes);
     }
     eventually("a shard is stuck", || cluster.metric("broker", "ledgerline_broker_shards_stuck") > 0.0);
@@ -52,7 +53,7 @@ fn a_corrupt_disk_does_not_mislead_recovery() {
 /// The harmed node is the only holder that a reader can reach. It must wait there, and neither skip nor end.
 fn a_reader_waits_for_an_intact_copy(harm: impl Fn(&Cluster, &Snapshot)) {
     let mut cluster = Cluster::init("--meta 1 --storage 5 --brokers 1 --shards 1");
-    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    cluster.start_all_with_spares(&["storage-3", "storage-4"]);
     let sent: Vec<_> = (0..200).map(|number| format!("{number:09999}")).collect();
     let produce = |cluster: &Cluster, part: &[String]| {
         cluster.produce("topic", &Vec::from_iter(part.iter().map(String::as_str)));

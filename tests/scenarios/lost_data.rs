@@ -60,7 +60,7 @@ enum SnapshotIn {
 /// Message "a" was on three nodes that are now dead, and "b" is on three others.
 fn with_the_first_generation_gone(snapshot: SnapshotIn) -> Cluster {
     let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6"));
-    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    cluster.start_all_with_spares(&["storage-3", "storage-4", "storage-5"]);
     cluster.produce("topic", &["a"]);
     if snapshot == SnapshotIn::First {
         // A few quick rolls would bring about another snapshot, unless this one is large.

@@ -17,7 +17,7 @@ fn with_a_closed_generation() -> Cluster {
     // A checkpoint that was written by a timer, between two of the kills, would not be on all three nodes.
     let no_timer = "--set broker:ack_delay_millis=3600000";
     let mut cluster = Cluster::init(&format!("{SHAPE} --storage 6 {no_timer}"));
-    ["meta", "storage-0", "storage-1", "storage-2", "broker"].iter().for_each(|node| cluster.start(node));
+    cluster.start_all_with_spares(&["storage-3", "storage-4", "storage-5"]);
     cluster.produce("topic", &["a", "b"]);
     eventually("all three have it", || cluster.operate("cluster verify").0);
     ["storage-0", "storage-1", "storage-2"].iter().for_each(|node| cluster.kill(node));

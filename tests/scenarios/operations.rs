@@ -83,13 +83,7 @@ fn a_peer_that_speaks_an_unknown_version_is_told_so() {
     let cluster = Cluster::up(SHAPE);
     let mut socket = TcpStream::connect(("127.0.0.1", cluster.node("storage-0").ports[0])).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    let hello = Hello {
-        version: 999,
-        cluster: ClusterId(1),
-        node: "storage-0".into(),
-        class: Class::Write,
-        broker: None,
-    };
+    let hello = Hello { version: 999, cluster: ClusterId(1), node: "storage-0".into(), class: Class::Write };
     let mut bytes = Vec::new();
     protocol::encode(&Request::Hello(hello), &mut bytes);
     socket.write_all(&bytes).unwrap();

@@ -11,11 +11,18 @@ const SIX_NODES: &str = "--storage 6 --brokers 1 --shards 1";
 const FIRST_SEATS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
 const LATER_SEATS: [&str; 3] = ["storage-3", "storage-4", "storage-5"];
 
-/// A cluster that has stored "a", on the only three of its six nodes that run.
-fn on_the_first_seats(members: u32) -> Cluster {
+/// Has the later three nodes join, and stop again.
+fn add_the_later_seats(cluster: &mut Cluster) {
+    LATER_SEATS.iter().for_each(|node| cluster.start(node));
+    LATER_SEATS.iter().for_each(|node| cluster.kill(node));
+}
+
+/// A cluster that has stored "a", on the only three of its six nodes that run. `before` runs ahead of its broker.
+fn on_the_first_seats(members: u32, before: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::init(&format!("{SIX_NODES} --meta {members}"));
     cluster.start("meta");
     FIRST_SEATS.iter().for_each(|node| cluster.start(node));
+    before(&mut cluster);
     cluster.start("broker");
     cluster.produce("topic", &["a"]);
     eventually("all three have seats", || cluster.open_seats()[0].len() == 3);
@@ -74,7 +81,7 @@ fn assert_refused_for_good(cluster: &mut Cluster) {
 
 #[test]
 fn a_backup_from_before_a_roll_to_other_nodes_is_refused_until_the_right_metadata_is_back() {
-    let mut cluster = on_the_first_seats(1);
+    let mut cluster = on_the_first_seats(1, add_the_later_seats);
     let backup = cluster.snapshot("meta-0");
     roll_away_from_the_first_seats(&mut cluster);
     cluster.kill_all();
@@ -90,9 +97,106 @@ fn a_backup_from_before_a_roll_to_other_nodes_is_refused_until_the_right_metadat
     assert_eq!(cluster.consume("topic -n 4"), ["a", "b", "forty containers", "c"]);
 }
 
+/// etcd goes back to `backup`, and only the nodes that know no better start. Nothing is served, and every tool says why.
+fn assert_waits_for_the_later_seats(cluster: &mut Cluster, backup: &Snapshot) {
+    cluster.kill_all();
+    cluster.roll_back(backup);
+    cluster.start("meta");
+    FIRST_SEATS.iter().for_each(|node| cluster.start(node));
+    cluster.start("broker");
+    let names = LATER_SEATS.join(", ");
+    let broker = cluster.node("broker-0");
+    eventually("the alert names them", || {
+        let is_named =
+            |node| broker.metrics().is_ok_and(|page| page.contains(&format!("absent{{node=\"{node}\"}} 1")));
+        LATER_SEATS.into_iter().all(is_named) && cluster.log("broker-0").contains(&names)
+    });
+    assert_mentions(&cluster.operate("cluster status").1, &[&names, "skip-absent"]);
+    let (passed, printed) = cluster.operate("cluster skip-absent");
+    assert!(!passed);
+    assert_mentions(&printed, &[&names, "WITHOUT SOME ACKNOWLEDGED MESSAGES", "nothing was changed"]);
+    assert_eq!(cluster.metric("broker", "ledgerline_broker_shards"), 0.0, "the shard was claimed");
+}
+
+#[test]
+fn a_roll_call_waits_for_nodes_that_were_draining_in_the_backup() {
+    let drain = |cluster: &Cluster, flags: &str| {
+        for node in LATER_SEATS {
+            let (passed, printed) = cluster.operate(&format!("storage drain {node}{flags}"));
+            assert!(passed, "{printed}");
+        }
+    };
+    let mut cluster = on_the_first_seats(1, |cluster| {
+        LATER_SEATS.iter().for_each(|node| cluster.start(node));
+        drain(cluster, "");
+        LATER_SEATS.iter().for_each(|node| cluster.kill(node));
+    });
+    let backup = cluster.snapshot("meta-0");
+    drain(&cluster, " --cancel");
+    roll_away_from_the_first_seats(&mut cluster);
+    assert_waits_for_the_later_seats(&mut cluster, &backup);
+    cluster.kill("broker");
+    cluster.kill("storage");
+    assert_refused_for_good(&mut cluster);
+}
+
+#[test]
+fn a_roll_call_waits_for_nodes_that_joined_after_the_backup_until_an_operator_skips_them() {
+    let mut cluster = on_the_first_seats(1, |_| {});
+    let backup = cluster.snapshot("meta-0");
+    // Otherwise it would roll to them while the first seats could still hear of that.
+    cluster.pause("broker");
+    add_the_later_seats(&mut cluster);
+    cluster.resume("broker");
+    let lost_id = roll_away_from_the_first_seats(&mut cluster);
+    assert_waits_for_the_later_seats(&mut cluster, &backup);
+
+    let (passed, printed) = cluster.operate("cluster skip-absent --yes");
+    assert!(passed, "{printed}");
+    // The first seats may have heard of a roll among themselves, and then the shard is rightly stopped.
+    eventually("the shard goes on", || {
+        cluster.operate("cluster accept-loss --yes");
+        cluster.metric("broker", "ledgerline_broker_takeovers_total") > 0.0
+    });
+    assert!(next_id(&cluster).0 > lost_id.0);
+}
+
+#[test]
+fn a_new_node_is_not_ready_without_witnesses_until_an_operator_skips_them() {
+    let mut cluster = on_the_first_seats(1, |_| {});
+    cluster.kill("storage-1");
+    cluster.kill("storage-2");
+    cluster.launch("storage-3");
+    eventually("it waits", || cluster.operate("cluster skip-absent").1.contains("to note them: storage-3"));
+    assert!(!cluster.node("storage-3").is_ready());
+    assert!(cluster.operate("cluster skip-absent --yes").0);
+    cluster.await_ready("storage-3");
+    cluster.produce("topic", &["b"]);
+}
+
+#[test]
+fn a_cold_start_with_one_storage_node_down_needs_no_operator() {
+    let mut cluster = Cluster::up(&format!("{SIX_NODES} --meta 3"));
+    cluster.produce("topic", &["a"]);
+    let seats = cluster.open_seats().remove(0);
+    let bystander = cluster.nodes("storage").into_iter().find(|node| !seats.contains(&node.name));
+    cluster.kill_all();
+    cluster.start("meta");
+    for node in cluster
+        .nodes("storage")
+        .iter()
+        .filter(|node| Some(&node.name) != bystander.as_ref().map(|node| &node.name))
+    {
+        cluster.start(&node.name);
+    }
+    cluster.start("broker");
+    cluster.produce("topic", &["b"]);
+    assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
+}
+
 #[test]
 fn going_on_alone_from_a_member_that_lagged_takes_an_operator_and_reuses_no_id() {
-    let mut cluster = on_the_first_seats(3);
+    let mut cluster = on_the_first_seats(3, add_the_later_seats);
     // A member that has just started has every write that came before.
     cluster.restart("meta-2");
     cluster.kill("meta-2");
@@ -141,7 +245,7 @@ fn start_broker_on(cluster: &mut Cluster, etcd: &str) -> Node {
     cluster.start_twin("broker-0", "rehearsal", 1, &["--set".into(), format!("etcd=[{etcd:?}]")])
 }
 
-/// The copy is as new as the original, so nothing but the nodes' own view of etcd can tell the two apart.
+/// The copy is as new as the original, so only the roll call, which no node hears of, tells the two apart.
 #[test]
 fn a_broker_on_a_copy_of_etcd_can_neither_write_nor_fence() {
     let mut cluster = Cluster::up(&format!("{SIX_NODES} --meta 1"));
@@ -151,9 +255,14 @@ fn a_broker_on_a_copy_of_etcd_can_neither_write_nor_fence() {
     let fences = cluster.metric("storage", "ledgerline_storage_fences_total");
     // It has the name of the shard's owner, so it would claim the shard at once.
     let rehearsal = start_broker_on(&mut cluster, &etcd);
-    eventually("it is told why it is refused", || cluster.log("rehearsal").contains("a copy of etcd"));
-    assert!(!rehearsal.is_ready());
-    assert!(cluster.metric("storage", "ledgerline_storage_brokers_refused_total") > 0.0);
+    eventually("no node answers its roll call", || cluster.log("rehearsal").contains("storage-0, storage-1"));
+    assert!(rehearsal.metrics().unwrap().contains("ledgerline_broker_shards 0"));
+    let mut skip = crate::harness::ledgerline();
+    let refusal = skip.args(["cluster", "skip-absent", "--yes", "--etcd", &etcd]).output().unwrap();
+    assert_mentions(
+        &String::from_utf8_lossy(&refusal.stderr),
+        &["nothing was changed", "this one is a copy"],
+    );
     assert_eq!(cluster.metric("storage", "ledgerline_storage_fences_total"), fences);
 
     cluster.produce("topic", &["b"]);

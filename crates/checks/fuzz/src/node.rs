@@ -41,7 +41,6 @@ impl Storage {
         let now = Time::default();
         let mut storage =
             Self { node: Node::open(&disk, setup, now)?, disk, now, is_forged: false, has_stopped: false };
-        storage.node.admit(ledger::Owner { name: "broker".into(), incarnation: Incarnation(1) });
         storage.ask(hello());
         Ok(storage)
     }
@@ -112,8 +111,16 @@ impl Storage {
         confirmed_ends: Vec<(LedgerId, Extent)>,
     ) -> Vec<Reply> {
         let (Key { shard, generation, tenure }, tickets) = (key, Ticket(0)..Ticket(1));
-        let appends =
-            vec![Append { shard, epoch: Epoch(1), generation, tenure, tickets, entries, confirmed_ends }];
+        let appends = vec![Append {
+            roll_call: Some(ledger::RollCallId::NONE),
+            shard,
+            epoch: Epoch(1),
+            generation,
+            tenure,
+            tickets,
+            entries,
+            confirmed_ends,
+        }];
         self.ask(Request::Append { incarnation: self.incarnation(), appends })
     }
 
@@ -150,13 +157,7 @@ pub fn storage_requests(choices: &mut Choices) {
 }
 
 fn hello() -> Request {
-    Request::Hello(Hello {
-        version: VERSION,
-        cluster: CLUSTER,
-        node: NAME.into(),
-        class: Class::Write,
-        broker: Some(Incarnation(1)),
-    })
+    Request::Hello(Hello { version: VERSION, cluster: CLUSTER, node: NAME.into(), class: Class::Write })
 }
 
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
@@ -178,7 +179,7 @@ fn task(choices: &mut Choices) -> Maintenance {
         2 => Maintenance::Scrub(key),
         3 => Maintenance::Store(key, entries(choices)),
         4 => Maintenance::Reclaim(key, choices.list(2, ledger)),
-        _ => Maintenance::Drop(key),
+        _ => Maintenance::Drop { key, successor: key },
     }
 }
 
@@ -205,7 +206,16 @@ fn append(choices: &mut Choices) -> Append {
         (ledger(choices), Extent { entries: choices.number(20), bytes: choices.number(99) })
     };
     let (tickets, confirmed_ends) = (Ticket(choices.edge())..Ticket(0), choices.list(1, confirmed_end));
-    Append { shard, epoch, generation, tenure, tickets, entries: entries(choices), confirmed_ends }
+    Append {
+        roll_call: Some(ledger::RollCallId::NONE),
+        shard,
+        epoch,
+        generation,
+        tenure,
+        tickets,
+        entries: entries(choices),
+        confirmed_ends,
+    }
 }
 
 /// A run of ids, which may overlap others, repeat with other payloads, and wrap around.

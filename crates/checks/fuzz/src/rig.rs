@@ -3,18 +3,22 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use ledger::Standing;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::{ReadId, Reply, Request};
+use ledger::roll_call::Roll;
 use ledger::{
     BrokerRecord, ClusterSettings, Incarnation, LedgerId, Now, Owner, Payload, Replication, Revision,
     StorageRecord, StorageState,
 };
 use message::Body;
 use metadata::MemoryStore;
+use metadata::{at_once, roll_call};
 use pulsar::{Clients, Input, Server};
 use pulsar_wire::{Command, Connect, Frame};
 use records::catalogue::Question;
 use storage_engine::ConnectionId;
+use storage_engine::{Maintenance, MaintenanceId};
 
 use crate::choices::Choices;
 use crate::node::{CLUSTER, NAME, Storage};
@@ -55,7 +59,10 @@ impl Rig {
         let settings = ClusterSettings { id: CLUSTER, shards: 1, replication };
         let me = Owner { name: BROKER.into(), incarnation: Incarnation(0) };
         let config = LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] };
-        let (meta, storage, now) = (MemoryStore::new(settings), Storage::welcoming(), Now::default());
+        let (meta, mut storage, now) = (MemoryStore::new(settings), Storage::welcoming(), Now::default());
+        let roll = Roll { newest: Some(Vec::new()), ..at_once(roll_call::read(&meta)) };
+        let call = roll.call.clone();
+        storage.node.maintain(MaintenanceId(0), Maintenance::Note(roll.into()));
         let record = StorageRecord {
             address: NAME.into(),
             http_port: 0,
@@ -63,6 +70,7 @@ impl Rig {
             incarnation: storage.incarnation(),
             rack: None,
             state: StorageState::Active,
+            standing: Standing { signed: call.id, is_member: true, ..Standing::default() },
         };
         meta.register_storage(NAME, record);
         let (server, port) = (Server::new(config.clone(), None, now), Port::default());
@@ -87,7 +95,6 @@ impl Rig {
             build: "".into(),
         };
         self.meta.put_broker(BROKER, record);
-        self.storage.node.admit(self.config.me.clone());
         self.server = Server::new(self.config.clone(), None, self.now);
         self.port = Port { clients_opened: self.port.clients_opened, ..Port::default() };
         self.watched = self.meta.revision();

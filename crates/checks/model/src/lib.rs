@@ -11,9 +11,12 @@
 //! - Any node may restart, and any number of brokers may claim the shard, any number of times.
 //! - One node is *bad*. It may be rolled back, emptied, damaged, or declared lost while it still runs,
 //!   and its copies never count as surviving. Every node has a turn at being the bad one.
+//!
+//! [`histories`] is a second model, of which generations may follow which when the metadata store goes backwards.
 
 mod bits;
 mod flaw;
+pub mod histories;
 mod invariants;
 mod merge;
 mod rules;

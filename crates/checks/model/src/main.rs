@@ -4,24 +4,34 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use model::{Shape, check};
+use model::{Shape, check, histories};
 
 /// Checks the ledger protocol exhaustively, and prints how many states each shape has.
 #[derive(Parser)]
 struct Args {
-    /// The shapes to check, as named in crates/checks/model/src/shape.rs. By default, all.
-    #[arg(value_parser = |name: &str| Shape::named(name).ok_or("there is no such shape"))]
-    shapes: Vec<Shape>,
+    /// The shapes to check, as named in crates/checks/model/src/shape.rs and histories/mod.rs. By default, all.
+    shapes: Vec<String>,
 }
 
 fn main() -> ExitCode {
-    let Args { shapes } = Args::parse();
-    for shape in if shapes.is_empty() { [Shape::SMALL, Shape::LARGE].concat() } else { shapes } {
+    let Args { mut shapes } = Args::parse();
+    if shapes.is_empty() {
+        shapes.extend([Shape::SMALL, Shape::LARGE].concat().iter().map(|shape| shape.name.into()));
+        shapes.extend(
+            [histories::Shape::SMALL, histories::Shape::LARGE].concat().iter().map(|shape| shape.name.into()),
+        );
+    }
+    for name in shapes {
         let started = Instant::now();
-        match check(shape, None) {
-            Ok(states) => println!("{}: holds in {states} states ({:.1?})", shape.name, started.elapsed()),
+        let outcome = match (Shape::named(&name), histories::Shape::named(&name)) {
+            (Some(shape), _) => check(shape, None).map_err(|counterexample| counterexample.to_string()),
+            (_, Some(shape)) => histories::check(shape, None).map_err(|trace| trace.join("; ")),
+            (None, None) => Err("because there is no such shape".into()),
+        };
+        match outcome {
+            Ok(states) => println!("{name}: holds in {states} states ({:.1?})", started.elapsed()),
             Err(counterexample) => {
-                println!("{}: FAILS {counterexample}", shape.name);
+                println!("{name}: FAILS {counterexample}");
                 return ExitCode::FAILURE;
             }
         }

@@ -32,6 +32,6 @@ mod workload;
 mod world;
 
 pub use check::{Promise, Violation};
-pub use fault::Fault;
+pub use fault::{Fault, Script};
 pub use run::{Report, Run};
 pub use soak::{Soak, Tally};

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use ledger::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use ledger::reconcile;
+use ledger::roll_call::Roll;
 use ledger::{
     ClosedGeneration, ClusterSettings, Incarnation, Key, NodeName, Revision, Seat, ShardId, ShardRecord,
-    StorageRecord,
+    StorageRecord, Time,
 };
-use metadata::{MemoryStore, at_once};
+use metadata::{MemoryStore, at_once, if_known, roll_call};
 use records::catalogue;
 
 use crate::check::ensure;
@@ -71,6 +72,10 @@ pub struct Metadata {
     pub copies: BTreeMap<Incarnation, MemoryStore>,
     /// The broker that is running on a copy now.
     pub rehearsing: Option<(Host, Incarnation)>,
+    /// It has had a cold start, and no roll call has begun yet.
+    pub is_cold: bool,
+    /// When it last started, until it takes swaps again.
+    pub restarted_at: Option<Time>,
     /// How far each watch has been told.
     watches: BTreeMap<Socket, Revision>,
 }
@@ -80,11 +85,7 @@ pub fn is_in_touch(env: &Env, host: Host) -> bool {
 }
 
 pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
-    let mut latency = env.network.latency();
-    if matches!(inquiry, Inquiry::Storage(reconcile::Question::CheckLineage { .. })) {
-        // The real driver spreads these out, so a broker may well be first.
-        latency += Duration::from_millis(caller.incarnation.0 % 1_500);
-    }
+    let latency = env.network.latency();
     env.agenda.after(latency, Event::Question(Box::new(Question { caller, inquiry, is_awaited: true })));
 }
 
@@ -112,6 +113,8 @@ impl Metadata {
             flakiness,
             copies: BTreeMap::new(),
             rehearsing: None,
+            is_cold: false,
+            restarted_at: None,
             watches: BTreeMap::new(),
         }
     }
@@ -234,6 +237,7 @@ impl Metadata {
 
     /// Call it after every write.
     pub fn notify(&mut self, env: &mut Env) {
+        self.measure_restart(env.now());
         let revision = self.store.revision();
         let mut feeds = BTreeMap::new();
         for (&socket, told) in self.watches.iter_mut().filter(|(_, told)| **told < revision) {
@@ -252,11 +256,25 @@ impl Metadata {
         }
     }
 
+    /// Counts how long each cold start has kept shards from being opened.
+    fn measure_restart(&mut self, now: Time) {
+        if self.restarted_at.is_some() && self.roll().is_some_and(|roll| roll.call.is_over) {
+            probe::reached(match self.restarted_at.take().map_or(0, |at| (now - at).as_millis()) {
+                0..100 => "restart: swaps are taken again within 0.1 s",
+                100..1_000 => "restart: swaps are taken again within 1 s",
+                1_000..5_000 => "restart: swaps are taken again within 5 s",
+                5_000.. => "restart: swaps wait for 5 s or more",
+            });
+        }
+    }
+
+    /// `None` until the store's term is vouched for.
+    pub fn roll(&self) -> Option<Roll> {
+        if_known(roll_call::read(&self.store))
+    }
+
     pub fn shard(&self, shard: ShardId) -> Option<ShardRecord> {
-        let MetaReply::Shard(record) = self.store.request("operator", MetaRequest::ReadShard(shard)) else {
-            return None;
-        };
-        Some(record?.value)
+        Some(self.store.shard(shard)?.value)
     }
 
     pub fn storage(&self, node: &NodeName) -> Option<StorageRecord> {

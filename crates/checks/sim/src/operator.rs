@@ -44,6 +44,7 @@ impl World {
         if self.env.now() - self.nemesis.calm_at < Duration::from_secs(3) || self.nemesis.is_restoring {
             return;
         }
+        self.skip_hopeless_nodes();
         for pending in at_once(impasse::pending(&self.metadata.store)) {
             if self.scenario.is_doomed {
                 probe::reached("operator: accepts a shard's loss");

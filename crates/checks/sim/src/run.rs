@@ -9,7 +9,7 @@ use probe::Bug;
 
 use crate::check::{Promise, Violation};
 use crate::dice::Dice;
-use crate::fault::Fault;
+use crate::fault::{Fault, Script};
 use crate::scenario::Scenario;
 use crate::world::World;
 
@@ -22,6 +22,8 @@ pub struct Run {
     pub bug: Option<Bug>,
     /// Only these faults, in place of the ones that the seed would draw.
     pub faults: Option<&'static [Fault]>,
+    /// A restore of the metadata that follows this script.
+    pub script: Option<Script>,
     /// Whether a lane has memory for only a few unacked entries and gaps between acks. No seed comes near the default.
     pub is_short_of_memory: bool,
     /// Whether rounds of dispatch are cut short all the time, and attaches often wait for another turn.
@@ -56,6 +58,7 @@ impl Run {
             seed,
             bug: None,
             faults: None,
+            script: None,
             is_short_of_memory: false,
             is_short_of_steps: false,
             drills_growth: false,
@@ -67,13 +70,15 @@ impl Run {
         let mut dice = Dice::new(self.seed);
         let draw = if self.drills_growth { Scenario::draw_growth } else { Scenario::draw };
         let mut scenario = draw(&mut dice.fork());
-        if self.faults == Some(&[Fault::RestoreMetadata]) {
+        if self.faults == Some(&[Fault::RestoreMetadata]) || self.script.is_some() {
             // Alone it would have nothing to lose, so it keeps the seed's other faults.
             scenario = Scenario::draw_restored(&mut dice.fork());
+            scenario.script = self.script.or(scenario.script);
         } else if let Some(faults) = self.faults {
             // A time to live can be checked only by true clocks.
             scenario.retention.take_if(|_| faults.contains(&Fault::JumpClock));
-            scenario = Scenario { faults: faults.into(), drill: None, is_doomed: false, ..scenario };
+            scenario =
+                Scenario { faults: faults.into(), drill: None, script: None, is_doomed: false, ..scenario };
         }
         if self.is_short_of_memory {
             scenario.tuning.topics.budgets.elastic_bytes = SHORT_OF_MEMORY_BYTES << (self.seed % 4);

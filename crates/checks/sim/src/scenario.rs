@@ -15,7 +15,7 @@ use topics::TopicTuning;
 
 use crate::dice::Dice;
 use crate::drill::{DRILLS, Drill};
-use crate::fault::Fault;
+use crate::fault::{Fault, Script};
 use crate::growth::STEADY_PRODUCERS;
 use crate::network::Weather;
 
@@ -57,6 +57,8 @@ pub struct Scenario {
     pub strikes: u32,
     pub faults: Vec<Fault>,
     pub drill: Option<Drill>,
+    /// What else happens around a restore of the metadata.
+    pub script: Option<Script>,
     /// The faults end with the loss of more disks than the promise allows for.
     pub is_doomed: bool,
     /// The first topic gets deleted, and the others begin one after another.
@@ -167,16 +169,17 @@ impl Scenario {
     /// Enough nodes for a roll to leave all its seats, and faults that make rolls, trims and repairs to lose.
     fn into_restored(mut self, dice: &mut Dice) -> Self {
         let spares_topics = |fault: &Fault| !matches!(fault, Fault::Meddle | Fault::DeleteTopic);
-        self.faults.retain(|fault| !fault.destroys_data() && spares_topics(fault));
-        // The checker must be able to tell whether a broker has waited for a majority.
-        self.faults.retain(|&fault| fault != Fault::JumpClock);
+        // A disk that goes back in time together with the store, or loses part of what it knew, is beyond the promise.
+        let is_covered = |fault: &Fault| !fault.destroys_data() || *fault == Fault::EmptyDisk;
+        self.faults.retain(|fault| is_covered(fault) && spares_topics(fault));
         self.faults.extend([Fault::RestoreMetadata, Fault::DrainStorage, Fault::KillStorage]);
         self.reconcile.repair_after_seconds = 0;
         Self {
             settings: ClusterSettings { shards: dice.pick(&[1, 2, 4]), ..self.settings },
             storage_nodes: 2 * self.settings.replication.seats().max(3) + dice.pick(&[0, 0, 1, 3]),
             topics: topics(dice.within(1..=3)),
-            lateness: 0.0,
+            lateness: dice.pick(&[0.0, 0.0, 0.3]),
+            script: dice.pick_from(Script::iter()).filter(|_| dice.chance(0.4)),
             drill: None,
             is_doomed: false,
             has_turnover: false,
@@ -238,6 +241,7 @@ impl Scenario {
                 .filter(|&fault| fault != Fault::RestoreMetadata && dice.chance(share_of_faults))
                 .collect(),
             drill: None,
+            script: None,
             is_doomed: false,
             has_turnover: false,
             is_crowded: false,
@@ -300,7 +304,6 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             roll_age_seconds: tiny_or(1..=5, 3600) as u64,
             announce_bytes: tiny_or(1..=1_000, 256 << 10) as u64,
             append_bytes: tiny_or(1..=1_000, 1 << 20),
-            ..LogTuning::default()
         },
         topics: TopicTuning {
             tail_cache_bytes: tiny_or(1..=4_000, usual.tail_cache_bytes),

@@ -83,6 +83,9 @@ impl World {
     /// Faults; then healing, after which everyone must be served; then a power cut, after which
     /// everything must still be there.
     pub fn live(&mut self) {
+        if self.scenario.restores_metadata() {
+            self.prepare_restore();
+        }
         for host in self.nodes() {
             if self.nemesis.dice.chance(self.scenario.lateness) {
                 probe::reached("fault: a node joins late");
@@ -95,11 +98,6 @@ impl World {
         self.renew_leases();
         if let Some(drill) = self.scenario.drill {
             self.drill(drill);
-        }
-        if self.scenario.restores_metadata() {
-            let micros = self.scenario.duration.as_micros() as u64;
-            let delay = if self.nemesis.dice.chance(0.1) { micros / 100 } else { micros };
-            self.env.soon(&mut self.nemesis.dice, delay, Event::Act(Act::BackUpMetadata));
         }
         self.schedule_strike();
         self.nemesis.rage_until(self.env.now() + self.scenario.duration);
@@ -260,7 +258,7 @@ impl World {
     /// A node announces itself before it serves, so it waits for the metadata store.
     pub fn start(&mut self, host: Host) {
         let is_dead = self.nemesis.lost_is_dead && self.nemesis.lost.map(Host::Storage) == Some(host);
-        if is_dead || self.is_running(host) {
+        if is_dead || self.nemesis.unbuilt.contains(&host) || self.is_running(host) {
             return;
         }
         self.env.network.plug_in(&mut self.env.agenda, host);

@@ -41,5 +41,6 @@ impl Cluster {
         shard.0 < self.shards
             && self.directory.claimant().is_some_and(|me| shard.lane(me.record.lanes) == self.lane)
             && self.env.nodes.connected() >= self.env.replication.ack_quorum()
+            && self.env.roll_call.is_over
     }
 }

@@ -40,7 +40,6 @@ impl Link {
 #[derive(Debug)]
 pub struct Links {
     cluster: ClusterId,
-    broker: Incarnation,
     /// Why a node last refused this broker, until any node welcomes it.
     refusal: Option<String>,
     by_id: FxHashMap<LinkId, Link>,
@@ -53,10 +52,9 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(cluster: ClusterId, broker: Incarnation) -> Self {
+    pub fn new(cluster: ClusterId) -> Self {
         Self {
             cluster,
-            broker,
             refusal: None,
             by_id: FxHashMap::default(),
             by_node: BTreeMap::new(),
@@ -124,8 +122,7 @@ impl Links {
             | Reply::Fenced(_)
             | Reply::Copied(_)
             | Reply::Read(_)
-            | Reply::Suspicions(_)
-            | Reply::Watermarks(_)) => return Some((link.node.clone(), reply)),
+            | Reply::Suspicions(_)) => return Some((link.node.clone(), reply)),
         }
         None
     }
@@ -218,10 +215,6 @@ impl Links {
         env.nodes.send_outgoing(|name, node, outgoing| {
             let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { return };
             let write = self.open(name, node, Class::Write, now, out);
-            if !outgoing.watermarks.is_empty() {
-                // A node that holds none of this lane's data is not called slow for a slow answer to this.
-                out.request(write, Request::RaiseWatermarks(outgoing.watermarks));
-            }
             if !outgoing.fences.is_empty() {
                 self.send(write, Request::Fence(outgoing.fences), now, out);
             }
@@ -281,13 +274,7 @@ impl Links {
         out.connect(id, &node.record.address);
         self.send(
             id,
-            Request::Hello(Hello {
-                version: VERSION,
-                cluster: self.cluster,
-                node: name.clone(),
-                class,
-                broker: Some(self.broker),
-            }),
+            Request::Hello(Hello { version: VERSION, cluster: self.cluster, node: name.clone(), class }),
             now,
             out,
         );

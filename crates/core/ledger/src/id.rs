@@ -40,7 +40,7 @@ identifier! {
     Epoch(u64), "{}"
 }
 identifier! {
-    /// Numbers a shard's generations from 1. Only an accepted loss leaves a gap.
+    /// Numbers a shard's generations from 1. Only a loss that is accepted or risked leaves a gap.
     GenerationId(u64), "{}"
 }
 identifier! {
@@ -62,6 +62,12 @@ identifier! {
 identifier! {
     /// Random, written by a swap so that its author can recognise it after a lost reply.
     SwapId(u64), "{:016x}"
+}
+
+identifier! {
+    /// Orders roll calls. The high half counts them, and the low half is random, since two copies of the store count
+    /// alike.
+    RollCallId(u64), "{:016x}"
 }
 
 /// Numbers a shard's appends and barriers. They are confirmed in this order, across all its ledgers.
@@ -115,6 +121,16 @@ impl GenerationId {
     /// The number of the generation that a roll or a takeover opens after this one.
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+}
+
+impl RollCallId {
+    /// What an empty disk has signed.
+    pub const NONE: Self = Self(0);
+
+    /// The ID of a later roll call.
+    pub fn next(self, random: u32) -> Self {
+        Self(((self.0 >> 32) + 1) << 32 | u64::from(random))
     }
 }
 

@@ -19,6 +19,7 @@ pub mod reconcile;
 mod record;
 pub mod replica;
 mod replication;
+pub mod roll_call;
 mod tenure;
 mod time;
 mod timeouts;
@@ -26,13 +27,13 @@ pub mod witness;
 
 pub use entry::{Entry, Extent, Payload, Position, Ranges, payload_bytes};
 pub use id::{
-    ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, ShardId,
-    SwapId,
+    ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, RollCallId,
+    ShardId, SwapId,
 };
 pub use key::Key;
 pub use record::{
     BrokerRecord, ClosedGeneration, ClusterSettings, Holder, OpenGeneration, Owner, Presence, Repair, Seat,
-    ShardRecord, StorageRecord, StorageState, Versioned,
+    ShardRecord, Standing, StorageRecord, StorageState, Versioned,
 };
 pub use replication::{InvalidReplication, Replication, SeatSet};
 pub use tenure::Tenure;

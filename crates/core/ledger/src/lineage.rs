@@ -113,11 +113,3 @@ impl Fork {
         )
     }
 }
-
-impl Key {
-    /// Whether this watermark names another generation whose number is at least that of `ours`. Then either a
-    /// successor has taken over, or the metadata store has lost writes.
-    pub fn challenges(self, ours: Key) -> bool {
-        self.generation >= ours.generation && self != ours
-    }
-}

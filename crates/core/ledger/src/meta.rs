@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lineage::Fork;
+use crate::roll_call::RollCall;
 use crate::{
     ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, ShardId, ShardRecord,
     StorageRecord, Versioned,
@@ -19,14 +19,11 @@ pub struct MetaId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "requests are few, and most of them are swaps")]
 pub enum MetaRequest {
-    /// Answered with [`MetaReply::Shard`].
+    /// Answered with [`MetaReply::Shard`], but only while the store would take a swap.
     ReadShard(ShardId),
     /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs or a node
-    /// has [changed](Swap::can_count_on).
+    /// has [changed](Swap::can_count_on), or with [`MetaReply::Restarted`].
     Swap(Swap),
-    /// Stops the shard if the generation that a storage node has reported is not in its lineage. Answered with
-    /// [`MetaReply::Shard`].
-    ReportFork(Fork),
     /// Answered with [`MetaReply::Closed`].
     ReadClosed(ShardId),
     /// Answered with [`MetaReply::Done`], or with [`MetaReply::Shard`] if the epoch differs.
@@ -63,6 +60,9 @@ pub enum MetaReply {
     Swapped(Revision),
     /// The shard's record now, or `None` if it has never been claimed.
     Shard(Option<Versioned<ShardRecord>>),
+    /// The store has begun another roll call than the swap names. Even if the swap has applied, nothing may be done
+    /// on the strength of it.
+    Restarted,
     /// The shard's closed generations, oldest first.
     Closed(Vec<ClosedGeneration>),
     /// The storage node's record, or `None` if it has none.
@@ -88,6 +88,8 @@ pub struct Swap {
     /// The new generation's seats and the closed one's extra holders, each with the record that the sender expects it
     /// to have.
     pub nodes: Vec<(NodeName, StorageRecord)>,
+    /// The store's latest roll call, as the broker knows it. It is over.
+    pub roll_call: RollCall,
 }
 
 impl Swap {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::id::Ticket;
 use crate::{
     ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Payload,
-    Seat, ShardId, Tenure,
+    RollCallId, Seat, ShardId, Tenure,
 };
 
 /// The version that a [`Hello`] names.
@@ -45,7 +45,7 @@ impl Message for Reply {}
 /// Each class of work has its own connections and queues, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Class {
-    /// Appends, fences, recovery's copies, watermarks, and reports of failed owners.
+    /// Appends, fences, recovery's copies, and reports of failed owners.
     Write,
     /// Reads that a live subscription or a takeover waits for.
     Tail,
@@ -76,8 +76,6 @@ pub enum Request {
     Watch(Vec<ShardId>),
     /// Asks for a [`Reply::Status`].
     Ping,
-    /// Says that these generations have been opened. Each gets a [`Watermark`]; a reply may hold any of them.
-    RaiseWatermarks(Vec<Key>),
 }
 
 /// What a storage node sends back. Replies need not come in the order of their requests.
@@ -101,8 +99,6 @@ pub enum Reply {
     Suspicions(Vec<Suspicion>),
     /// Sent in answer to a ping, and unasked when `room` changes.
     Status(Status),
-    /// The answers to [`Request::RaiseWatermarks`], sent once the watermarks are synced.
-    Watermarks(Vec<Watermark>),
 }
 
 /// Says who is calling, and for what.
@@ -116,9 +112,6 @@ pub struct Hello {
     pub node: NodeName,
     /// What the connection will be used for. Only [`Class::Write`] may do more than read.
     pub class: Class,
-    /// The calling broker's incarnation. A [`Class::Write`] connection is welcomed only once the node has seen
-    /// it in its own metadata store, so a broker on a copy of that store can neither write nor fence.
-    pub broker: Option<Incarnation>,
 }
 
 /// Says who has answered a [`Hello`].
@@ -153,7 +146,7 @@ pub enum Room {
 }
 
 /// The entries that one seat gets from a run of a shard's tickets. With no entries it is a barrier or a heartbeat,
-/// and is answered without waiting for the disk.
+/// and waits for the disk only if it is the node's first news of its generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {
     /// The shard that is written.
@@ -164,6 +157,8 @@ pub struct Append {
     pub generation: GenerationId,
     /// The open generation's tenure.
     pub tenure: Tenure,
+    /// The roll call under which the generation was opened. It is left out once the seat has taken an append.
+    pub roll_call: Option<RollCallId>,
     /// Echoed in the reply; it means nothing to the node.
     pub tickets: Range<Ticket>,
     /// A seat may get an entry twice, and may miss some.
@@ -199,6 +194,9 @@ pub enum Refusal {
     Full,
     /// An entry failed its checksum on arrival.
     Damaged,
+    /// The generation is new to the node, and was not opened under the roll call that the node last signed. The owner
+    /// rolls.
+    OtherRollCall,
 }
 
 /// Makes a node refuse all further appends to this generation and the shard's earlier ones, and report what it
@@ -233,23 +231,6 @@ pub struct Fenced {
     pub entries: Vec<Entry>,
     /// The node could not read some such entry, so an entry that it does not list may still have been here.
     pub damaged: bool,
-    /// The node's [`Watermark`], which may be the fenced generation itself.
-    pub newest: Key,
-}
-
-/// A node's answer to the news that a generation was opened. Its *watermark* for a shard is the newest generation
-/// that it has heard of, which it keeps on disk even after the data is deleted. It has nothing to do with Kafka's
-/// high watermark, which is our confirmed end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Watermark {
-    /// The generation that the node was told of.
-    pub raised_to: Key,
-    /// The node's watermark now. It is `raised_to`, unless the node already knew of another generation with the
-    /// same number or a higher one.
-    pub newest: Key,
-    /// The watermark that `newest` replaced. The owner checks it too, because a store that was restored from a
-    /// backup may since have opened enough generations to overtake the ones that it lost.
-    pub previous: Option<Key>,
 }
 
 /// Entries that a recovery found on too few seats. The node stores them even if the generation is fenced or it has

@@ -1,13 +1,13 @@
 //! The records in the metadata store. None is on the path of a publish, a delivery or an ack.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::{
     ClusterId, DiskId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Ranges,
-    Replication, Revision, SeatSet, ShardId, SwapId, Tenure, WallTime,
+    Replication, Revision, RollCallId, SeatSet, ShardId, SwapId, Tenure, WallTime,
 };
 
 /// A record with the revision at which it was last written.
@@ -173,6 +173,21 @@ pub struct StorageRecord {
     pub rack: Option<SmolStr>,
     /// What an operator has decided about it.
     pub state: StorageState,
+    /// Its part in roll calls.
+    pub standing: Standing,
+}
+
+/// How far a storage node has got in joining the cluster, and in the latest [roll call](crate::roll_call).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The last roll call that its present disk has signed. It gets seats only under that one.
+    pub signed: RollCallId,
+    /// Its disk when it began to join, which tells a node that was declared lost from a new one with the same name.
+    pub joined_with: Option<DiskId>,
+    /// The members that have noted it so far, while it joins.
+    pub witnesses: BTreeSet<NodeName>,
+    /// It has joined. Only a member gets seats.
+    pub is_member: bool,
 }
 
 /// A storage node that is running. The record is tied to a lease, and steers nothing but repair.
@@ -279,7 +294,27 @@ impl BrokerRecord {
     }
 }
 
+impl Standing {
+    /// Ends a join.
+    pub fn make_member(&mut self) {
+        self.witnesses.clear();
+        self.is_member = true;
+    }
+}
+
 impl StorageRecord {
+    /// The record of a node that has started as `started`, and had this one. What an operator said of a disk outlives
+    /// a restart. A new disk is active and has signed nothing, and after a lost one it must join afresh.
+    pub fn restarted_as(self, started: Self) -> Self {
+        if self.disk == started.disk {
+            Self { state: self.state, standing: self.standing, ..started }
+        } else if self.state == StorageState::Lost {
+            Self { standing: Standing { joined_with: Some(started.disk), ..Standing::default() }, ..started }
+        } else {
+            Self { standing: Standing { signed: RollCallId::NONE, ..self.standing }, ..started }
+        }
+    }
+
     /// Whether `disk`, which this node once had, will never answer again.
     ///
     /// Only a record at least as new as the one that named `disk` may be asked: an older one could

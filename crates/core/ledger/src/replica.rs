@@ -3,19 +3,27 @@
 //! Once a generation is fenced, no append to it or to an earlier one is ever taken again. The fences
 //! live only in memory, and that is enough: every append names an incarnation, so a restart that
 //! forgets them also refuses every generation that was opened before it.
+//!
+//! Signing a [roll call](crate::roll_call) is a fence too. The node has then shown the metadata store every generation
+//! that it knows, so it must not begin one that was opened earlier, which the store may have forgotten.
 
 use probe::Bug;
 use rustc_hash::FxHashMap;
 
 use crate::protocol::Refusal;
-use crate::{GenerationId, Incarnation, Key, ShardId};
+use crate::roll_call::{Notes, Roll};
+use crate::{GenerationId, Incarnation, Key, RollCallId, ShardId};
 
-/// A storage node's fences and watermarks, for all shards.
+/// A storage node's fences and watermarks, for all shards, and its notes of the last roll call.
+///
+/// Its *watermark* for a shard is the newest generation that it has heard of, which it keeps on disk even after the
+/// data is deleted. It has nothing to do with Kafka's high watermark, which is our confirmed end.
 #[derive(Debug)]
 pub struct Replica {
     incarnation: Incarnation,
     shards: FxHashMap<ShardId, Generations>,
-    raises: u64,
+    notes: Notes,
+    changes: u64,
 }
 
 /// Kept for as long as the process lives, so a fence outlives the data that it guards.
@@ -24,19 +32,28 @@ struct Generations {
     fenced: GenerationId,
     /// The newest generation that the node has heard of, in any way.
     watermark: Option<Key>,
-    previous: Option<Key>,
+    /// The value of [`Replica::changes`] just after the watermark last rose.
+    raised_at: u64,
     /// The first generation to which this incarnation took an append.
     first_served: Option<GenerationId>,
+    /// The newest such generation.
+    last_served: Option<Key>,
 }
 
 impl Replica {
     /// Nothing is fenced yet. Only appends for `incarnation` will be taken.
-    pub fn new(incarnation: Incarnation) -> Self {
-        Self { incarnation, shards: FxHashMap::default(), raises: 0 }
+    pub fn new(incarnation: Incarnation, notes: Notes) -> Self {
+        Self { incarnation, shards: FxHashMap::default(), notes, changes: 0 }
     }
 
-    /// Decides on an append that was meant for `incarnation`.
-    pub fn admit(&mut self, incarnation: Incarnation, key: Key) -> Result<(), Refusal> {
+    /// Decides on an append that was meant for `incarnation`. Returns how many [changes](Self::changes) must be saved
+    /// for the shard's watermark to be on the disk.
+    pub fn admit(
+        &mut self,
+        incarnation: Incarnation,
+        key: Key,
+        roll_call: Option<RollCallId>,
+    ) -> Result<u64, Refusal> {
         let generations = self.shards.entry(key.shard).or_default();
         if key.generation <= generations.fenced {
             probe::reached("replica: append after a fence");
@@ -46,9 +63,17 @@ impl Replica {
             probe::reached("replica: append for an earlier incarnation");
             return Err(Refusal::WrongIncarnation);
         }
-        generations.first_served.get_or_insert(key.generation);
-        generations.raise(key, &mut self.raises);
-        Ok(())
+        if generations.last_served != Some(key) {
+            let is_lax = probe::planted(Bug::SigningDoesNotFence) || probe::planted(Bug::RestartDoesNotFence);
+            if roll_call != Some(self.notes.signed) && !is_lax {
+                probe::reached("replica: new generation under another roll call");
+                return Err(Refusal::OtherRollCall);
+            }
+            generations.first_served.get_or_insert(key.generation);
+            generations.last_served = generations.last_served.max(Some(key));
+            generations.raise(key, &mut self.changes);
+        }
+        Ok(generations.raised_at)
     }
 
     /// Whether the generation is known to have been opened after this process started.
@@ -57,27 +82,36 @@ impl Replica {
         first_served.is_some_and(|first| first <= generation)
     }
 
-    /// Refuses appends to this generation and the earlier ones. Returns the shard's watermark.
-    pub fn fence(&mut self, key: Key) -> Key {
+    /// Refuses appends to this generation and the earlier ones.
+    pub fn fence(&mut self, key: Key) {
         let generations = self.shards.entry(key.shard).or_default();
         generations.fenced = generations.fenced.max(key.generation);
-        generations.raise(key, &mut self.raises)
+        generations.raise(key, &mut self.changes);
     }
 
-    /// Notes that a generation has been opened. Returns the shard's watermark.
-    pub fn observe(&mut self, key: Key) -> Key {
-        self.shards.entry(key.shard).or_default().raise(key, &mut self.raises)
+    /// Notes that a generation has been opened.
+    pub fn observe(&mut self, key: Key) {
+        self.shards.entry(key.shard).or_default().raise(key, &mut self.changes);
+    }
+
+    /// Takes note of a roll, as far as the rules of roll calls allow.
+    pub fn take_roll(&mut self, roll: &Roll) {
+        let before = self.notes.clone();
+        for &key in self.notes.take(roll) {
+            self.observe(key);
+        }
+        self.changes += u64::from(self.notes != before);
+    }
+
+    /// What it knows of roll calls.
+    pub fn notes(&self) -> &Notes {
+        &self.notes
     }
 
     /// The number of the shard's watermark; zero if it has none.
     pub fn newest(&self, shard: ShardId) -> GenerationId {
         let watermark = self.shards.get(&shard).and_then(|generations| generations.watermark);
         watermark.map(|key| key.generation).unwrap_or_default()
-    }
-
-    /// The watermark that the shard's present one replaced.
-    pub fn previous(&self, shard: ShardId) -> Option<Key> {
-        self.shards.get(&shard)?.previous
     }
 
     /// Every shard's watermark, sorted.
@@ -87,20 +121,19 @@ impl Replica {
         keys
     }
 
-    /// How many times a watermark has risen, which tells the node when to save them.
-    pub fn raises(&self) -> u64 {
-        self.raises
+    /// How many times a watermark has risen or the notes have changed, which tells the node when to save them.
+    pub fn changes(&self) -> u64 {
+        self.changes
     }
 }
 
 impl Generations {
-    /// Generation zero stands for "none yet", so it asks for the watermark without setting one.
-    fn raise(&mut self, key: Key, raises: &mut u64) -> Key {
+    fn raise(&mut self, key: Key, changes: &mut u64) {
         if key.generation > self.watermark.map(|known| known.generation).unwrap_or_default() {
-            self.previous = self.watermark.replace(key);
-            *raises += 1;
+            *changes += 1;
+            self.watermark = Some(key);
+            self.raised_at = *changes;
         }
-        self.watermark.unwrap_or(key)
     }
 }
 
@@ -115,21 +148,41 @@ mod tests {
         Key { shard, generation: GenerationId(generation), tenure: crate::Tenure(1) }
     }
 
-    #[test]
-    fn a_fence_covers_earlier_generations_of_its_own_shard_only() {
-        let mut replica = Replica::new(ME);
-        replica.fence(key(SHARD, 3));
-        replica.fence(key(SHARD, 1));
-        assert_eq!(replica.admit(ME, key(SHARD, 2)), Err(Refusal::Fenced));
-        assert_eq!(replica.admit(ME, key(SHARD, 3)), Err(Refusal::Fenced));
-        assert_eq!(replica.admit(ME, key(SHARD, 4)), Ok(()));
-        assert_eq!(replica.admit(ME, key(ShardId(2), 1)), Ok(()));
+    fn roll(id: u64) -> Roll {
+        let mut roll = Roll::default();
+        roll.call.id = RollCallId(id);
+        roll
+    }
+
+    fn signer_of(id: u64) -> Replica {
+        Replica::new(ME, Notes { signed: RollCallId(id), ..Notes::default() })
+    }
+
+    fn append(replica: &mut Replica, key: Key, roll_call: u64) -> Result<(), Refusal> {
+        replica.admit(ME, key, Some(RollCallId(roll_call))).map(drop)
     }
 
     #[test]
-    fn a_fence_reports_a_newer_generation() {
-        let mut replica = Replica::new(ME);
-        replica.admit(ME, key(SHARD, 5)).unwrap();
-        assert_eq!(replica.fence(key(SHARD, 2)), key(SHARD, 5));
+    fn a_fence_covers_earlier_generations_of_its_own_shard_only() {
+        let mut replica = signer_of(1);
+        replica.fence(key(SHARD, 3));
+        replica.fence(key(SHARD, 1));
+        assert_eq!(append(&mut replica, key(SHARD, 2), 1), Err(Refusal::Fenced));
+        assert_eq!(append(&mut replica, key(SHARD, 3), 1), Err(Refusal::Fenced));
+        assert_eq!(append(&mut replica, key(SHARD, 4), 1), Ok(()));
+        assert_eq!(append(&mut replica, key(ShardId(2), 1), 1), Ok(()));
+    }
+
+    #[test]
+    fn after_signing_only_the_generation_under_way_goes_on_under_the_old_roll_call() {
+        let mut replica = signer_of(1);
+        append(&mut replica, key(SHARD, 5), 1).unwrap();
+        assert_eq!(append(&mut replica, key(SHARD, 6), 2), Err(Refusal::OtherRollCall));
+        replica.take_roll(&roll(2));
+        assert_eq!(append(&mut replica, key(SHARD, 5), 1), Ok(()));
+        assert_eq!(append(&mut replica, key(SHARD, 6), 1), Err(Refusal::OtherRollCall));
+        assert_eq!(replica.admit(ME, key(SHARD, 6), None), Err(Refusal::OtherRollCall));
+        assert_eq!(replica.watermarks(), [key(SHARD, 5)]);
+        assert_eq!(append(&mut replica, key(SHARD, 6), 2), Ok(()));
     }
 }

@@ -87,12 +87,6 @@ fn an_operator_is_told_which_generations_are_at_stake() {
 }
 
 #[test]
-fn a_generation_is_challenged_by_a_newer_one_and_by_its_namesake_of_another_tenure() {
-    let watermarks = [key(4, OTHER), key(5, OURS), key(5, OTHER), key(6, OURS)];
-    assert_eq!(watermarks.map(|watermark| watermark.challenges(key(5, OURS))), [false, false, true, true]);
-}
-
-#[test]
 fn a_tenure_is_new_each_time_and_names_its_parent_and_no_other_ancestor() {
     let rng = &mut SmallRng::seed_from_u64(1);
     let first = Tenure::draw(None, rng);
@@ -112,23 +106,20 @@ fn a_generations_file_name_says_all_of_its_key() {
 }
 
 #[test]
-fn a_watermark_rises_only_to_a_higher_number_and_remembers_what_it_replaced() {
-    let mut replica = Replica::new(Incarnation(1));
-    assert_eq!(replica.observe(key(0, OURS)), key(0, OURS));
-    assert_eq!((replica.watermarks(), replica.raises()), (vec![], 0));
-
-    replica.observe(key(2, OTHER));
-    replica.observe(key(5, OURS));
-    assert_eq!([key(5, OTHER), key(4, OTHER)].map(|other| replica.observe(other)), [key(5, OURS); 2]);
-    assert_eq!((replica.watermarks(), replica.raises()), (vec![key(5, OURS)], 2));
-    assert_eq!((replica.newest(SHARD), replica.previous(SHARD)), (GenerationId(5), Some(key(2, OTHER))));
+fn a_watermark_rises_only_to_a_higher_number() {
+    let mut replica = Replica::new(Incarnation(1), Default::default());
+    for key in [key(0, OURS), key(2, OTHER), key(5, OURS), key(5, OTHER), key(4, OTHER)] {
+        replica.observe(key);
+    }
+    assert_eq!((replica.watermarks(), replica.changes()), (vec![key(5, OURS)], 2));
+    assert_eq!(replica.newest(SHARD), GenerationId(5));
 }
 
 #[test]
 fn a_generation_is_known_to_postdate_the_start_only_from_the_first_that_this_process_took_an_append_to() {
-    let mut replica = Replica::new(Incarnation(1));
+    let mut replica = Replica::new(Incarnation(1), Default::default());
     replica.observe(key(4, OURS));
-    replica.admit(Incarnation(1), key(5, OURS)).unwrap();
+    replica.admit(Incarnation(1), key(5, OURS), Some(Default::default())).unwrap();
     let postdates_start = |generation| replica.postdates_start(SHARD, GenerationId(generation));
     assert_eq!([4, 5, 6].map(postdates_start), [false, true, true]);
 }

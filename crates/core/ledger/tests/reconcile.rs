@@ -38,7 +38,15 @@ fn roster(nodes: &[&str]) -> Roster {
         roster.set_record(
             START,
             node.into(),
-            StorageRecord { address: "".into(), http_port: 0, disk, incarnation, rack, state },
+            StorageRecord {
+                address: "".into(),
+                http_port: 0,
+                disk,
+                incarnation,
+                rack,
+                state,
+                standing: Default::default(),
+            },
         );
         roster.set_presence(START, node.into(), Some(Presence { incarnation, free_bytes: 1 << 40 }));
     }
@@ -208,8 +216,9 @@ fn a_generation_is_dropped_only_behind_a_later_open_one_and_if_nothing_names_the
     record.repairs.push(Repair { seat: 0, target: holder("t") });
     record.released.insert("z".into(), Revision(1));
     let record = Versioned { revision: Revision(2), value: record };
+    let key = |number| ledger::Key { generation: GenerationId(number), ..Default::default() };
     let own = |closed| GenerationStatus {
-        open: Some(GenerationId(6)),
+        open: Some(key(6)),
         provenance: Provenance::Own,
         is_stopped: false,
         closed,
@@ -222,12 +231,12 @@ fn a_generation_is_dropped_only_behind_a_later_open_one_and_if_nothing_names_the
         [action(own(Some(record.clone())), "z"), action(own(None), "a")],
         [Action::Drop, Action::Drop]
     );
-    assert_eq!(action(GenerationStatus { open: Some(GenerationId(5)), ..own(None) }, "a"), Action::Open);
+    assert_eq!(action(GenerationStatus { open: Some(key(5)), ..own(None) }, "a"), Action::Open);
     assert_eq!(action(GenerationStatus { is_stopped: true, ..own(None) }, "a"), Action::Keep);
     for provenance in [Provenance::Foreign, Provenance::GivenUp, Provenance::CutShort] {
         for open in [None, Some(4), Some(5), Some(6)] {
             assert_eq!(
-                action(GenerationStatus { open: open.map(GenerationId), provenance, ..own(None) }, "a"),
+                action(GenerationStatus { open: open.map(key), provenance, ..own(None) }, "a"),
                 Action::Keep
             );
         }

@@ -128,13 +128,31 @@ pub enum Bug {
     MisreadsState,
     /// A message counts as stored at the time that its producer's clock shows.
     TrustProducersClock,
-    /// A new generation confirms without raising the storage nodes' watermarks.
-    NoWatermarks,
-    /// An owner goes on although a storage node knows of a generation that the metadata store does not.
-    IgnoreWatermarks,
-    /// A node agrees to a new generation whatever older one it knew of, so a fork can outrun its evidence.
-    #[strum(props(caught_by = "a_fork_that_has_passed_the_lost_generation_confirms_nothing"))]
-    TrustOlderWatermarks,
+    /// A roll call is held only if an operator says that the metadata store was restored.
+    RollCallOnlyIfDeclared,
+    /// A swap is acknowledged in a Raft term that nobody has vouched for.
+    TrustAnyTerm,
+    /// A roll call ends once a majority of the storage nodes have signed.
+    #[strum(props(caught_by = "catches_a_majority_that_signs"))]
+    MajoritySigns,
+    /// A node that has signed a roll call still begins a generation that was opened before it.
+    #[strum(props(caught_by = "catches_a_signature_that_does_not_fence"))]
+    SigningDoesNotFence,
+    /// A node signs an earlier roll call than its last.
+    #[strum(props(caught_by = "catches_a_node_that_signs_an_earlier_roll_call"))]
+    SignEarlierRollCall,
+    /// A new node gets seats although no member has noted it.
+    #[strum(props(caught_by = "catches_a_join_without_witnesses"))]
+    JoinsAreNotWitnessed,
+    /// A node whose disk is empty signs a roll call that is under way.
+    #[strum(props(caught_by = "catches_an_emptied_disk_that_signs"))]
+    EmptiedDiskSigns,
+    /// A node deletes its copy of a generation without noting that a later one was opened.
+    #[strum(props(caught_by = "a_node_saves_a_later_watermark_before_it_deletes_a_generation"))]
+    DropWithoutWatermark,
+    /// A node answers a generation's first barrier before it has saved that generation as its watermark.
+    #[strum(props(caught_by = "a_first_barrier_waits_until_the_watermark_is_saved"))]
+    BarrierBeforeWatermark,
     /// Any generation counts as the store's own if its number is not beyond the open one's.
     JudgeByNumber,
     /// A shard whose record holds a fork is served without an operator's consent.
@@ -149,8 +167,6 @@ pub enum Bug {
     DropCutShortGeneration,
     /// A node drops a generation whose record has never released it.
     DropUnreleased,
-    /// A node lets a broker write that it has not seen in its own metadata store.
-    AdmitAnyBroker,
 }
 
 impl Bug {

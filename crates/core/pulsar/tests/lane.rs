@@ -85,10 +85,13 @@ fn server(port: &mut Port) -> Server {
         build: "".into(),
     };
     let state = StorageState::Active;
-    let storage = StorageRecord { address: "a".into(), http_port: 0, disk, incarnation, rack: None, state };
+    let standing = ledger::Standing { is_member: true, ..Default::default() };
+    let storage =
+        StorageRecord { address: "a".into(), http_port: 0, disk, incarnation, rack: None, state, standing };
     let changes = [
         Change::Broker("me".into(), Some(broker)),
         Change::Storage("a".into(), Some(storage)),
+        Change::RollCall(ledger::roll_call::RollCall { is_over: true, ..Default::default() }),
         Change::Following(true),
     ];
     batch(&mut server, port, changes.map(lane::Input::Change).map(Input::Cluster));

@@ -1,6 +1,7 @@
 //! What a broker hears from its watch on the metadata store.
 
 use ledger::meta::Move;
+use ledger::roll_call::RollCall;
 use ledger::{BrokerRecord, NodeName, ShardId, ShardRecord, StorageRecord, Versioned};
 use smol_str::SmolStr;
 
@@ -15,6 +16,8 @@ pub enum Change {
     Broker(NodeName, Option<BrokerRecord>),
     /// A storage node's record, or `None` if it was deleted.
     Storage(NodeName, Option<StorageRecord>),
+    /// A roll call has begun, changed or ended.
+    RollCall(RollCall),
     /// The balancer's whole plan.
     Moves(Vec<Move>),
     /// Keyed by `tenant/namespace`, or by the path of a topic that has limits of its own.

@@ -88,12 +88,6 @@ impl Settings {
         Duration::from_millis(self.measure_space_millis.max(1).into())
     }
 
-    /// How long a broker that this node has not seen in etcd waits to be refused. It is less than the time after
-    /// which the broker hangs up, so that the broker hears the reason.
-    pub(crate) fn admission_patience(&self) -> Duration {
-        self.timeouts.dead() / 2
-    }
-
     /// The nearest settings that fit each other, and that leave most of a small capacity to entries.
     pub(crate) fn normalized(mut self) -> Self {
         let capacity = self.capacity_bytes.unwrap_or(u64::MAX);

@@ -13,8 +13,6 @@ pub struct Stats {
     pub entries_copied: u64,
     /// Fences received, including repeats.
     pub fences: u64,
-    /// Write connections of brokers that are not in this node's metadata store.
-    pub brokers_refused: u64,
     /// Reads answered from the buffers.
     pub reads_from_memory: u64,
     /// Reads that went to a generation's file.

@@ -1,4 +1,5 @@
-//! Keeping each shard's watermark on the disk, where it outlives restarts and the generation's own data.
+//! Keeping each shard's watermark, and the notes of roll calls, on the disk. There they outlive restarts and the
+//! generations' own data.
 //!
 //! All of them are written at once, to one of two files in turn, so a torn write leaves the other file whole.
 //! A file is overwritten in place, which takes one sync and seldom any room.
@@ -8,44 +9,43 @@
 //! | 4 | `LLW`, and the version counted from ASCII `0` |
 //! | 4 | CRC32C of the cluster, the version and all that follows |
 //! | 8 | the number of the save, which picks the file |
-//! | 4 | the length of the watermarks |
-//! | 20 each | shard (4), generation (8) and tenure (8) |
+//! | 4 | the length of the rest |
+//! | the rest | the notes and the watermarks, in postcard |
 //!
 //! Every version keeps the first twenty bytes, so that any build can tell another version's file from a damaged one.
 
 use bytes::{Buf, BufMut};
 use formats::{DATA_DIRECTORY, Unreadable};
-use ledger::protocol::Watermark;
 use ledger::replica::Replica;
-use ledger::{ClusterId, GenerationId, Key, ShardId, Tenure};
+use ledger::roll_call::Notes;
+use ledger::{ClusterId, Incarnation, Key, RollCallId};
 
 use crate::disk::salvage;
 use crate::error::{DIRECTORY, DiskResult, WriteError};
-use crate::{Access, ConnectionId, Disk, Fatal, Result};
+use crate::{Access, Disk, Fatal, Result};
 
 const FILES: [&str; 2] = ["watermarks.0", "watermarks.1"];
 const MAGIC: &[u8; 3] = b"LLW";
 const HEADER_BYTES: usize = 20;
-const KEY_BYTES: usize = 20;
-/// Further requests go unanswered while the disk is this far behind. Their senders ask again.
-const WAITING_MAX: usize = 4096;
 
-/// The answers to one request.
-pub(crate) type Answers = (ConnectionId, Vec<Watermark>);
+/// What follows the header.
+type Contents = (Notes, Vec<Key>);
 
-/// Decides when the [`Replica`]'s watermarks are saved, and holds the answers that wait for that.
+/// Decides when the [`Replica`]'s watermarks and notes are saved.
 #[derive(Debug, Default)]
 pub(crate) struct Watermarks {
     cluster: ClusterId,
     next_number: u64,
-    /// The value of [`Replica::raises`] that the last save covered.
-    raises_saved: u64,
+    /// The value of [`Replica::changes`] that the last save covered, or would have if it had fitted.
+    changes_saved: u64,
+    /// The last save found no room.
+    is_behind: bool,
+    /// Some save that is on the disk holds a signature.
+    has_signature: bool,
     is_saving: bool,
     /// Whether this process has made each file's name durable.
     is_named: [bool; 2],
     lengths: [u64; 2],
-    /// Each with the value of [`Replica::raises`] that it waits for, in order.
-    waiting: Vec<(u64, Answers)>,
 }
 
 /// One write of all the watermarks.
@@ -53,74 +53,96 @@ pub(crate) struct Watermarks {
 pub(crate) struct Save {
     file: usize,
     is_new_file: bool,
-    raises: u64,
+    changes: u64,
+    has_signature: bool,
     bytes: Vec<u8>,
 }
 
 impl Watermarks {
-    /// Raises the replica's watermarks to what the disk holds. A damaged file counts for nothing.
+    /// Also returns a replica that knows what the disk holds. A damaged file counts for nothing.
     pub fn load(
         disk: &dyn Disk,
         cluster: ClusterId,
         listing: &[(String, u64)],
-        replica: &mut Replica,
-    ) -> Result<Self> {
+        incarnation: Incarnation,
+    ) -> Result<(Self, Replica)> {
         let length_of = |file| listing.iter().find(|(name, _)| name == file).map_or(0, |(_, length)| *length);
         let lengths = FILES.map(length_of);
-        let mut next_number = 0;
+        let mut saves = Vec::new();
         for (name, length) in listing.iter().filter(|(name, _)| FILES.contains(&name.as_str())) {
             // The last process may have ended before its sync, and the other file is about to be overwritten.
             disk.sync(name).or_fatal(name)?;
             let (bytes, _) = salvage(disk, name, 0, *length as usize, Access::Prompt);
-            let Some((number, keys)) = decode(cluster, &bytes).map_err(Fatal::unreadable(name))? else {
-                continue;
-            };
-            next_number = next_number.max(number.saturating_add(1));
-            for key in keys {
-                replica.observe(key);
-            }
+            saves.extend(decode(cluster, &bytes).map_err(Fatal::unreadable(name))?);
         }
-        Ok(Self { cluster, next_number, raises_saved: replica.raises(), lengths, ..Self::default() })
+        let newest = saves.into_iter().max_by_key(|(number, _)| *number);
+        let next_number = newest.as_ref().map_or(0, |(number, _)| number.saturating_add(1));
+        let (_, (notes, keys)) = newest.unwrap_or_default();
+        let has_signature = notes.signed != RollCallId::NONE;
+        let mut replica = Replica::new(incarnation, notes);
+        for key in keys {
+            replica.observe(key);
+        }
+        Ok((
+            Self {
+                cluster,
+                next_number,
+                changes_saved: replica.changes(),
+                has_signature,
+                lengths,
+                ..Self::default()
+            },
+            replica,
+        ))
     }
 
-    /// Hands the answers back if all that they say is saved, and otherwise keeps them until it is.
-    pub fn once_saved(&mut self, answers: Answers, replica: &Replica) -> Option<Answers> {
-        if replica.raises() == self.raises_saved {
-            return Some(answers);
-        }
-        if self.waiting.len() < WAITING_MAX {
-            self.waiting.push((replica.raises(), answers));
-        }
-        None
+    /// Whether nothing need wait any more for so many of the replica's changes. A full disk holds nothing back,
+    /// since it must still serve takeovers and delete files; those changes stay in memory until there is room.
+    pub fn covers(&self, changes: u64) -> bool {
+        changes <= self.changes_saved
+    }
+
+    /// Until it has, the disk counts as empty, since a restart would find it so.
+    pub fn has_signature(&self) -> bool {
+        self.has_signature
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
     }
 
     pub fn file_bytes(&self) -> u64 {
         self.lengths.iter().sum()
     }
 
-    pub fn start_save(&mut self, replica: &Replica) -> Option<Save> {
-        if self.is_saving || replica.raises() == self.raises_saved {
+    pub fn start_save(&mut self, replica: &Replica, may_grow: bool) -> Option<Save> {
+        if self.is_saving || (self.covers(replica.changes()) && !(self.is_behind && may_grow)) {
             return None;
         }
         self.is_saving = true;
         let file = (self.next_number % 2) as usize;
-        let bytes = encode(self.cluster, self.next_number, &replica.watermarks());
-        Some(Save { file, is_new_file: !self.is_named[file], raises: replica.raises(), bytes })
+        let bytes = encode(self.cluster, self.next_number, &(replica.notes().clone(), replica.watermarks()));
+        let has_signature = replica.notes().signed != RollCallId::NONE;
+        Some(Save {
+            file,
+            has_signature,
+            is_new_file: !self.is_named[file],
+            changes: replica.changes(),
+            bytes,
+        })
     }
 
-    /// Returns the answers that may now leave. A full disk holds none back, since it must still serve takeovers;
-    /// those watermarks stay in memory, and go with the next save.
-    pub fn finish_save(&mut self, save: &Save, fitted: bool) -> Vec<Answers> {
-        assert!(self.is_saving && self.raises_saved < save.raises, "saves take turns");
+    pub fn finish_save(&mut self, save: &Save, fitted: bool) {
+        assert!(self.is_saving && self.changes_saved <= save.changes, "saves take turns");
         self.is_saving = false;
-        self.raises_saved = save.raises;
+        self.is_behind = !fitted;
+        self.changes_saved = save.changes;
         if fitted {
+            self.has_signature = save.has_signature;
             self.is_named[save.file] = true;
             self.lengths[save.file] = self.lengths[save.file].max(save.bytes.len() as u64);
             self.next_number = self.next_number.wrapping_add(1);
         }
-        let covered = self.waiting.partition_point(|(raises, _)| *raises <= save.raises);
-        self.waiting.drain(..covered).map(|(_, answers)| answers).collect()
     }
 }
 
@@ -136,15 +158,12 @@ impl Save {
     }
 }
 
-fn encode(cluster: ClusterId, number: u64, keys: &[Key]) -> Vec<u8> {
-    let mut fields = Vec::with_capacity(HEADER_BYTES + keys.len() * KEY_BYTES);
+fn encode(cluster: ClusterId, number: u64, contents: &Contents) -> Vec<u8> {
+    let rest = postcard::to_stdvec(contents).expect("writing to memory cannot fail");
+    let mut fields = Vec::with_capacity(HEADER_BYTES + rest.len());
     fields.put_u64_le(number);
-    fields.put_u32_le((keys.len() * KEY_BYTES) as u32);
-    for key in keys {
-        fields.put_u32_le(key.shard.0);
-        fields.put_u64_le(key.generation.0);
-        fields.put_u64_le(key.tenure.0);
-    }
+    fields.put_u32_le(rest.len() as u32);
+    fields.extend(rest);
     let crc = checksum(cluster, DATA_DIRECTORY.version, &fields);
     [MAGIC, &[b'0' + DATA_DIRECTORY.version][..], &crc.to_le_bytes(), &fields].concat()
 }
@@ -159,7 +178,7 @@ pub(crate) fn check_format(disk: &dyn Disk, cluster: ClusterId, name: &str, leng
 }
 
 /// `None` if the file is damaged.
-fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Option<(u64, Vec<Key>)>, Unreadable> {
+fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Option<(u64, Contents)>, Unreadable> {
     let Some(mut header) = bytes.get(..HEADER_BYTES).and_then(|header| header.strip_prefix(MAGIC)) else {
         return Ok(None);
     };
@@ -171,16 +190,7 @@ fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Option<(u64, Vec<Key>)>, U
         return Ok(None);
     }
     DATA_DIRECTORY.check(version)?;
-    let keys = bytes[HEADER_BYTES..end].chunks_exact(KEY_BYTES);
-    if !keys.remainder().is_empty() {
-        return Err(DATA_DIRECTORY.undecodable("it ends within a watermark"));
-    }
-    let key = |mut bytes: &[u8]| Key {
-        shard: ShardId(bytes.get_u32_le()),
-        generation: GenerationId(bytes.get_u64_le()),
-        tenure: Tenure(bytes.get_u64_le()),
-    };
-    Ok(Some((number, keys.map(key).collect())))
+    Ok(Some((number, DATA_DIRECTORY.decode(&bytes[HEADER_BYTES..end])?)))
 }
 
 fn checksum(cluster: ClusterId, version: u8, fields: &[u8]) -> u32 {
@@ -195,19 +205,19 @@ mod tests {
     #[test]
     fn golden_watermarks() {
         let mut golden = golden::Golden::new(formats::DATA_DIRECTORY, "watermarks");
-        let key = Key { shard: ShardId(1), generation: GenerationId(2), tenure: Tenure(3) };
-        let bytes = encode(ClusterId(4), 5, &[key]);
+        let contents: Contents = golden::sample();
+        let bytes = encode(ClusterId(4), 5, &contents);
         golden.heading(&format!("The files {FILES:?}"));
-        golden.bytes(format!("Save 5 of cluster 4, with {key}"), &bytes);
+        golden.bytes(format!("Save 5 of cluster 4, with {contents:?}"), &bytes);
         golden.check();
-        assert_eq!(decode(ClusterId(4), &bytes), Ok(Some((5, vec![key]))));
+        assert_eq!(decode(ClusterId(4), &bytes), Ok(Some((5, contents))));
         assert_eq!(decode(ClusterId(5), &bytes), Ok(None));
         assert_eq!(decode(ClusterId(4), &bytes[..bytes.len() - 1]), Ok(None));
     }
 
     #[test]
     fn a_file_of_another_version_is_refused_and_a_flipped_version_is_damage() {
-        let mut bytes = encode(ClusterId(4), 5, &[]);
+        let mut bytes = encode(ClusterId(4), 5, &Contents::default());
         bytes[3] += 1;
         assert_eq!(decode(ClusterId(4), &bytes), Ok(None));
 

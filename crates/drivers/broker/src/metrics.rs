@@ -5,6 +5,7 @@ use topics::Latencies;
 use transport::status::Metrics;
 use transport::status::prometheus_client::metrics::counter::Counter;
 use transport::status::prometheus_client::metrics::family::Family;
+use transport::status::prometheus_client::metrics::gauge::Gauge;
 
 use crate::handle::Report;
 
@@ -41,7 +42,7 @@ const GAUGES: &[Row<usize>] = &[
     ("lanes",             "Threads that serve shards",                   |_| 1),
     ("shards",            "Shards claimed or served",                    |r| r.lane.owned_shards),
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
-    ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len()),
+    ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),
     ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
     ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
@@ -66,6 +67,13 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     for (name, help, value) in GAUGES {
         metrics.gauge(&format!("broker_{name}"), help, reports.iter().map(value).sum::<usize>() as u64);
     }
+    let absent = Family::<[(&str, String); 1], Gauge>::default();
+    // A family without a series would vanish from the page.
+    absent.get_or_create(&[("node", String::new())]).set(0);
+    for node in reports.iter().flat_map(|report| &report.lane.absent_nodes) {
+        absent.get_or_create(&[("node", node.to_string())]).set(1);
+    }
+    metrics.add("broker_roll_call_absent", "1 for each storage node that a roll call waits for", absent);
     let limits_hit = Family::<[(&str, String); 1], Counter>::default();
     for (limit, count) in reports
         .iter()

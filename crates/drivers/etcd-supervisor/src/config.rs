@@ -43,6 +43,10 @@ pub struct Config {
     /// Whether the directory is a copy of a member's. It is then served as a store of its own, which reaches no member.
     #[serde(default)]
     pub copy: bool,
+    /// How many storage nodes may be down at the roll call that follows a cold start of etcd. Any number below the ack
+    /// quorum means one less than it. With more, topics may lack acknowledged messages after a restore of etcd.
+    #[serde(default)]
+    pub absent_nodes_max: u32,
 
     /// How many shards the topics are hashed into. It is fixed when the cluster is created.
     #[serde_inline_default(1024)]

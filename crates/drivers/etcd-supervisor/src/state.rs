@@ -20,6 +20,8 @@ pub struct Report {
     /// The etcd process, from the moment it is admitted.
     pub pid: Option<u32>,
     pub(super) disk: Disk,
+    pub(super) is_unbroken: bool,
+    pub(super) leader: bool,
 }
 
 pub struct State {
@@ -32,6 +34,8 @@ pub struct Facts {
     pub pid: Option<u32>,
     /// etcd has refused to run on this disk.
     pub unusable: bool,
+    /// Its etcd joined a store that had kept running, or a roll call has begun since it started.
+    pub is_unbroken: bool,
     pub waiting_for: Option<String>,
     pub leader: bool,
     pub database_bytes: u64,
@@ -57,6 +61,8 @@ impl State {
             client_url: config.advertised(config.listen),
             peer_url: config.peer_url(),
             pid: facts.pid,
+            is_unbroken: facts.pid.is_some() && facts.is_unbroken,
+            leader: facts.leader,
             disk: match end {
                 Ok(Ok(end)) if !facts.unusable => Disk::ending_at(end),
                 _ => Disk::Unusable,

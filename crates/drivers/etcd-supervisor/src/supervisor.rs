@@ -1,4 +1,7 @@
 //! A member's life: wait to be admitted, start etcd, catch up, serve.
+//!
+//! A start is *cold* unless a majority of the members have kept running. Only then can etcd have gone backwards, so
+//! the member begins a roll call. After that it vouches for each new Raft term; see [`metadata::roll_call`].
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledger::ClusterSettings;
-use metadata::{Client, Endpoints};
+use metadata::{Client, Endpoints, roll_call};
 use rustix::fs::{FlockOperation, flock};
 use tokio::process::Child;
 use tokio::time::sleep;
@@ -24,6 +27,8 @@ use crate::{Config, Error, Recover, wal};
 
 const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// After an election, takeovers and rolls wait for about this long more.
+const VOUCH_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Supervisor {
     state: Arc<State>,
@@ -52,13 +57,13 @@ impl Supervisor {
         let state = self.state.clone();
         free_ports(&state.config).await?;
         let local = Endpoints::new(&[local_url(&state.config)]).await?;
-        loop {
+        let start = loop {
             let start = self.await_admission().await?;
             let etcd = self.etcd.insert(process::spawn(&self.binary, &state.config, &start)?);
             state.facts().pid = etcd.id();
             let status = tokio::select! {
                 status = etcd.wait() => status?,
-                () = catch_up(&state, &self.others, &local) => break,
+                () = catch_up(&state, &self.others, &local) => break start,
             };
             // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
             if !matches!(start, Start::Resume) || status.code().is_none() || self.others.is_empty() {
@@ -68,10 +73,12 @@ impl Supervisor {
             let mut facts = state.facts();
             facts.pid = None;
             facts.unusable = true;
-        }
+        };
+        // After any other start the term itself may be one that was used before.
+        let may_share = matches!(start, Start::Resume) && state.config.recover.is_none();
         tokio::select! {
             status = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(status?)),
-            Err(error) = monitor(&state, &local, self.new_cluster) => Err(error),
+            Err(error) = monitor(&state, &local, self.new_cluster, may_share) => Err(error),
         }
     }
 
@@ -102,13 +109,14 @@ impl Supervisor {
     /// Decides how etcd is to be started. The error says what the member must wait for.
     async fn admit(&self) -> Result<Result<Start, String>, Error> {
         let config = &self.state.config;
+        self.state.facts().is_unbroken = false;
         if config.copy {
             wal::commit_all(&config.etcd_dir())?;
             return Ok(Ok(Start::Copy));
         }
         let me = self.state.clone().report().await;
         let asked = if self.others.is_empty() { &self.others } else { &config.members };
-        let (namesakes, reports): (Vec<_>, Vec<_>) =
+        let (namesakes, mut reports): (Vec<_>, Vec<_>) =
             peers::reports(asked).await.into_iter().partition(|report| report.name == me.name);
         // This process runs no etcd yet. So it is on a clone of the member's machine, with the same settings.
         if namesakes.iter().any(|namesake| namesake.pid.is_some()) {
@@ -117,6 +125,7 @@ impl Supervisor {
         if let Some(peers) = Peers::among(&reports).await
             && peers.pass_barrier().await
         {
+            self.state.facts().is_unbroken = reports.iter().any(|report| report.is_unbroken);
             return match me.disk {
                 Disk::Log(_) => Ok(Ok(Start::Resume)),
                 Disk::Blank | Disk::Unusable => self.rejoin(&peers, &me).await,
@@ -124,6 +133,11 @@ impl Supervisor {
         }
         let is_alone = reports.iter().all(|report| !matches!(report.disk, Disk::Log(_)));
         let recover = self.state.config.recover.filter(|recover| me.disk == Disk::Log(recover.end));
+        let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
+        let is_cold = 2 * unbroken <= self.others.len() + 1;
+        self.state.facts().is_unbroken = !is_cold && recover.is_none();
+        // A leader that has been frozen would carry on in its old term, so a cold start waits as if it were silent.
+        reports.retain(|report| !(is_cold && report.leader));
         Ok(match recover.map(|recover| recover.way) {
             Some(Way::TrustDisk) if reports.len() < self.others.len() => Ok(Start::Resume),
             Some(Way::Alone) if is_alone => {
@@ -201,23 +215,39 @@ async fn catch_up(state: &Arc<State>, others: &BTreeMap<String, String>, local: 
     }
 }
 
-async fn monitor(state: &State, local: &Endpoints, wanted: ClusterSettings) -> Result<Infallible, Error> {
+async fn monitor(
+    state: &State,
+    local: &Endpoints,
+    wanted: ClusterSettings,
+    may_share: bool,
+) -> Result<Infallible, Error> {
     let settings = Client::create(&[local_url(&state.config)], wanted).await?.settings();
     if (ClusterSettings { id: wanted.id, ..settings }) != wanted {
         tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");
     }
-    tracing::info!(cluster = %settings.id, "serving on {}", state.config.listen);
+    let config = &state.config;
+    while !state.facts().is_unbroken {
+        // Only the answer to a write is sure to name the present term.
+        let is_begun = local.can_write().await
+            && roll_call::begin(local, rand::random(), config.absent_nodes_max, may_share).await.is_ok();
+        state.facts().is_unbroken = is_begun;
+    }
+    tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
     loop {
-        state.facts().waiting_for = (!local.can_read().await).then(|| "a quorum".into());
-        if let Ok(status) = local.call(|mut etcd| async move { etcd.status().await }).await
-            && let Some(header) = status.header()
-        {
-            let mut facts = state.facts();
-            facts.leader = status.leader() == header.member_id();
-            facts.database_bytes = status.db_size() as u64;
-            facts.revision = header.revision() as u64;
+        match local.call(|mut etcd| async move { etcd.status().await }).await {
+            Ok(status) => {
+                let mut facts = state.facts();
+                facts.leader = status.header().is_some_and(|header| status.leader() == header.member_id());
+                facts.database_bytes = status.db_size() as u64;
+                facts.revision = status.header().map_or(0, |header| header.revision() as u64);
+            }
+            Err(refusal) if refusal.to_string().contains("no leader") => state.facts().leader = false,
+            // A member that is silent may be frozen, and still lead when it wakes.
+            Err(_) => {}
         }
-        sleep(CHECK_EVERY).await;
+        let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
+        state.facts().waiting_for = vouched.is_err().then(|| "a quorum".into());
+        sleep(VOUCH_EVERY).await;
     }
 }
 

@@ -7,12 +7,13 @@ use records::Retention;
 
 use crate::in_force::FormatsInForce;
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, key};
+use crate::{Error, key, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
     let formats = Op::put(key::FORMATS.into(), &FormatsInForce::of_this_build());
-    let txn = Txn::of([formats, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())])
+    let own = [formats, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
+    let txn = Txn::of(roll_call::first_records().into_iter().chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
         .or_else(Op::Get(key::CLUSTER.into()));
     let outcome = store.transact(txn).await?;
@@ -20,16 +21,15 @@ pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<Clu
     Ok(found.expect("written now or before").value)
 }
 
-/// Announces a started storage node, and returns its record. What an operator said of a disk outlives
-/// a restart, so the state is not the node's to choose: a known disk keeps it, and a new one is active.
+/// Announces a started storage node, and returns its record, of which [part](StorageRecord::restarted_as) is not the
+/// node's to choose.
 pub async fn register_storage(
     store: &impl Store,
     name: &str,
     record: StorageRecord,
 ) -> Result<StorageRecord, Error> {
     let registered = update_storage(store, name, |known| {
-        let state = known.filter(|known| known.disk == record.disk).map(|known| known.state);
-        Some(StorageRecord { state: state.unwrap_or(StorageState::Active), ..record.clone() })
+        Some(known.map_or_else(|| record.clone(), |known| known.restarted_as(record.clone())))
     });
     Ok(registered.await?.expect("always written"))
 }

@@ -14,7 +14,7 @@ use tokio::sync::broadcast;
 use crate::feed::Event;
 use crate::kv::{Item, Op, Outcome, Store, Txn};
 use crate::stamped_file::StampedFile;
-use crate::{Error, Fatal, MemoryStore, cluster};
+use crate::{Error, Fatal, MemoryStore, cluster, roll_call};
 
 const RECORDS: TableDefinition<&str, (u64, &[u8])> = TableDefinition::new("records");
 const REVISION: TableDefinition<(), u64> = TableDefinition::new("revision");
@@ -45,7 +45,12 @@ impl Embedded {
         let commits = broadcast::Sender::new(COMMITS_KEPT);
         let state = State { path: path.to_owned(), file, memory, commits, failure: None };
         let store = Self(Arc::new(Mutex::new(state)));
-        match crate::memory::without_waiting(cluster::create(&store, settings)) {
+        // The file may be an old copy, and every start of this store is a cold one.
+        let start = async {
+            cluster::create(&store, settings).await?;
+            roll_call::begin(&store, rand::random(), 0, false).await
+        };
+        match crate::memory::without_waiting(start) {
             Err(Error::Fatal(fatal)) => Err(fatal),
             _ => Ok(store),
         }

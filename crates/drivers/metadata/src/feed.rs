@@ -1,7 +1,6 @@
 //! Translating a watch's events into the changes that a broker or a storage node acts on.
 
 use ledger::reconcile::News;
-use ledger::{BrokerRecord, Owner};
 use records::Change;
 
 use crate::kv::Item;
@@ -35,9 +34,8 @@ impl Event {
             item.map(Item::decode).transpose()?.map(|record| News::Node(name.into(), record))
         } else if let Some(name) = self.key().strip_prefix(key::PRESENCE) {
             Some(News::Presence(name.into(), item.map(Item::decode).transpose()?))
-        } else if let Some(name) = self.key().strip_prefix(key::BROKERS) {
-            let record = item.map(Item::decode::<BrokerRecord>).transpose()?;
-            record.map(|record| News::Broker(Owner { name: name.into(), incarnation: record.incarnation }))
+        } else if self.key() == key::ROLL_CALL {
+            item.map(Item::decode).transpose()?.map(News::RollCall)
         } else {
             key::parse_seat(node, self.key()).map(|key| News::Generation(key, item.map(|item| item.revision)))
         })
@@ -59,6 +57,8 @@ impl Event {
             Some(Change::Policies(namespace.into(), item.map(Item::decode).transpose()?))
         } else if let Some(topic) = under(key::PARTITIONED) {
             Some(Change::Partitions(topic.into(), item.map(Item::decode).transpose()?))
+        } else if self.key() == key::ROLL_CALL {
+            item.map(Item::decode).transpose()?.map(Change::RollCall)
         } else if self.key() == key::MOVES {
             Some(Change::Moves(item.map(Item::decode).transpose()?.unwrap_or_default()))
         } else {

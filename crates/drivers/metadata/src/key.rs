@@ -10,15 +10,18 @@ pub const FORMATS: &str = "/ledgerline/formats";
 pub const CLOCK: &str = "/ledgerline/clock";
 /// Written by a starting etcd member, to prove that the others have a quorum without it.
 pub const BARRIER: &str = "/ledgerline/barrier";
+/// The last Raft term that has been vouched for.
+pub const TERM: &str = "/ledgerline/term";
 
 /// All that brokers watch. It stays small however much data the cluster keeps.
 pub const LIVE: &str = "/ledgerline/live/";
 pub const SHARDS: &str = "/ledgerline/live/shard/";
 pub const BROKERS: &str = "/ledgerline/live/broker/";
-/// The common prefix of [`STORAGE`] and [`PRESENCE`]. Storage nodes watch it.
+/// The common prefix of [`STORAGE`], [`PRESENCE`] and [`ROLL_CALL`]. Storage nodes watch it.
 pub const NODES: &str = "/ledgerline/live/storage";
 pub const STORAGE: &str = "/ledgerline/live/storage/";
 pub const PRESENCE: &str = "/ledgerline/live/storage-presence/";
+pub const ROLL_CALL: &str = "/ledgerline/live/storage-roll-call";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
 pub const NAMESPACES: &str = "/ledgerline/live/namespace/";
 pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";

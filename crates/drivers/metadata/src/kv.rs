@@ -58,6 +58,8 @@ pub struct Lease(pub i64);
 pub struct Outcome {
     /// The store's revision afterwards, which is also that of all that was written.
     pub revision: Revision,
+    /// The Raft term in which it was answered. Every election raises it, and so does every start of the store.
+    pub term: u64,
     pub guards_held: bool,
     /// What each operation found; nothing for a write.
     pub reads: Vec<Vec<Item>>,

@@ -20,6 +20,7 @@ pub mod lineage;
 mod location;
 mod memory;
 mod record;
+pub mod roll_call;
 pub mod seats;
 mod stamped_file;
 
@@ -28,4 +29,4 @@ pub use encoding::Record;
 pub use error::{Error, Fatal};
 pub use etcd::{Client, Endpoints, Listing, Membership};
 pub use location::Location;
-pub use memory::{MemoryStore, at_once};
+pub use memory::{MemoryStore, at_once, if_known};

@@ -3,7 +3,7 @@
 //! The rules are in [`ledger::lineage`]. A takeover records where the tenure before it ended, in the swap that
 //! opens its own. These records are never deleted: any disk may return with a generation of any age.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ledger::lineage::{Fork, Provenance, TenureEnd};
 use ledger::meta::Swap;
@@ -37,11 +37,8 @@ pub(crate) fn judge(
     Ok((shard, provenance))
 }
 
-/// Stops the shard if the evidence is of a foreign generation. Returns the shard's record as it then stands.
-pub(crate) async fn report(
-    store: &impl Store,
-    evidence: Fork,
-) -> Result<Option<Versioned<ShardRecord>>, Error> {
+/// Stops the shard if the evidence is of a foreign generation.
+async fn report(store: &impl Store, evidence: Fork) -> Result<(), Error> {
     let generation = evidence.newest;
     let shard_key = key::shard(generation.shard);
     loop {
@@ -49,7 +46,7 @@ pub(crate) async fn report(
         if provenance != Provenance::Foreign
             || Fork::covers(shard.as_ref().map(|shard| &shard.value), generation)
         {
-            return Ok(shard);
+            return Ok(());
         }
         let expected = revision_of(&shard);
         let stopped = evidence.clone().stop(shard.map(|shard| shard.value));
@@ -60,32 +57,26 @@ pub(crate) async fn report(
     }
 }
 
-/// Reports those of a node's `generations` that are foreign. Returns the open generations of the other shards.
-pub(crate) async fn check(
-    store: &impl Store,
-    node: &NodeName,
-    generations: &[Key],
-) -> Result<Vec<Key>, Error> {
-    let shards = shard_records(store).await?;
-    let needs_reading = |&generation: &Key| {
-        let shard = shards.get(&generation.shard);
-        Provenance::of(generation, shard, None) == Provenance::Foreign && !Fork::covers(shard, generation)
-    };
-    let unsettled: Vec<_> = generations.iter().copied().filter(needs_reading).collect();
-    let mut reported = BTreeSet::new();
-    for some in unsettled.chunks(GETS_MAX) {
-        let gets = some.iter().map(|generation| Op::Get(key::tenure(generation.shard, generation.tenure)));
-        let read = store.transact(Txn::of(gets)).await?;
-        for (index, &newest) in some.iter().enumerate() {
-            let ended = read.record::<TenureEnd>(index)?.map(|end| end.value);
-            if Provenance::of(newest, shards.get(&newest.shard), ended) == Provenance::Foreign {
+/// Stops the shard of each of a node's `generations` that is foreign.
+pub(crate) async fn check(store: &impl Store, node: &NodeName, generations: &[Key]) -> Result<(), Error> {
+    for some in generations.chunks(GETS_MAX / 2) {
+        let read = store.transact(Txn::of(some.iter().copied().flat_map(reads))).await?;
+        for (&newest, reads) in some.iter().zip(read.reads.chunks(2)) {
+            let own = Outcome { reads: reads.to_vec(), ..read };
+            if judge(newest, &own)?.1 == Provenance::Foreign {
                 report(store, Fork::new(newest, node.clone())).await?;
-                reported.insert(newest.shard);
             }
         }
     }
-    let sound = shards.iter().filter(|(shard, record)| record.fork.is_none() && !reported.contains(*shard));
-    Ok(sound.filter_map(|(&shard, record)| Some(record.open.as_ref()?.key(shard))).collect())
+    Ok(())
+}
+
+/// Each shard's open generation, and the evidence against it if it is stopped.
+pub(crate) async fn newest(store: &impl Store) -> Result<Vec<Key>, Error> {
+    let of_shard = |(shard, record): (ShardId, ShardRecord)| {
+        record.fork.map(|fork| fork.newest).into_iter().chain(record.open.map(|open| open.key(shard)))
+    };
+    Ok(shard_records(store).await?.into_iter().flat_map(of_shard).collect())
 }
 
 /// The evidence against each shard that is stopped.

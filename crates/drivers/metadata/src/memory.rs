@@ -10,7 +10,10 @@ use std::task::{Context, Poll, Waker};
 
 use ledger::meta::{MetaReply, MetaRequest};
 use ledger::reconcile::{Answer, News, Question};
-use ledger::{BrokerRecord, ClusterSettings, Presence, Revision, StorageRecord, StorageState};
+use ledger::{
+    BrokerRecord, ClusterSettings, Presence, Revision, ShardId, ShardRecord, StorageRecord, StorageState,
+    Versioned,
+};
 use records::{Change, Retention};
 
 use crate::feed::{self, Event};
@@ -23,6 +26,7 @@ pub struct MemoryStore(RefCell<State>);
 #[derive(Clone, Debug, Default)]
 struct State {
     revision: Revision,
+    term: u64,
     items: BTreeMap<String, Item>,
     log: Vec<(Revision, Event)>,
 }
@@ -36,7 +40,7 @@ impl MemoryStore {
 
     pub(crate) fn restore(revision: Revision, items: Vec<Item>) -> Self {
         let items = items.into_iter().map(|item| (item.key.clone(), item)).collect();
-        Self(RefCell::new(State { revision, items, log: Vec::new() }))
+        Self(RefCell::new(State { revision, items, ..State::default() }))
     }
 
     pub(crate) fn apply(&self, txn: Txn) -> Outcome {
@@ -52,8 +56,17 @@ impl MemoryStore {
         self.0.borrow().revision
     }
 
+    /// Begins a new Raft term, as etcd does at every start and every election.
+    pub fn raise_term(&self) {
+        self.0.borrow_mut().term += 1;
+    }
+
     pub fn request(&self, broker: &str, request: MetaRequest) -> MetaReply {
-        at_once(broker::answer(self, broker, None, request))
+        if_known(broker::answer(self, broker, None, request)).unwrap_or(MetaReply::Unknown)
+    }
+
+    pub fn shard(&self, shard: ShardId) -> Option<Versioned<ShardRecord>> {
+        at_once(self.get(key::shard(shard)))
     }
 
     pub fn register_storage(&self, name: &str, record: StorageRecord) -> StorageRecord {
@@ -92,7 +105,7 @@ impl MemoryStore {
     }
 
     pub fn answer(&self, question: &Question) -> Answer {
-        at_once(seats::answer(self, question))
+        if_known(seats::answer(self, question)).unwrap_or_else(|| question.unanswered())
     }
 
     /// Starts or ends a storage node's lease.
@@ -104,10 +117,7 @@ impl MemoryStore {
 
     /// What a storage node's watch hears first.
     pub fn first_news(&self, node: &str) -> Vec<News> {
-        let lists =
-            at_once(self.transact(Txn::of(
-                [key::NODES.into(), key::BROKERS.into(), key::seats_of(node)].map(Op::List),
-            )));
+        let lists = at_once(self.transact(Txn::of([key::NODES.into(), key::seats_of(node)].map(Op::List))));
         let events: Vec<_> = lists.reads.into_iter().flatten().map(Event::Put).collect();
         let mut news = feed::news(node, &events).expect("this program wrote the records");
         news.push(News::Following(true));
@@ -137,7 +147,7 @@ impl State {
         let next = Revision(self.revision.0 + 1);
         let ops = if guards_held { txn.then } else { txn.otherwise };
         let reads = ops.into_iter().map(|op| self.run(op, next)).collect();
-        Outcome { revision: self.revision, guards_held, reads }
+        Outcome { revision: self.revision, term: self.term, guards_held, reads }
     }
 
     fn run(&mut self, op: Op, revision: Revision) -> Vec<Item> {
@@ -174,6 +184,15 @@ impl State {
 /// Runs any request of this crate on a [`MemoryStore`].
 pub fn at_once<T>(request: impl Future<Output = Result<T, Error>>) -> T {
     without_waiting(request).expect("memory answers, and this program wrote the records")
+}
+
+/// As [`at_once`], for a request that has no answer in a term that nobody has vouched for.
+pub fn if_known<T>(request: impl Future<Output = Result<T, Error>>) -> Option<T> {
+    match without_waiting(request) {
+        Ok(answer) => Some(answer),
+        Err(Error::Unknown(_)) => None,
+        Err(Error::Fatal(fatal)) => panic!("this program wrote the records, and yet {fatal}"),
+    }
 }
 
 /// Runs a request on a store that is in this process.

@@ -8,7 +8,7 @@ use records::watchers::Census;
 use records::{Notes, Policies, Retention, Schema, Tenant};
 
 use crate::in_force::FormatsInForce;
-use crate::{Record, impasse};
+use crate::{Record, impasse, roll_call};
 
 /// Makes each type a [`Record`] and gives it golden bytes, so that it cannot have one without the other.
 macro_rules! records {
@@ -36,6 +36,8 @@ records! {
     "live/broker" => BrokerRecord,
     "live/storage" => StorageRecord,
     "live/storage-presence" => Presence,
+    "live/storage-roll-call" => ledger::roll_call::RollCall,
+    "term" => roll_call::Term,
     "live/retention" => Retention,
     "live/namespace" => Policies,
     "live/partitioned, topic" => u32,

@@ -81,10 +81,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut server = Server::open(Arc::new(Directory::lock(data.path(), &setup.settings)?), setup)?;
     let listener = transport::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?;
-    server.tasks().run(storage_engine::Maintenance::Admit(ledger::Owner {
-        name: "broker".into(),
-        incarnation: Incarnation(1),
-    }));
     server.start(listener)?;
 
     let mut latencies = Histogram::<u64>::new(2)?;
@@ -113,13 +109,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 fn broker(args: &Args, index: u32, address: SocketAddr) -> Histogram<u64> {
     let mut socket = TcpStream::connect(address).unwrap();
     socket.set_nodelay(true).unwrap();
-    let hello = Hello {
-        version: protocol::VERSION,
-        cluster: CLUSTER,
-        node: "bench".into(),
-        class: Class::Write,
-        broker: Some(Incarnation(1)),
-    };
+    let hello =
+        Hello { version: protocol::VERSION, cluster: CLUSTER, node: "bench".into(), class: Class::Write };
     send(&mut socket, &Request::Hello(hello));
     let started = Instant::now();
     std::thread::scope(|scope| {
@@ -156,6 +147,7 @@ fn speak(args: &Args, index: u32, socket: &mut TcpStream, started: Instant) {
             let (shard, tickets) =
                 (ShardId(shard as u32 * args.brokers + index), Ticket(frame)..Ticket(frame + 1));
             Append {
+                roll_call: Some(ledger::RollCallId::NONE),
                 tenure: Tenure(1),
                 shard,
                 epoch: Epoch(1),

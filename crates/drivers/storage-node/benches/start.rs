@@ -83,14 +83,7 @@ fn open(disk: &dyn Disk, incarnation: u64) -> Node {
     let (cluster, incarnation, settings) = (ClusterId(1), Incarnation(incarnation), Settings::default());
     let setup = Setup { cluster, name: "bench".into(), incarnation, fresh_disk: DiskId(1), settings };
     let mut node = Node::open(disk, setup, Time(0)).unwrap();
-    let hello = Hello {
-        version: protocol::VERSION,
-        cluster,
-        node: "bench".into(),
-        class: Class::Write,
-        broker: Some(Incarnation(1)),
-    };
-    node.admit(ledger::Owner { name: "broker".into(), incarnation: Incarnation(1) });
+    let hello = Hello { version: protocol::VERSION, cluster, node: "bench".into(), class: Class::Write };
     node.handle(Time(0), CONNECTION, Request::Hello(hello));
     node
 }
@@ -118,6 +111,7 @@ fn populate(args: &Args, disk: &dyn Disk) {
     let mut id = args.chunks;
     while node.stats().journal_bytes_written < 2 * Settings::default().journal_bytes {
         let append = |Key { shard, generation, tenure }| Append {
+            roll_call: Some(ledger::RollCallId::NONE),
             tenure,
             shard,
             epoch: Epoch(1),

@@ -31,7 +31,7 @@ mod tests;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use ledger::{DiskId, Incarnation, StorageRecord, StorageState};
+use ledger::{DiskId, Incarnation, Standing, StorageRecord, StorageState};
 use storage_engine::Setup;
 use storage_engine::identity::Identity;
 use tokio::signal::unix::{SignalKind, signal};
@@ -100,6 +100,7 @@ async fn serve(
         incarnation: seat.incarnation,
         rack: config.rack.as_deref().map(Into::into),
         state: StorageState::Active,
+        standing: Standing::default(),
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;

@@ -69,7 +69,11 @@ impl Status for NodeStatus {
     fn ready(&self) -> Result<(), String> {
         let waiting_for =
             || format!("waiting for {}", self.waiting_for.lock().expect("a panic ends the process"));
-        self.serving.get().map(drop).ok_or_else(waiting_for)
+        let (.., reconciling) = self.serving.get().ok_or_else(waiting_for)?;
+        if reconciling.progress().is_joining {
+            return Err("waiting for the other storage nodes to note this new one".into());
+        }
+        Ok(())
     }
 
     fn metrics(&self, metrics: &mut Metrics) {
@@ -82,7 +86,6 @@ impl Status for NodeStatus {
         counter("appends_refused", "Appends refused, for any reason", stats.appends_refused);
         counter("entries_copied", "Entries taken from recoveries", stats.entries_copied);
         counter("fences", "Fences received", stats.fences);
-        counter("brokers_refused", "Write connections of brokers not found in etcd", stats.brokers_refused);
         counter("memory_reads", "Reads answered from the buffers", stats.reads_from_memory);
         counter("disk_reads", "Reads that went to a generation's file", stats.reads_from_disk);
         counter("disk_read_bytes", "Bytes of runs read from generations' files", stats.bytes_read_from_disk);

@@ -44,10 +44,6 @@ fn start(data: &tempfile::TempDir) -> Running {
     let mut server = Server::open(Arc::new(Directory::lock(data.path(), &settings).unwrap()), setup).unwrap();
     let listener = transport::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    server.tasks().run(storage_engine::Maintenance::Admit(ledger::Owner {
-        name: "broker".into(),
-        incarnation: Incarnation(1),
-    }));
     server.start(listener).unwrap();
     Running { server, address }
 }
@@ -62,13 +58,7 @@ impl Client {
 
     /// Sends `requests` in the same packet as the hello.
     fn open(address: SocketAddr, class: Class, requests: &[Request]) -> Self {
-        let hello = Hello {
-            version: protocol::VERSION,
-            cluster: ClusterId(1),
-            node: "a".into(),
-            class,
-            broker: Some(Incarnation(1)),
-        };
+        let hello = Hello { version: protocol::VERSION, cluster: ClusterId(1), node: "a".into(), class };
         let mut client = Self::raw(address, &frames(&[&[Request::Hello(hello)], requests].concat()));
         assert!(matches!(client.receive(), Some(Reply::Welcome(_))));
         client
@@ -113,6 +103,7 @@ fn payload(id: u64) -> Payload {
 
 fn append(ticket: u64, ids: std::ops::Range<u64>) -> Request {
     let append = Append {
+        roll_call: Some(ledger::RollCallId::NONE),
         tenure: Tenure(1),
         shard: ShardId(1),
         epoch: Epoch(1),

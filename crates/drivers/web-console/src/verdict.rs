@@ -232,8 +232,15 @@ mod tests {
                 }
             }
             let (address, http_port, disk, incarnation, rack) = Default::default();
-            let record =
-                StorageRecord { address, http_port, disk, incarnation, rack, state: StorageState::Active };
+            let record = StorageRecord {
+                address,
+                http_port,
+                disk,
+                incarnation,
+                rack,
+                state: StorageState::Active,
+                standing: Default::default(),
+            };
             survey.records.storage.insert(name.clone(), record);
             survey.nodes.insert((Role::Storage, name), node);
         }

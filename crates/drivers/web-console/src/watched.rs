@@ -18,6 +18,8 @@ pub struct Records {
 impl Records {
     pub fn apply(&mut self, change: &Change) {
         match change {
+            // The lanes raise the alert, which the console shows.
+            Change::RollCall(_) => {}
             Change::Following(following) => self.following = *following,
             Change::Broker(name, record) => set(&mut self.brokers, name, record),
             Change::Storage(name, record) => set(&mut self.storage, name, record),

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::meta::Swap;
-use ledger::protocol::{Append, Request, Watermark};
+use ledger::protocol::{Append, Request};
 use ledger::{
     ClosedGeneration, EntryId, Holder, Incarnation, Key, LedgerId, NodeName, Payload, Seat, SeatSet, ShardId,
 };
@@ -16,7 +16,6 @@ use pulsar_wire::{Command, MessageId};
 
 use super::ledgers::{Reigns, has_closed};
 use super::{Checker, ensure, position_of};
-use crate::clock::Clock;
 use crate::scenario::Scenario;
 
 /// What the checker knew of the records when a backup was taken.
@@ -30,8 +29,6 @@ pub struct Recollection {
 pub(super) struct Histories {
     /// Whether the scenario restores a backup at all. If not, nothing is recorded.
     is_needed: bool,
-    storage_nodes: usize,
-    patience_millis: u64,
     has_restored: bool,
     /// The records as they were just before it.
     lost_records: Option<Recollection>,
@@ -46,8 +43,8 @@ pub(super) struct Histories {
     given_up: BTreeSet<ShardId>,
     /// The generations that were open in the restored store then. Their records may count too little.
     cut_short: BTreeSet<Key>,
-    /// They were served without their lost histories, beyond where detection is promised.
-    undetected: BTreeSet<ShardId>,
+    /// Since the restore, an operator has gone on without the nodes that a roll call waited for.
+    has_skipped_absent: bool,
     /// Holders that the store has forgotten, and has not named since.
     forgotten_holders: BTreeSet<(Key, NodeName)>,
 }
@@ -55,37 +52,20 @@ pub(super) struct Histories {
 /// A generation of any history.
 struct Opening {
     broker: Incarnation,
-    opened_at_millis: u64,
     follows_restore: bool,
-    /// The storage nodes that have called it their shard's newest.
-    noted_by: BTreeSet<usize>,
     /// Its owner has answered a client.
     has_served: bool,
     /// A client has been given the ID of one of its entries.
     is_exposed: bool,
-    /// It began to serve without a majority, after waiting for one as long as it must.
-    is_excused: bool,
 }
 
 impl Histories {
     pub fn new(scenario: &Scenario) -> Self {
-        Self {
-            is_needed: scenario.restores_metadata(),
-            storage_nodes: scenario.storage_nodes,
-            patience_millis: Clock::least_true_millis(
-                scenario.tuning.log.majority_patience_millis,
-                scenario.has_skew,
-            ),
-            ..Self::default()
-        }
+        Self { is_needed: scenario.restores_metadata(), ..Self::default() }
     }
 
     pub fn has_strayed(&self, shard: ShardId) -> bool {
         self.strayed.contains(&shard)
-    }
-
-    pub fn may_reuse_ids(&self) -> bool {
-        !self.undetected.is_empty()
     }
 
     pub fn payload(&self, key: Key, ledger: LedgerId, entry: EntryId) -> Option<&Payload> {
@@ -98,14 +78,6 @@ impl Histories {
             let first =
                 self.payloads.entry((key, entry.ledger, entry.id)).or_insert_with(|| entry.payload.clone());
             ensure!(*first == entry.payload, OneWriter, "two payloads are written at {} of {key}", entry.id);
-        }
-    }
-
-    pub fn note_watermark(&mut self, node: usize, reply: &Watermark) {
-        if let Some(opening) =
-            self.openings.get_mut(&reply.raised_to).filter(|_| reply.newest == reply.raised_to)
-        {
-            opening.noted_by.insert(node);
         }
     }
 
@@ -162,11 +134,15 @@ impl Checker {
         }
     }
 
+    pub fn on_absent_skipped(&mut self) {
+        self.histories.has_skipped_absent = self.histories.has_restored;
+    }
+
     pub fn on_rehearsal(&mut self, broker: Incarnation) {
         self.rehearsers.push(broker);
     }
 
-    /// A broker sends these only where it has been welcomed, so the node would obey them.
+    /// A node would obey a fence from anyone, so a broker on a copy must never get as far as sending one.
     pub fn on_storage_request(&self, broker: Incarnation, request: &Request) {
         let is_harmless = matches!(request, Request::Hello(_) | Request::Watch(_) | Request::Ping);
         ensure!(
@@ -269,9 +245,9 @@ impl Checker {
         if self.histories.openings.contains_key(&key) {
             return;
         }
-        if let Some(lost) =
-            self.missed_generation(swap.shard).filter(|_| self.histories.given_up.contains(&swap.shard))
-        {
+        if let Some(lost) = self.missed_generation(swap.shard).filter(|_| {
+            self.histories.given_up.contains(&swap.shard) || swap.roll_call.first_free_number.0 > 0
+        }) {
             ensure!(
                 lost.generation < key.generation,
                 Order,
@@ -280,12 +256,9 @@ impl Checker {
         }
         let opening = Opening {
             broker: swap.record.owner.incarnation,
-            opened_at_millis: self.wall_millis,
             follows_restore: self.histories.has_restored,
-            noted_by: BTreeSet::new(),
             has_served: false,
             is_exposed: false,
-            is_excused: false,
         };
         self.histories.openings.insert(key, opening);
     }
@@ -315,38 +288,26 @@ impl Checker {
         let Some(serving) = place.or(of_broker.len().checked_sub(1).filter(|_| is_newcomer)) else { return };
         let opening = &mut of_broker[serving].1;
         opening.is_exposed |= place.is_some();
-        if !std::mem::replace(&mut opening.has_served, true) {
-            let has_waited = self.wall_millis - opening.opened_at_millis >= histories.patience_millis;
-            opening.is_excused = has_waited && 2 * opening.noted_by.len() <= histories.storage_nodes;
-        }
+        opening.has_served = true;
         self.check_not_shortened(shard);
     }
 
-    /// Two majorities overlap, so only a generation that had to do without one can miss the other.
-    fn check_not_shortened(&mut self, shard: ShardId) {
+    /// Only an operator may let a shard be served without a generation that clients were told of.
+    fn check_not_shortened(&self, shard: ShardId) {
         let histories = &self.histories;
-        if !histories.has_strayed(shard)
-            || histories.given_up.contains(&shard)
-            || histories.undetected.contains(&shard)
-        {
+        if !histories.has_strayed(shard) || histories.given_up.contains(&shard) {
             return;
         }
         let is_serving = |(_, opening): &(Key, &Opening)| opening.follows_restore && opening.has_served;
-        let (Some((serving, _)), Some(lost)) =
+        if let (Some((serving, _)), Some(lost)) =
             (histories.of_shard(shard).find(is_serving), self.missed_generation(shard))
-        else {
-            return;
-        };
-        let may_have_missed = histories
-            .of_shard(shard)
-            .any(|(_, opening)| opening.follows_restore && opening.has_served && opening.is_excused);
-        let may_be_missed = self.missed_openings(shard).all(|(_, opening)| opening.is_excused);
-        ensure!(
-            may_have_missed || may_be_missed,
-            NeverLost,
-            "{serving} is served without {lost}, of which clients were told"
-        );
-        probe::reached("restore: a shortened history is served, for lack of a majority");
-        self.histories.undetected.insert(shard);
+        {
+            ensure!(
+                histories.has_skipped_absent,
+                NeverLost,
+                "{serving} is served without {lost}, of which clients were told"
+            );
+            probe::reached("restore: a shortened history is served, since an operator skipped nodes");
+        }
     }
 }

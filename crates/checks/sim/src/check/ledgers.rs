@@ -156,6 +156,7 @@ impl Ledgers {
         let gives_up_a_history = swap.replaces.as_ref().is_some_and(|record| record.fork.is_some());
         ensure!(
             open == was_open.next()
+                || (open == swap.roll_call.first_free_number && open > was_open)
                 || (gives_up_a_history && open > was_open)
                 || (open == was_open.after_loss() && self.have_accepted_loss.contains(&shard)),
             Order,

@@ -263,9 +263,6 @@ impl Checker {
     /// Clients keep the ids of many topics in one set, and keep them beyond a deletion or an accepted loss. A consumer
     /// that has acked cumulatively discards whatever comes with a lower id.
     fn check_id(&mut self, topic: usize, id: MessageId, body: &Body) {
-        if self.histories.may_reuse_ids() {
-            return;
-        }
         let first = *self.named.entry((id.ledger, id.entry)).or_insert(body.crc);
         ensure!(first == body.crc, Order, "{id:?} names two messages");
         self.topics[topic].check_rising(id.ledger);

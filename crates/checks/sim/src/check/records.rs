@@ -169,7 +169,7 @@ impl Checker {
     pub fn on_task(&self, seat: &Seat, task: &Maintenance) {
         let node = Host::named(&seat.node);
         let (key, kept) = match task {
-            Maintenance::Drop(key) => (key, &[][..]),
+            Maintenance::Drop { key, .. } => (key, &[][..]),
             Maintenance::Reclaim(key, kept) => (key, &kept[..]),
             _ => return,
         };
@@ -181,7 +181,7 @@ impl Checker {
             Durable,
             "{node} deletes from {key}, which the store has forgotten"
         );
-        let is_drop = matches!(task, Maintenance::Drop(_));
+        let is_drop = matches!(task, Maintenance::Drop { .. });
         ensure!(
             !(is_drop && self.is_cut_short(*key)),
             Durable,

@@ -64,12 +64,9 @@ impl Checker {
         *last = fence.epoch.max(*last);
     }
 
-    pub fn on_storage_reply(&mut self, node: usize, word: &mut Word, socket: Socket, reply: &Reply) {
+    pub fn on_storage_reply(&mut self, word: &mut Word, socket: Socket, reply: &Reply) {
         match reply {
             Reply::Appended(replies) => replies.iter().for_each(|reply| word.on_appended(socket, reply)),
-            Reply::Watermarks(replies) => {
-                replies.iter().for_each(|reply| self.histories.note_watermark(node, reply))
-            }
             Reply::Fenced(fenced) => self.check_fenced(word, fenced),
             Reply::Read(results) => results.iter().for_each(|result| self.check_read(word, socket, result)),
             _ => {}

@@ -9,6 +9,7 @@ mod bad_disk;
 mod drain;
 mod plot;
 mod restore;
+mod supervisor;
 
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use ledger::meta::{MetaReply, MetaRequest, Move};
 use ledger::{GenerationId, Incarnation, ShardId, StorageState, Time};
 use strum::{EnumIter, EnumString, IntoEnumIterator, IntoStaticStr};
 
+pub use self::restore::Script;
 use crate::dice::Dice;
-
 use crate::env::{Ambush, Event, Moment};
 use crate::host::Host;
 use crate::network::{Cut, Packet};
@@ -62,6 +63,9 @@ pub enum Fault {
     Split,
     ResetConnection,
     MetadataOutage,
+    ElectMetadataLeader,
+    /// A cold start of the metadata store, which loses nothing.
+    RestartMetadata,
     /// A broker starts on a copy of the metadata store, beside the cluster.
     CopyMetadata,
     /// The store is backed up, and when the other faults end the backup is put in its place.
@@ -95,7 +99,11 @@ pub enum Act {
     Resume(Host),
     Mend(Cut),
     MetadataReturns,
+    /// etcd's supervisors begin a roll call, or vouch for its new term.
+    Supervise,
     BackUpMetadata,
+    /// The nodes that are to miss the history which a restore will lose go down.
+    Sleep,
     EndRehearsal,
     Crash(Host),
     SpeedUpDisk(usize),
@@ -123,6 +131,8 @@ pub struct Nemesis {
     /// So many more disks go bad, each as soon as the budget allows.
     spoil_in_turn: u32,
     backup: Option<restore::Backup>,
+    /// The storage nodes that do not start until the backup has been taken.
+    pub unbuilt: Vec<Host>,
     /// The metadata has been restored, and the operator has not looked at the alerts yet.
     pub is_restoring: bool,
 }
@@ -157,6 +167,7 @@ impl Nemesis {
             spoiled: Vec::new(),
             spoil_in_turn: 0,
             backup: None,
+            unbuilt: Vec::new(),
             is_restoring: false,
         }
     }
@@ -245,7 +256,10 @@ impl World {
             Fault::LoseStorage | Fault::MisjudgeStorage => {
                 self.lose_storage(node, fault == Fault::LoseStorage)?
             }
-            Fault::PowerOffEverything => self.nodes().into_iter().for_each(|host| self.crash(host, true)),
+            Fault::PowerOffEverything => {
+                self.nodes().into_iter().for_each(|host| self.crash(host, true));
+                self.start_metadata_cold(self.metadata.store.clone());
+            }
             Fault::Isolate => self.cut(vec![on_either], self.all_but(on_either), true),
             Fault::IsolateOneWay => self.cut(vec![on_either], self.all_but(on_either), false),
             Fault::CutLink => {
@@ -271,7 +285,10 @@ impl World {
                 self.env.network.unplug(Host::Metadata);
                 self.later(Act::MetadataReturns);
             }
+            Fault::ElectMetadataLeader => self.elect_leader(),
+            Fault::RestartMetadata => self.start_metadata_cold(self.metadata.store.clone()),
             Fault::CopyMetadata => self.rehearse(broker)?,
+            Fault::RestoreMetadata if self.scenario.script.is_some() => return None,
             Fault::RestoreMetadata => self.back_up_metadata(),
             Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
             Fault::Meddle => self.meddle(broker)?,
@@ -307,6 +324,8 @@ impl World {
             Act::Resume(host) => self.resume(host),
             Act::Mend(cut) => self.env.network.mend(&mut self.env.agenda, &cut),
             Act::MetadataReturns => self.env.network.plug_in(&mut self.env.agenda, Host::Metadata),
+            Act::Supervise => self.supervise(),
+            Act::Sleep => self.send_to_sleep(),
             Act::BackUpMetadata => self.back_up_metadata(),
             Act::EndRehearsal => self.end_rehearsal(),
             Act::Crash(host) => self.crash(host, false),
@@ -326,6 +345,7 @@ impl World {
     pub fn heal(&mut self) {
         note!(self.env, "HEAL");
         self.metadata.flakiness = 0.0;
+        self.nemesis.unbuilt.clear();
         self.env.network.heal(&mut self.env.agenda);
         self.apply(Act::MetadataReturns);
         self.end_rehearsal();

@@ -8,10 +8,11 @@
 use std::time::Duration;
 
 use ledger::meta::MetaRequest;
-use ledger::{ShardId, ShardRecord};
-use metadata::MemoryStore;
+use ledger::{ShardId, ShardRecord, StorageState};
+use metadata::{MemoryStore, at_once, cluster, roll_call};
+use strum::EnumIter;
 
-use super::Act;
+use super::{Act, Fault};
 use crate::check::Recollection;
 use crate::client::Client;
 use crate::env::Event;
@@ -22,28 +23,91 @@ use crate::world::World;
 /// The longest that a process runs on with its memory of the lost writes.
 const OBLIVIOUS_MAX: Duration = Duration::from_secs(4);
 
+/// The ways in which a majority of the storage nodes once missed a restore. In each, the seats that the backup names
+/// sleep through the lost history, and only they come back at first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
+pub enum Script {
+    /// Nothing more happens.
+    HalfReturnsLate,
+    /// All the other nodes are draining in the backup, and active in the lost history.
+    DrainCancelled,
+    /// All the other nodes join in the lost history.
+    NodesAdded,
+    /// The backup is taken while a node on an empty disk catches up, and it comes back on another.
+    DiskEmptied,
+}
+
 /// A copy of the metadata store.
 pub struct Backup {
     store: MemoryStore,
     recollection: Recollection,
-    /// Storage nodes that went down at that moment. After the restore only they come back at first.
+    /// The storage nodes that sleep through the lost history.
     sleepers: Vec<Host>,
 }
 
 impl World {
-    pub(super) fn back_up_metadata(&mut self) {
-        let recollection = self.env.checker.recollect();
-        let mut sleepers = Vec::new();
-        if self.nemesis.dice.chance(0.2) {
-            let open = self.metadata.shard(ShardId(0)).and_then(|record| record.open);
-            sleepers.extend(
-                open.into_iter().flat_map(|open| open.seats).flatten().map(|seat| Host::named(&seat.node)),
-            );
+    /// Sets the stage for the scenario's script, before any node has started.
+    pub fn prepare_restore(&mut self) {
+        if self.scenario.script == Some(Script::NodesAdded) {
+            let founders = self.scenario.settings.replication.seats();
+            self.nemesis.unbuilt = (founders..self.storage.len()).map(Host::Storage).collect();
         }
-        for &sleeper in &sleepers {
+        let micros = self.scenario.duration.as_micros() as u64;
+        let delay = if self.nemesis.dice.chance(0.1) { micros / 100 } else { micros };
+        self.env.soon(&mut self.nemesis.dice, delay, Event::Act(Act::BackUpMetadata));
+    }
+
+    pub(super) fn back_up_metadata(&mut self) {
+        if self.env.now() >= self.nemesis.calm_at {
+            return;
+        }
+        // No promise covers a backup from before the cluster could store anything.
+        let nodes = at_once(cluster::storage_nodes(&self.metadata.store));
+        let members = nodes.values().filter(|node| node.standing.is_member).count();
+        if members < self.scenario.settings.replication.ack_quorum() {
+            return self.env.agenda.after(Duration::from_millis(5), Event::Act(Act::BackUpMetadata));
+        }
+        let script = self.scenario.script;
+        let open =
+            self.metadata.shard(ShardId(0)).and_then(|record| record.open).filter(|_| script.is_some());
+        let seats = open.into_iter().flat_map(|open| open.seats).flatten();
+        let sleepers: Vec<_> = seats.map(|seat| Host::named(&seat.node)).collect();
+        let is_drained = |node: &usize| {
+            script == Some(Script::DrainCancelled) && !sleepers.contains(&Host::Storage(*node))
+        };
+        let drained: Vec<_> = (0..self.storage.len()).filter(is_drained).collect();
+        drained.iter().for_each(|&node| self.apply(Act::SetState(node, StorageState::Draining)));
+        if script == Some(Script::DiskEmptied) {
+            self.empty_some_disk();
+        }
+        let recollection = self.env.checker.recollect();
+        self.nemesis.backup = Some(Backup { store: self.metadata.store.clone(), recollection, sleepers });
+        drained.iter().for_each(|&node| self.apply(Act::SetState(node, StorageState::Active)));
+        if script.is_some() {
+            self.nemesis.rage_until(self.env.now() + Duration::from_secs(2));
+        }
+        if script != Some(Script::NodesAdded) {
+            return self.send_to_sleep();
+        }
+        for newcomer in std::mem::take(&mut self.nemesis.unbuilt) {
+            self.start(newcomer);
+        }
+        // Often the newcomers have witnesses, and sometimes they have not.
+        let delay = self.nemesis.dice.millis(1..=1_000);
+        self.env.agenda.after(delay, Event::Act(Act::Sleep));
+    }
+
+    pub(super) fn send_to_sleep(&mut self) {
+        for sleeper in
+            self.nemesis.backup.iter().flat_map(|backup| backup.sleepers.clone()).collect::<Vec<_>>()
+        {
             self.stop(sleeper, false);
         }
-        self.nemesis.backup = Some(Backup { store: self.metadata.store.clone(), recollection, sleepers });
+    }
+
+    fn empty_some_disk(&mut self) {
+        let node = self.nemesis.dice.index(self.storage.len());
+        self.spoil_disk(Fault::EmptyDisk, node);
     }
 
     /// Starts a broker on a copy of the store, in which it finds every shard without an owner.
@@ -55,6 +119,10 @@ impl World {
         let record = self.brokers[broker].start(&mut self.env, &self.scenario).clone();
         self.env.checker.on_rehearsal(record.incarnation);
         let copy = self.metadata.store.clone();
+        copy.raise_term();
+        if self.nemesis.dice.chance(0.5) {
+            at_once(roll_call::begin(&copy, self.nemesis.dice.any() as u32, 0, true));
+        }
         (0..self.brokers.len()).for_each(|other| copy.expire_broker(&Host::Broker(other).name()));
         copy.put_broker(&host.name(), record.clone());
         self.metadata.copies.insert(record.incarnation, copy);
@@ -76,7 +144,7 @@ impl World {
         note!(self.env, "RESTORE to revision {}", store.revision());
         let lost_revision = self.metadata.store.revision();
         let seats_before = self.shard_records();
-        self.metadata.replace_store(&mut self.env, store);
+        self.start_metadata_cold(store);
         let running = self.brokers.iter().filter_map(|broker| Some(broker.record.as_ref()?.incarnation));
         let running = running.chain(self.storage.iter().filter_map(|node| Some(node.seat()?.incarnation)));
         self.env.checker.on_restore(recollection, running.collect());
@@ -88,6 +156,10 @@ impl World {
             }
         }
         self.restart_leases();
+        if self.scenario.script == Some(Script::DiskEmptied) || self.nemesis.dice.chance(0.1) {
+            probe::reached("restore: a disk is emptied at the same time");
+            self.empty_some_disk();
+        }
         let is_power_cut = self.nemesis.dice.chance(0.4);
         for host in self.nodes() {
             if !sleepers.is_empty() && matches!(host, Host::Storage(_)) && !sleepers.contains(&host) {
@@ -106,6 +178,9 @@ impl World {
         self.nemesis.is_restoring = true;
         let unattended = OBLIVIOUS_MAX + self.nemesis.dice.millis(1..=8_000);
         self.run_for(unattended);
+        if self.nemesis.dice.chance(0.3) {
+            self.skip_impatiently();
+        }
         self.heal();
         self.clients.iter_mut().for_each(Client::wind_down);
         self.demand("after a restore", Self::unsorted);

@@ -17,8 +17,7 @@ impl Inspection {
     pub fn new(cluster: ClusterId, name: NodeName, copy: Platter) -> Self {
         let disk = Disk::default();
         *disk.platter() = copy;
-        let hello =
-            Hello { version: VERSION, cluster, node: name.clone(), class: Class::Backlog, broker: None };
+        let hello = Hello { version: VERSION, cluster, node: name.clone(), class: Class::Backlog };
         let setup = Setup {
             cluster,
             name,

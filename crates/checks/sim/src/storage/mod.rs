@@ -85,6 +85,11 @@ impl Storage {
         Some(self.process.as_ref()?.reconciling.progress())
     }
 
+    /// Whether it runs on a disk that cannot answer a roll call.
+    pub fn is_empty(&self) -> bool {
+        self.progress().is_some_and(|progress| progress.is_empty)
+    }
+
     pub fn presence(&self) -> Option<Presence> {
         let node = &self.process.as_ref()?.node;
         let free_bytes = node
@@ -132,6 +137,7 @@ impl Storage {
             incarnation: seat.incarnation,
             rack: (scenario.racks > 0).then(|| format!("rack-{}", self.number % scenario.racks).into()),
             state: StorageState::Active,
+            standing: Default::default(),
         })
     }
 
@@ -292,7 +298,7 @@ impl Storage {
                         env.pass(Moment::FenceAnswered, host);
                     }
                     let socket = Socket(connection.0 as usize);
-                    env.checker.on_storage_reply(self.number, &mut process.word, socket, &reply);
+                    env.checker.on_storage_reply(&mut process.word, socket, &reply);
                     env.send(socket, Packet::Reply(reply));
                 }
                 Output::Job(job) => {

@@ -154,7 +154,7 @@ impl Reconciling {
                     env.checker.on_task(node.seat(), &task);
                     if matches!(
                         task,
-                        storage_engine::Maintenance::Store(..) | storage_engine::Maintenance::Drop(_)
+                        storage_engine::Maintenance::Store(..) | storage_engine::Maintenance::Drop { .. }
                     ) {
                         env.pass(Moment::Reconciling, self.host);
                     }
@@ -179,13 +179,8 @@ impl Reconciling {
         }
         let (socket, _) = *self.links.entry(source.clone()).or_insert_with(|| {
             let socket = env.connect(self.host, Address { host: Host::named(&source), port: 0 });
-            let hello = Hello {
-                version: VERSION,
-                cluster: self.cluster,
-                node: source,
-                class: Class::Backlog,
-                broker: None,
-            };
+            let hello =
+                Hello { version: VERSION, cluster: self.cluster, node: source, class: Class::Backlog };
             env.send(socket, Packet::Request(Request::Hello(hello)));
             (socket, env.now())
         });

@@ -65,7 +65,7 @@ impl Lane {
             cluster: Cluster::new(&config, now),
             shards: Shards::new(&config),
             heartbeats: Heartbeats::default(),
-            links: Links::new(settings.id, config.me.incarnation),
+            links: Links::new(settings.id),
             failover: Failover::new(tuning.timeouts, settings.replication),
             balancer: Balancer::new(tuning.balance_period_millis, now),
             unreadable: UnreadableShards::default(),
@@ -276,13 +276,6 @@ impl Lane {
                     takeover.on_copied(seat, reply)
                 });
             }
-            Reply::Watermarks(replies) => {
-                for reply in replies {
-                    if let Some(owned) = shards.table.touch(reply.raised_to.shard) {
-                        owned.on_watermark(&node, reply);
-                    }
-                }
-            }
             Reply::Suspicions(suspicions) => {
                 let now = cluster.env.now.time;
                 for shard in failover.on_report(node, suspicions, now) {
@@ -325,6 +318,10 @@ impl Lane {
             }
             Change::Storage(name, record) => {
                 self.links.set_record(name, record, &mut cluster.env, out.peers())
+            }
+            Change::RollCall(call) => {
+                cluster.env.roll_call = call;
+                shards.on_health_changed(&cluster.env);
             }
             Change::Moves(moves) => cluster.directory.moves = moves,
             Change::Retention(namespace, retention) => {

@@ -2,13 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use ledger::ShardId;
 use ledger::owner::Env;
+use ledger::{NodeName, ShardId, Time, roll_call};
 
 use super::table::ShardTable;
 
 #[derive(Default)]
-pub struct Alerts(BTreeMap<ShardId, String>);
+pub struct Alerts {
+    shards: BTreeMap<ShardId, String>,
+    /// Since when a roll call has been waiting for nodes.
+    roll_call_since: Option<Time>,
+    /// The nodes that it waits for, once that has taken long enough for an alert.
+    pub absent: Vec<NodeName>,
+}
 
 impl Alerts {
     /// Looks at every shard, and logs each alert once, when it appears or changes.
@@ -16,17 +22,35 @@ impl Alerts {
         let alerts = table
             .iter()
             .filter_map(|owned| Some((owned.id, owned.alert(env.now.time, env.timeouts.alert())?)));
-        let earlier = std::mem::replace(&mut self.0, alerts.collect());
-        for (shard, alert) in self.0.iter().filter(|&(shard, alert)| earlier.get(shard) != Some(alert)) {
+        let earlier = std::mem::replace(&mut self.shards, alerts.collect());
+        for (shard, alert) in self.shards.iter().filter(|&(shard, alert)| earlier.get(shard) != Some(alert)) {
             tracing::error!("shard {shard} is stuck: {alert}");
+        }
+        self.review_roll_call(env);
+    }
+
+    fn review_roll_call(&mut self, env: &Env) {
+        let absent = env.roll_call.absent(|name| Some(&env.nodes.get(name)?.record));
+        self.roll_call_since = self.roll_call_since.or(Some(env.now.time)).filter(|_| !absent.is_empty());
+        let is_overdue =
+            self.roll_call_since.is_some_and(|since| env.now.time - since >= env.timeouts.alert());
+        let earlier = std::mem::replace(&mut self.absent, if is_overdue { absent } else { Vec::new() });
+        if let Some(alert) = self.roll_call().filter(|_| self.absent != earlier) {
+            tracing::error!("{alert}");
         }
     }
 
-    pub fn of(&self, shard: ShardId) -> Option<&str> {
-        self.0.get(&shard).map(String::as_str)
+    fn roll_call(&self) -> Option<String> {
+        (!self.absent.is_empty()).then(|| roll_call::advice(&self.absent))
+    }
+
+    /// Why this lane cannot serve the shard.
+    pub fn of(&self, shard: ShardId) -> Option<String> {
+        self.roll_call().or_else(|| self.shards.get(&shard).cloned())
     }
 
     pub fn sentences(&self) -> impl Iterator<Item = String> {
-        self.0.iter().map(|(shard, alert)| format!("shard {shard} is stuck: {alert}"))
+        let shards = self.shards.iter().map(|(shard, alert)| format!("shard {shard} is stuck: {alert}"));
+        self.roll_call().into_iter().chain(shards)
     }
 }

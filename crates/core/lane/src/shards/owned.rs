@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ledger::owner::{ShardLog, Takeover, TakeoverReport};
-use ledger::protocol::Watermark;
 use ledger::{Epoch, NodeName, Revision, ShardId, Time};
 use topics::{Topics, Waitlist};
 
@@ -108,13 +107,6 @@ impl OwnedShard {
         match &self.phase {
             Phase::TakingOver(takeover) => takeover.deadline(),
             Phase::Loading(open) | Phase::Serving(open) => open.log.deadline().min(open.topics.deadline()),
-        }
-    }
-
-    pub fn on_watermark(&mut self, node: &NodeName, reply: Watermark) {
-        match &mut self.phase {
-            Phase::TakingOver(takeover) => takeover.on_watermark(node, reply),
-            Phase::Loading(open) | Phase::Serving(open) => open.log.on_watermark(node, reply),
         }
     }
 

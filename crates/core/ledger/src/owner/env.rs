@@ -5,6 +5,7 @@ use rand::rngs::SmallRng;
 
 use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
+use crate::roll_call::RollCall;
 use crate::{Now, Replication, ShardId, Timeouts};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
@@ -18,20 +19,11 @@ pub struct LogTuning {
     pub announce_bytes: u64,
     /// An append ends with the entry that takes it past this size.
     pub append_bytes: usize,
-    /// How long a new generation waits for a majority of the storage nodes to note it, before an ack quorum of
-    /// them will do. Only a cluster with half its nodes down or slow waits this long.
-    pub majority_patience_millis: u64,
 }
 
 impl Default for LogTuning {
     fn default() -> Self {
-        Self {
-            roll_bytes: 1 << 30,
-            roll_age_seconds: 3600,
-            announce_bytes: 256 << 10,
-            append_bytes: 1 << 20,
-            majority_patience_millis: 1000,
-        }
+        Self { roll_bytes: 1 << 30, roll_age_seconds: 3600, announce_bytes: 256 << 10, append_bytes: 1 << 20 }
     }
 }
 
@@ -47,6 +39,8 @@ pub struct Env {
     pub timeouts: Timeouts,
     /// The storage nodes, each with the requests that are queued for it.
     pub nodes: Nodes,
+    /// As the watch last showed it. No shard is claimed or rolled until it is over.
+    pub roll_call: RollCall,
     /// Decides which nodes this lane prefers for its seats.
     pub rank: Rank,
     /// The only source of randomness, so that a simulation replays exactly.
@@ -66,6 +60,7 @@ impl Env {
             tuning,
             timeouts,
             nodes: Nodes::new(timeouts),
+            roll_call: RollCall::default(),
             rank: Rank::ALONE,
             rng,
             meta_requests: Vec::new(),

@@ -4,7 +4,6 @@
 //! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
 //! one thread share, so that their requests leave in common frames.
 
-mod challenge;
 mod consent;
 mod copies;
 mod copyset;
@@ -20,7 +19,6 @@ mod shard_log;
 mod swap;
 mod takeover;
 mod trim;
-mod watermark;
 mod writer;
 
 pub use copies::extra_holders;
@@ -44,4 +42,6 @@ pub enum Loss {
     Superseded(Option<Versioned<ShardRecord>>),
     /// The metadata store did not answer the claim. Nothing was done under it, so it can be made again.
     ClaimUnknown,
+    /// The metadata store has had a cold start during a swap. The shard is claimed afresh after the roll call.
+    StoreRestarted,
 }

@@ -10,7 +10,7 @@ use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
 use crate::protocol::{Append, Class, Copy, Fence, Read, Room, Status, Welcome};
-use crate::{Holder, Key, NodeName, Seat, StorageRecord, StorageState, Time, Timeouts};
+use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time, Timeouts};
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,8 +34,6 @@ pub struct Outgoing {
     pub fences: Vec<Fence>,
     /// Recovered entries that need another copy.
     pub copies: Vec<Copy>,
-    /// Generations that have just been opened. Every node is told, whether it has a seat or not.
-    pub watermarks: Vec<Key>,
     /// For the [`Class::Tail`] connection.
     pub tail_reads: Vec<Read>,
     /// For the [`Class::Backlog`] connection.
@@ -79,7 +77,7 @@ impl Outgoing {
     pub fn is_empty(&self) -> bool {
         let no_reads = self.tail_reads.is_empty() && self.backlog_reads.is_empty();
         let no_recovery = self.fences.is_empty() && self.copies.is_empty();
-        self.appends.is_empty() && self.watermarks.is_empty() && no_recovery && no_reads
+        self.appends.is_empty() && no_recovery && no_reads
     }
 }
 

@@ -10,7 +10,7 @@ use smol_str::SmolStr;
 use super::copyset::{self, Member};
 use super::{Env, Health, Node};
 use crate::protocol::Room;
-use crate::{NodeName, Seat, StorageState};
+use crate::{NodeName, Seat, Standing, StorageState};
 
 /// All lanes together may have unconfirmed at most the cluster's free space divided by this. It is large because a
 /// lane's figures can be some seconds old.
@@ -31,11 +31,19 @@ impl Env {
         let mut seats = 0;
         let mut sum = 0;
         for health in [Health::Good, Health::Poor, Health::Full] {
-            let count = self.count(health, self.replication.write_quorum() - seats);
+            let alike = |(_, node): &(_, &Node)| self.health_for_seats(node) == health;
+            let count = self.nodes.iter().filter(alike).take(self.replication.write_quorum() - seats).count();
             seats += count;
             sum += count * health as usize;
         }
         (seats >= self.replication.ack_quorum()).then_some(sum)
+    }
+
+    /// How well a node would take a new generation. Only a member takes one, and only under the roll call it signed.
+    fn health_for_seats(&self, node: &Node) -> Health {
+        let Standing { is_member, signed, .. } = node.record.standing;
+        let is_eligible = self.roll_call.is_over && is_member && signed == self.roll_call.id;
+        if is_eligible { node.health(self.now.time) } else { Health::Down }
     }
 
     /// Whether an ack quorum can be had only with a full node. Messages must then stay out of the log: they would
@@ -101,7 +109,7 @@ impl Env {
         let good = || {
             let members =
                 shares.iter().filter_map(|(name, &share)| Some((name, self.nodes.get(name)?, share)));
-            members.filter(|(_, node, _)| node.health(self.now.time) == Health::Good)
+            members.filter(|(_, node, _)| self.health_for_seats(node) == Health::Good)
         };
         let crowding = |&(_, node, share): &(_, &Node, f64)| (f64::from(node.seats) + 1.0) / share;
         let emptiest = good().min_by(|a, b| crowding(a).total_cmp(&crowding(b)))?;
@@ -120,7 +128,7 @@ impl Env {
         let roomiest = self.roomiest();
         let mut candidates = Vec::new();
         for (name, node) in self.nodes.iter() {
-            let health = node.health(self.now.time);
+            let health = self.health_for_seats(node);
             if let Some(seat) = node.occupant().filter(|_| health != Health::Down) {
                 let share = shares.get(name).copied();
                 // The random part breaks ties, which would otherwise send every broker to the same substitute.
@@ -185,6 +193,7 @@ mod tests {
     fn env(seats: u8, names: &[&str]) -> Env {
         let replication = Replication::new(seats, 3, 2).unwrap();
         let mut env = Env::new(Now::default(), replication, LogTuning::default(), Default::default(), 1);
+        env.roll_call.is_over = true;
         for &name in names {
             let seat = Seat { node: name.into(), disk: DiskId(1), incarnation: Incarnation(1) };
             let record = StorageRecord {
@@ -194,6 +203,7 @@ mod tests {
                 incarnation: seat.incarnation,
                 rack: Some(name[..1].into()),
                 state: StorageState::Active,
+                standing: Standing { is_member: true, ..Standing::default() },
             };
             env.nodes.set_record(name.into(), Some(record));
             env.nodes.welcomed(Welcome { seat, status: Status { free_bytes: 1 << 40, room: Room::Ample } });

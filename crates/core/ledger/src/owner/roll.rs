@@ -66,10 +66,6 @@ impl Roller {
         &self.record
     }
 
-    pub fn is_idle(&self) -> bool {
-        matches!(self.phase, Phase::Idle)
-    }
-
     pub fn is_swapping(&self) -> bool {
         matches!(self.phase, Phase::Swapping(_))
     }
@@ -103,9 +99,8 @@ impl Roller {
                 let size = writer.confirmed();
                 let is_big = size.bytes >= env.tuning.roll_bytes || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
-                if self.next_attempt <= now
-                    || (is_big && self.last_attempt + env.timeouts.retry_swap() <= now)
-                {
+                let may_retry = env.roll_call.is_over && self.last_attempt + env.timeouts.retry_swap() <= now;
+                if self.next_attempt <= now || (is_big && may_retry) {
                     self.phase =
                         Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
                 }
@@ -137,14 +132,14 @@ impl Roller {
             return Ok(Rolled::NotYet);
         };
         match swap.on_reply(reply, env) {
-            Outcome::Applied { record, closed } => {
-                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"));
+            Outcome::Applied { record, closed, roll_call } => {
+                writer.roll_to(record.value.open.clone().expect("a roll opens a generation"), roll_call);
                 *self = Self::new(self.shard, record, env);
                 Ok(Rolled::Done(closed))
             }
-            Outcome::Lost(found) => {
+            Outcome::Lost(loss) => {
                 probe::reached("roll: lost to a claim");
-                Err(Loss::Superseded(found))
+                Err(loss)
             }
             Outcome::Unknown => {
                 probe::reached("roll: repeated after an unknown outcome");

@@ -4,20 +4,18 @@ use std::time::Duration;
 
 use probe::Bug;
 
-use super::challenge::Challenge;
 use super::consent::ConsentRequest;
 use super::reader::{Generations, Reader};
 use super::roll::{Rolled, Roller};
 use super::trim::Trimmer;
-use super::watermark::WatermarkQuorum;
 use super::writer::Writer;
 use super::{Env, Loss};
 use crate::log::{Log, LogEvent, Ticket};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Appended, Class, ReadId, ReadResult, Refusal, Span, Watermark};
+use crate::protocol::{Appended, Class, ReadId, ReadResult, Refusal, Span};
 use crate::{
-    ClosedGeneration, GenerationId, Key, LedgerId, NodeName, OpenGeneration, Payload, ShardId, ShardRecord,
-    Time, Versioned,
+    ClosedGeneration, GenerationId, LedgerId, NodeName, OpenGeneration, Payload, RollCallId, ShardId,
+    ShardRecord, Time, Versioned,
 };
 
 /// The [`Log`] of a shard that this broker has taken over. It lasts until a method returns a [`Loss`].
@@ -26,9 +24,6 @@ pub struct ShardLog {
     shard: ShardId,
     writer: Writer,
     roller: Roller,
-    /// Nothing in the open generation is confirmed until enough storage nodes have noted that it exists.
-    watermarks: WatermarkQuorum,
-    challenge: Challenge,
     reader: Reader,
     trimmer: Trimmer,
     /// Why the topics have stopped, if they have, and the request for an operator's consent.
@@ -47,15 +42,13 @@ impl ShardLog {
         shard: ShardId,
         record: Versioned<ShardRecord>,
         closed: Vec<ClosedGeneration>,
-        parent: Option<Key>,
+        roll_call: RollCallId,
         env: &mut Env,
     ) -> Self {
         let open = record.value.open.clone().expect("a takeover opens a generation");
         Self {
             shard,
-            watermarks: WatermarkQuorum::new(open.key(shard), parent, env),
-            challenge: Challenge::default(),
-            writer: Writer::new(shard, record.value.epoch, open, env.replication),
+            writer: Writer::new(shard, record.value.epoch, open, roll_call, env.replication),
             reader: Reader::new(shard, record.value.epoch),
             roller: Roller::new(shard, record, env),
             trimmer: Trimmer::default(),
@@ -101,22 +94,9 @@ impl ShardLog {
         assert!(self.closed.last().is_none_or(|last| last.id < self.open().id));
     }
 
-    /// Whether a node has reported a rival generation, and it is time to ask the metadata store about it. That is
-    /// done only between rolls, so that the record which comes back is no older than the one that this owner knows.
-    fn is_halted(&self) -> bool {
-        self.challenge.is_raised() && self.roller.is_idle()
-    }
-
     /// Queues everything that is due. Call it after any other method.
     pub fn flush(&mut self, env: &mut Env, events: &mut Vec<LogEvent>) {
-        if self.is_halted() {
-            self.challenge.flush(env);
-        } else {
-            self.roller.flush(&self.writer, env);
-        }
-        if self.watermarks.flush(env) {
-            self.confirm(events);
-        }
+        self.roller.flush(&self.writer, env);
         if !self.is_rolling() {
             self.writer.flush(env);
         }
@@ -141,8 +121,7 @@ impl ShardLog {
 
     /// When [`ShardLog::flush`] must next be called, if nothing else happens first.
     pub fn deadline(&self) -> Time {
-        let next_request = if self.is_halted() { self.challenge.deadline() } else { self.roller.deadline() };
-        next_request.min(self.reader.deadline()).min(self.watermarks.deadline())
+        self.roller.deadline().min(self.reader.deadline())
     }
 
     /// Call it at every [heartbeat](crate::Timeouts::heartbeat). Without that, the seats report this owner as
@@ -184,22 +163,16 @@ impl ShardLog {
         match reply.outcome {
             Ok(()) => self.writer.on_taken(seat, reply.tickets),
             Err(Refusal::Fenced) => return Err(Loss::Fenced),
-            Err(Refusal::WrongIncarnation | Refusal::Full | Refusal::Damaged) => self.writer.on_refused(seat),
+            Err(refusal) => self.writer.on_refused(seat, refusal),
         }
         self.confirm(events);
         Ok(())
     }
 
     fn confirm(&mut self, events: &mut Vec<LogEvent>) {
-        let is_newest = self.watermarks.is_reached() && !self.challenge.is_raised();
-        if is_newest && (!self.is_rolling() || probe::planted(Bug::ConfirmDuringRoll)) {
+        if !self.is_rolling() || probe::planted(Bug::ConfirmDuringRoll) {
             self.writer.confirm(events);
         }
-    }
-
-    /// A node has noted the open generation, or knows of another.
-    pub fn on_watermark(&mut self, node: &NodeName, reply: Watermark) {
-        self.watermarks.on_reply(node, reply, &mut self.challenge);
     }
 
     /// Takes a node's answer to a read. If the node lacked the entries, the next flush asks another.
@@ -217,17 +190,11 @@ impl ShardLog {
         events: &mut Vec<LogEvent>,
     ) -> Result<(), Loss> {
         if self.roller.awaits(id) {
-            let parent = self.open().key(self.shard);
-            if let Rolled::Done(closed) = self.roller.on_reply(reply, &mut self.writer, env)? {
-                self.watermarks = WatermarkQuorum::new(self.open().key(self.shard), Some(parent), env);
-                if let Some(closed) = closed {
-                    assert!(closed.id < self.open().id, "a closed generation takes no more entries");
-                    self.closed.push(closed);
-                    events.push(LogEvent::Rolled);
-                }
+            if let Rolled::Done(Some(closed)) = self.roller.on_reply(reply, &mut self.writer, env)? {
+                assert!(closed.id < self.open().id, "a closed generation takes no more entries");
+                self.closed.push(closed);
+                events.push(LogEvent::Rolled);
             }
-        } else if self.challenge.awaits(id) {
-            self.challenge.on_reply(reply)?;
         } else if self.refresh.take_if(|awaited| *awaited == id).is_some() {
             if let MetaReply::Closed(fresh) = reply {
                 self.adopt_holders(fresh);
@@ -236,7 +203,6 @@ impl ShardLog {
             if let Some((_, consent)) = &mut self.impasse {
                 consent.on_reply(id, &reply);
             }
-            self.watermarks.on_meta(id, &reply, &mut self.challenge);
             self.trimmer.on_reply(id, &reply, &mut self.closed);
         }
         Ok(())

@@ -5,11 +5,11 @@
 
 use rand::RngExt;
 
-use super::Env;
+use super::{Env, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use crate::{
-    ClosedGeneration, OpenGeneration, Revision, Seat, ShardId, ShardRecord, StorageRecord, StorageState,
-    SwapId, Tenure, Time, Versioned,
+    ClosedGeneration, OpenGeneration, Revision, RollCallId, Seat, ShardId, ShardRecord, StorageRecord,
+    StorageState, SwapId, Tenure, Time, Versioned,
 };
 
 #[derive(Debug)]
@@ -25,8 +25,8 @@ enum Attempt {
 }
 
 pub(super) enum Outcome {
-    Applied { record: Versioned<ShardRecord>, closed: Option<ClosedGeneration> },
-    Lost(Option<Versioned<ShardRecord>>),
+    Applied { record: Versioned<ShardRecord>, closed: Option<ClosedGeneration>, roll_call: RollCallId },
+    Lost(Loss),
     Unknown,
 }
 
@@ -52,7 +52,7 @@ impl PendingSwap {
         };
         let nodes = runs.iter().filter_map(with_record).collect();
         let mut pending = Self {
-            swap: Swap { shard, expected, replaces, record, closed, nodes },
+            swap: Swap { shard, expected, replaces, record, closed, nodes, roll_call: env.roll_call.clone() },
             attempt: Attempt::Due(env.now.time),
         };
         pending.flush(env);
@@ -60,7 +60,7 @@ impl PendingSwap {
     }
 
     /// Closes the open generation of `current`, if it has one, and opens the next on the best seats to be
-    /// had. `None` while too few nodes are alive.
+    /// had. `None` while too few nodes are alive, or a roll call is under way.
     pub fn open_next(
         shard: ShardId,
         current: &Versioned<ShardRecord>,
@@ -78,6 +78,7 @@ impl PendingSwap {
             id = fork.first_free_number(record.open_number());
             record.given_up_below = id.max(fork.newest.generation.next());
         }
+        let id = id.max(env.roll_call.first_free_number);
         let seats = env.choose_seats()?;
         let is_extra = |run: &&Seat| closed.iter().any(|closed| closed.extra_holders.contains(&run.holder()));
         let runs: Vec<_> = seats.iter().flatten().chain(copied_to.iter().filter(is_extra)).cloned().collect();
@@ -111,7 +112,11 @@ impl PendingSwap {
                 probe::reached("swap: an earlier attempt had applied");
                 found.revision
             }
-            MetaReply::Shard(found) => return Outcome::Lost(found),
+            MetaReply::Shard(found) => return Outcome::Lost(Loss::Superseded(found)),
+            MetaReply::Restarted => {
+                probe::reached("swap: overtaken by a roll call");
+                return Outcome::Lost(Loss::StoreRestarted);
+            }
             MetaReply::Unknown
             | MetaReply::Done
             | MetaReply::Accepted
@@ -123,6 +128,6 @@ impl PendingSwap {
             }
         };
         let record = Versioned { revision, value: self.swap.record.clone() };
-        Outcome::Applied { record, closed: self.swap.closed.take() }
+        Outcome::Applied { record, closed: self.swap.closed.take(), roll_call: self.swap.roll_call.id }
     }
 }

@@ -6,18 +6,14 @@
 
 use probe::Bug;
 
-use super::challenge::Challenge;
 use super::consent::ConsentRequest;
 use super::recovery::Recovery;
 use super::swap::{Outcome, PendingSwap};
-use super::watermark::WatermarkQuorum;
 use super::{Env, Loss, ShardLog, TakeoverReport};
 use crate::lineage::Fork;
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Copied, Fence, Fenced, Watermark};
-use crate::{
-    ClosedGeneration, Epoch, Key, NodeName, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned,
-};
+use crate::protocol::{Copied, Fence, Fenced};
+use crate::{ClosedGeneration, Epoch, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned};
 
 /// One attempt to become a shard's owner. It ends with [`Progress::Opened`] or with a [`Loss`].
 #[derive(Debug)]
@@ -25,8 +21,6 @@ pub struct Takeover {
     shard: ShardId,
     epoch: Epoch,
     phase: Phase,
-    /// The generation that was open at the claim.
-    recovered: Option<Key>,
     /// Filled in step by step, for the console.
     pub report: TakeoverReport,
 }
@@ -44,11 +38,6 @@ struct Recovering {
     /// `None` for a shard that has never had a generation.
     recovery: Option<Box<Recovery>>,
     earlier: Earlier,
-    /// For a shard whose record shows no generation, all the nodes are asked whether they know of one, since there
-    /// are no seats to fence.
-    first_use: Option<WatermarkQuorum>,
-    /// Raised if a node knows of a generation that the shard's record does not explain. It stops the takeover.
-    challenge: Challenge,
     /// `Some` while the shard's record holds a fork and no operator has accepted the loss.
     consent: Option<ConsentRequest>,
 }
@@ -76,10 +65,9 @@ impl Takeover {
     pub fn start(shard: ShardId, current: Option<&Versioned<ShardRecord>>, me: Owner, env: &mut Env) -> Self {
         let before = current.map_or_else(|| ShardRecord::unused(me.clone()), |record| record.value.clone());
         let epoch = before.epoch.next();
-        let recovered = before.open.as_ref().map(|open| open.key(shard));
         let claim = ShardRecord { epoch, owner: me, ..before };
         let phase = Phase::Claiming(PendingSwap::start(shard, current, claim, None, &[], env));
-        Self { shard, epoch, phase, recovered, report: TakeoverReport::default() }
+        Self { shard, epoch, phase, report: TakeoverReport::default() }
     }
 
     /// The epoch of the claim, once it has applied.
@@ -100,20 +88,13 @@ impl Takeover {
             recovering.earlier =
                 Earlier::Reading(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
-        recovering.challenge.flush(env);
-        if let Some(quorum) = &mut recovering.first_use {
-            quorum.flush(env);
-        }
         let has_consent = recovering.has_consent(self.shard, env);
         match &mut recovering.recovery {
             Some(recovery) if has_consent => recovery.flush(env, &mut self.report),
             Some(recovery) => recovery.send_fences(env),
             None => {}
         }
-        let has_asked_nodes = recovering.first_use.as_ref().is_none_or(WatermarkQuorum::is_reached);
         if has_consent
-            && has_asked_nodes
-            && !recovering.challenge.is_raised()
             && let Earlier::Read(earlier) = &mut recovering.earlier
             && let Some(closed) =
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))
@@ -140,15 +121,14 @@ impl Takeover {
     pub fn deadline(&self) -> Time {
         match &self.phase {
             Phase::Claiming(swap) | Phase::Opening { swap, .. } => swap.deadline(),
-            Phase::Recovering(Recovering { recovery, earlier, first_use, challenge, consent, .. }) => {
+            Phase::Recovering(Recovering { recovery, earlier, consent, .. }) => {
                 let awaits_operator = self.fork().is_some_and(|fork| !fork.is_importing);
                 let deadlines = [
                     if let Earlier::Due(time) = earlier { Some(*time) } else { None },
                     recovery.as_ref().map(|recovery| recovery.deadline()),
-                    first_use.as_ref().map(WatermarkQuorum::deadline),
                     consent.as_ref().filter(|_| awaits_operator).map(ConsentRequest::deadline),
                 ];
-                deadlines.into_iter().flatten().fold(challenge.deadline(), Time::min)
+                deadlines.into_iter().flatten().fold(Time::NEVER, Time::min)
             }
         }
     }
@@ -162,21 +142,24 @@ impl Takeover {
                     self.phase = Phase::Recovering(Recovering::new(self.shard, record.clone(), env));
                     Ok(Progress::Claimed(record))
                 }
-                Outcome::Lost(found) => Err(Loss::Superseded(found)),
+                Outcome::Lost(loss) => Err(loss),
                 // By the time the store is back, the reason for the claim may be gone.
                 Outcome::Unknown => Err(Loss::ClaimUnknown),
             },
-            Phase::Recovering(recovering) => recovering.on_meta(id, reply, env).map(|()| Progress::Pending),
+            Phase::Recovering(recovering) => {
+                recovering.on_meta(id, reply, env);
+                Ok(Progress::Pending)
+            }
             Phase::Opening { swap, earlier } if swap.awaits(id) => match swap.on_reply(reply, env) {
-                Outcome::Applied { record, closed } => {
+                Outcome::Applied { record, closed, roll_call } => {
                     self.report.opened = env.now.time;
                     let closed = earlier.drain(..).chain(closed).collect();
-                    let log = ShardLog::new(self.shard, record, closed, self.recovered, env);
+                    let log = ShardLog::new(self.shard, record, closed, roll_call, env);
                     Ok(Progress::Opened(Box::new(log)))
                 }
-                Outcome::Lost(found) => {
+                Outcome::Lost(loss) => {
                     probe::reached("takeover: a rival claimed before the close");
-                    Err(Loss::Superseded(found))
+                    Err(loss)
                 }
                 Outcome::Unknown => Ok(Progress::Pending),
             },
@@ -186,23 +169,10 @@ impl Takeover {
 
     /// Takes a storage node's answer to the fence. Answers to other fences are ignored.
     pub fn on_fenced(&mut self, responder: &Seat, reply: Fenced) {
-        if let Phase::Recovering(Recovering { claim, recovery: Some(recovery), challenge, .. }) =
-            &mut self.phase
+        if let Phase::Recovering(Recovering { recovery: Some(recovery), .. }) = &mut self.phase
             && reply.fence == recovery.fence()
         {
-            let is_news =
-                reply.newest.challenges(reply.fence.key()) && !Fork::covers(Some(&claim.value), reply.newest);
-            if is_news && !probe::planted(Bug::IgnoreWatermarks) {
-                challenge.raise(&responder.node, reply.newest);
-            }
             recovery.on_fenced(responder, reply);
-        }
-    }
-
-    /// A node has answered whether it knows of any generation of a shard that seems never to have had one.
-    pub fn on_watermark(&mut self, node: &NodeName, reply: Watermark) {
-        if let Phase::Recovering(Recovering { first_use: Some(quorum), challenge, .. }) = &mut self.phase {
-            quorum.on_reply(node, reply, challenge);
         }
     }
 
@@ -227,11 +197,7 @@ impl Takeover {
             return fork.advice();
         }
         let recovery = match &self.phase {
-            Phase::Recovering(Recovering { recovery, earlier: Earlier::Read(_), challenge, .. })
-                if !challenge.is_raised() =>
-            {
-                recovery
-            }
+            Phase::Recovering(Recovering { recovery, earlier: Earlier::Read(_), .. }) => recovery,
             Phase::Claiming(_) | Phase::Recovering(_) | Phase::Opening { .. } => {
                 return "it is waiting for the metadata store".into();
             }
@@ -270,10 +236,7 @@ impl Recovering {
         let earlier = if recovery.is_some() { Earlier::Due(env.now.time) } else { Earlier::Read(Vec::new()) };
         let needs_consent = claim.value.fork.is_some() && !probe::planted(Bug::ServeDespiteFork);
         let consent = needs_consent.then(ConsentRequest::default);
-        let none_yet = Key { shard, ..Key::default() };
-        let seems_unused = recovery.is_none() && claim.value.fork.is_none();
-        let first_use = seems_unused.then(|| WatermarkQuorum::new(none_yet, None, env));
-        Self { claim, recovery, earlier, first_use, challenge: Challenge::default(), consent }
+        Self { claim, recovery, earlier, consent }
     }
 
     /// Whether the shard has no fork, or an operator has given the other history up.
@@ -292,19 +255,16 @@ impl Recovering {
         self.consent.is_none()
     }
 
-    fn on_meta(&mut self, id: MetaId, reply: MetaReply, env: &Env) -> Result<(), Loss> {
+    fn on_meta(&mut self, id: MetaId, reply: MetaReply, env: &Env) {
         if matches!(self.earlier, Earlier::Reading(awaited) if awaited == id) {
             self.earlier = Earlier::Due(env.now.time + env.timeouts.retry_read());
             if let MetaReply::Closed(closed) = reply {
                 self.earlier = Earlier::Read(closed);
             }
-        } else if self.challenge.awaits(id) {
-            self.challenge.on_reply(reply)?;
         } else if let Some(consent) = self.consent.as_mut().filter(|consent| consent.awaits(id)) {
             consent.on_reply(id, &reply);
         } else if let Some(recovery) = &mut self.recovery {
             recovery.on_meta(id, &reply);
         }
-        Ok(())
     }
 }

@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Env, Health, Node};
 use crate::log::{LogEvent, Ticket};
-use crate::protocol::Append;
+use crate::protocol::{Append, Refusal};
 use crate::{
-    Entry, EntryId, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position, Replication, Seat,
-    SeatSet, ShardId, Time,
+    Entry, EntryId, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position, Replication, RollCallId,
+    Seat, SeatSet, ShardId, Time,
 };
 
 /// What an entry of this size counts for among the unconfirmed bytes. Keeping any entry takes some hundreds of
@@ -49,6 +49,10 @@ struct SeatProgress {
     has_holes: bool,
     /// It refused entries, and gets no more before the next heartbeat.
     resting: bool,
+    /// It has taken an append, and so needs no more proof that it may.
+    has_begun: bool,
+    /// It has signed another roll call, so only a new generation can use it.
+    is_barred: bool,
 }
 
 #[derive(Debug, Default)]
@@ -56,6 +60,8 @@ pub(super) struct Writer {
     shard: ShardId,
     epoch: Epoch,
     generation: OpenGeneration,
+    /// The one under which the generation was opened.
+    roll_call: RollCallId,
     replication: Replication,
     progress: Vec<SeatProgress>,
     /// Unconfirmed tickets, from `first_pending` on. The lane bounds their bytes.
@@ -72,16 +78,34 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(shard: ShardId, epoch: Epoch, generation: OpenGeneration, replication: Replication) -> Self {
+    pub fn new(
+        shard: ShardId,
+        epoch: Epoch,
+        generation: OpenGeneration,
+        roll_call: RollCallId,
+        replication: Replication,
+    ) -> Self {
         let replication = replication.for_seats(generation.seats.len());
         let progress = generation.seats.iter().map(|_| SeatProgress::default()).collect();
-        Self { shard, epoch, generation, replication, progress, heartbeat_due: true, ..Self::default() }
+        Self {
+            shard,
+            epoch,
+            generation,
+            roll_call,
+            replication,
+            progress,
+            heartbeat_due: true,
+            ..Self::default()
+        }
     }
 
     /// Moves to the next generation, where what is unconfirmed keeps its tickets but is written afresh.
-    pub fn roll_to(&mut self, generation: OpenGeneration) {
+    pub fn roll_to(&mut self, generation: OpenGeneration, roll_call: RollCallId) {
         assert!(generation.id > self.generation.id, "a roll opens a later generation");
-        let old = std::mem::replace(self, Self::new(self.shard, self.epoch, generation, self.replication));
+        let old = std::mem::replace(
+            self,
+            Self::new(self.shard, self.epoch, generation, roll_call, self.replication),
+        );
         self.first_pending = old.first_pending;
         self.never_sent = old.never_sent;
         for progress in &mut self.progress {
@@ -137,7 +161,7 @@ impl Writer {
             }
             self.send_unsent(seat, node, env.tuning.append_bytes, env.now.time);
             if announce {
-                let heartbeat = self.empty_append(Ticket::default()..Ticket::default());
+                let heartbeat = self.empty_append(seat, Ticket::default()..Ticket::default());
                 node.outgoing.appends.push(Append { confirmed_ends: confirmed_ends.clone(), ..heartbeat });
             }
         }
@@ -155,7 +179,7 @@ impl Writer {
         }
         while self.progress[seat].unsent < end {
             let start = self.progress[seat].unsent;
-            let mut append = self.empty_append(start..start);
+            let mut append = self.empty_append(seat, start..start);
             let mut bytes = 0;
             let mut wanted = false;
             for pending in self.pending.range(self.index_of(start)..) {
@@ -185,10 +209,19 @@ impl Writer {
         progress.unsent = progress.unsent.min(self.first_pending);
     }
 
-    fn empty_append(&self, tickets: Range<Ticket>) -> Append {
+    fn empty_append(&self, seat: usize, tickets: Range<Ticket>) -> Append {
         let Key { shard, generation, tenure } = self.generation.key(self.shard);
-        let epoch = self.epoch;
-        Append { shard, epoch, generation, tenure, tickets, entries: Vec::new(), confirmed_ends: Vec::new() }
+        let roll_call = (!self.progress[seat].has_begun).then_some(self.roll_call);
+        Append {
+            shard,
+            epoch: self.epoch,
+            generation,
+            tenure,
+            roll_call,
+            tickets,
+            entries: Vec::new(),
+            confirmed_ends: Vec::new(),
+        }
     }
 
     fn take_unannounced(&mut self) -> Vec<(LedgerId, Extent)> {
@@ -208,7 +241,9 @@ impl Writer {
 
     /// The seat has synced its share of these tickets.
     pub fn on_taken(&mut self, seat: usize, tickets: Range<Ticket>) {
-        let unanswered = &mut self.progress[seat].unanswered;
+        let SeatProgress { unanswered, has_begun, is_barred, .. } = &mut self.progress[seat];
+        *has_begun = true;
+        *is_barred = false;
         if let Some(index) = unanswered.iter().position(|(sent, _)| *sent == tickets) {
             unanswered.remove(index);
         }
@@ -221,9 +256,10 @@ impl Writer {
         }
     }
 
-    pub fn on_refused(&mut self, seat: usize) {
+    pub fn on_refused(&mut self, seat: usize, refusal: Refusal) {
         self.send_again(seat);
         self.progress[seat].resting = true;
+        self.progress[seat].is_barred = refusal == Refusal::OtherRollCall;
     }
 
     /// Reports every ticket that has become confirmed.
@@ -280,7 +316,10 @@ impl Writer {
 
     fn seat_health(&self, seat: usize, env: &Env) -> Health {
         let occupied = |place: &Seat| env.nodes.get(&place.node).filter(|node| node.occupies(place));
-        let node = self.generation.seats[seat].as_ref().and_then(occupied);
+        let node = self.generation.seats[seat]
+            .as_ref()
+            .and_then(occupied)
+            .filter(|_| !self.progress[seat].is_barred);
         node.map_or(Health::Down, |node| node.health(env.now.time))
     }
 

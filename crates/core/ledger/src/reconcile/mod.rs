@@ -17,8 +17,9 @@ pub use roster::Roster;
 pub use share::{Gap, gaps};
 
 use crate::lineage::Provenance;
+use crate::roll_call::{Roll, RollCall, Signature};
 use crate::{
-    ClosedGeneration, GenerationId, Key, NodeName, Owner, Presence, Revision, Seat, ShardId, StorageRecord,
+    ClosedGeneration, GenerationId, Key, NodeName, Presence, Revision, Seat, ShardId, StorageRecord,
     Versioned,
 };
 
@@ -44,17 +45,19 @@ pub enum Question {
         /// too much to repeat.
         among: Option<Vec<ShardId>>,
     },
-    /// Stops the shard of each of these generations that the store has no record of opening.
-    CheckLineage {
-        /// The asking node, which a [`Fork`](crate::lineage::Fork) names for the operator.
-        me: NodeName,
-        /// Its watermarks, and any foreign generations that it has found on its disk.
-        keys: Vec<Key>,
+    /// Reads the roll call and the storage nodes.
+    ReadRoll {
+        /// The node's disk is empty, so it wants each shard's newest generation too.
+        is_empty: bool,
     },
+    /// Stops the shard of each of these generations that the store has no record of opening, and then makes every
+    /// [edit](Roll::next_edit) that follows from the signature.
+    Sign(Box<Signature>, Vec<Key>),
 }
 
 /// The metadata store's answer to a [`Question`].
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "most answers are reads")]
 pub enum Answer {
     /// What the store has on this generation.
     Read(Key, GenerationStatus),
@@ -62,8 +65,12 @@ pub enum Answer {
     Tried(Key),
     /// What a [`Question::Census`] found.
     Census(Census),
-    /// The open generations of the shards that are not stopped, or `None` if the question went unanswered.
-    LineageChecked(Option<Vec<Key>>),
+    /// What a [`Question::ReadRoll`] found.
+    Roll(Box<Roll>),
+    /// A [`Question::Sign`] has been carried out.
+    Signed,
+    /// One of those two questions went unanswered.
+    RollUnknown,
     /// The question about [this](Question::key) may have applied, or may apply at any later time.
     Unknown(Option<Key>),
 }
@@ -71,8 +78,8 @@ pub enum Answer {
 /// One linearizable read of a generation and its shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GenerationStatus {
-    /// The number of the shard's open generation, if it has one.
-    pub open: Option<GenerationId>,
+    /// The shard's open generation, if it has one.
+    pub open: Option<Key>,
     /// Whether the store remembers opening the generation.
     pub provenance: Provenance,
     /// The shard is stopped because its record holds a [`Fork`](crate::lineage::Fork).
@@ -99,8 +106,8 @@ pub enum News {
     Presence(NodeName, Option<Presence>),
     /// A record names this node as of this revision, or has ceased to.
     Generation(Key, Option<Revision>),
-    /// A broker has registered in this node's store, and so may write to the node.
-    Broker(Owner),
+    /// A roll call has begun, changed or ended.
+    RollCall(RollCall),
     /// The watch has started, or has broken. While it is broken, what is known of the other nodes may be stale.
     Following(bool),
 }
@@ -127,14 +134,14 @@ impl Question {
         match self {
             Self::Read(key) => Some(*key),
             Self::Rewrite { shard, after, .. } => Some(after.key(*shard)),
-            Self::Census { .. } | Self::CheckLineage { .. } => None,
+            Self::Census { .. } | Self::ReadRoll { .. } | Self::Sign(..) => None,
         }
     }
 
     /// What the node is told when the store has not answered.
     pub fn unanswered(&self) -> Answer {
         match self {
-            Self::CheckLineage { .. } => Answer::LineageChecked(None),
+            Self::ReadRoll { .. } | Self::Sign(..) => Answer::RollUnknown,
             Self::Read(_) | Self::Rewrite { .. } | Self::Census { .. } => Answer::Unknown(self.key()),
         }
     }
@@ -163,7 +170,8 @@ impl GenerationStatus {
             named.zip(released).is_some_and(|(named, &released)| named <= released)
                 || probe::planted(Bug::DropUnreleased)
         };
-        let is_open = self.open == Some(generation) && !probe::planted(Bug::DropOpenGeneration);
+        let is_open = self.open.is_some_and(|open| open.generation == generation)
+            && !probe::planted(Bug::DropOpenGeneration);
         match self.closed {
             Some(closed) if is_named => Action::Reconcile(closed),
             Some(closed) if !is_released(&closed) => Action::Offer(closed),

@@ -72,6 +72,11 @@ impl Roster {
         self.nodes.values().map(until).min().unwrap_or(Time::NEVER)
     }
 
+    /// How many nodes there are, running or not.
+    pub fn size(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// Whether the node's lease is alive.
     pub fn is_present(&self, name: &str) -> bool {
         self.nodes.get(name).is_some_and(|node| matches!(node.life, Life::Present(_)))

@@ -46,12 +46,6 @@ impl Broker {
         match (&mut self.phase, reply) {
             (Phase::TakingOver(takeover), Reply::Fenced(reply)) => takeover.on_fenced(from, reply),
             (Phase::TakingOver(takeover), Reply::Copied(reply)) => takeover.on_copied(from, reply),
-            (Phase::TakingOver(takeover), Reply::Watermarks(replies)) => {
-                replies.into_iter().for_each(|reply| takeover.on_watermark(&from.node, reply))
-            }
-            (Phase::Serving(log), Reply::Watermarks(replies)) => {
-                replies.into_iter().for_each(|reply| log.on_watermark(&from.node, reply))
-            }
             (Phase::Serving(log), Reply::Read(results)) => {
                 self.env
                     .nodes

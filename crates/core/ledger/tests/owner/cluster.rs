@@ -7,12 +7,16 @@ use ledger::log::{Log, LogEvent};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::owner::{Env, LogTuning, Loss, ShardLog, Takeover};
 use ledger::protocol::{Class, Hello, Reply, Request, Span, VERSION, Welcome};
+use ledger::reconcile::{Answer, Question};
+use ledger::roll_call::{Roll, Signature};
 use ledger::{
     ClosedGeneration, ClusterId, ClusterSettings, DiskId, GenerationId, Incarnation, LedgerId, Now, Owner,
     Payload, Replication, Seat, ShardId, ShardRecord, StorageRecord, StorageState, Versioned,
 };
-use metadata::MemoryStore;
-use storage_engine::{ConnectionId, MemoryDisk, Output, Settings, Setup};
+use metadata::{MemoryStore, at_once, roll_call};
+use storage_engine::{
+    ConnectionId, Maintenance, MaintenanceId, MaintenanceResult, MemoryDisk, Output, Settings, Setup,
+};
 
 use crate::broker::{Broker, Phase};
 
@@ -27,6 +31,7 @@ const TICK_MILLIS: u64 = 250;
 const STEPS_MAX: u64 = 2_000;
 const MICROS_MAX: u64 = 200_000_000;
 
+#[allow(clippy::large_enum_variant, reason = "a script has few messages")]
 pub enum Message {
     Request(Request),
     Reply(Seat, Reply),
@@ -38,10 +43,7 @@ type Kind = fn(&Message) -> bool;
 
 pub const COPIES: Kind = |message| matches!(message, Message::Request(Request::Copy(_)));
 pub const READS: Kind = |message| matches!(message, Message::Request(Request::Read(_)));
-pub const WATERMARKS: Kind =
-    |message| matches!(message, Message::Request(Request::RaiseWatermarks(keys)) if !keys.is_empty());
 pub const INQUIRIES: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReadStorage(_)));
-pub const REPORTS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportFork(_)));
 pub const IMPASSES: Kind =
     |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportImpasse(..)));
 pub const SWAPS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::Swap(_)));
@@ -110,14 +112,55 @@ impl Cluster {
             incarnation,
             rack: name.split_once('/').map(|(rack, _)| rack.into()),
             state: StorageState::Active,
+            standing: Default::default(),
         };
         self.meta.register_storage(name, record);
+        self.sign(name);
+        self.storage.keys().copied().collect::<Vec<_>>().into_iter().for_each(|witness| self.sign(witness));
         self.brokers
             .keys()
             .copied()
             .collect::<Vec<_>>()
             .into_iter()
             .for_each(|broker| self.connect(broker, name));
+        self.run();
+    }
+
+    /// The store starts cold on these contents. Nobody has signed its roll call yet.
+    pub fn restart_meta(&mut self, store: MemoryStore) {
+        self.starts += 1;
+        self.meta = store;
+        self.meta.raise_term();
+        at_once(roll_call::begin(&self.meta, self.starts as u32, 0, true));
+    }
+
+    pub fn roll_call(&self) -> Roll {
+        at_once(roll_call::read(&self.meta))
+    }
+
+    /// The node, if it runs, does what its reconciler would do on hearing of a roll call or a join.
+    pub fn sign(&mut self, name: Name) {
+        let Storage { disk, process: Some(node) } = self.storage.get_mut(name).unwrap() else { return };
+        let Answer::Roll(roll) = self.meta.answer(&Question::ReadRoll { is_empty: true }) else { return };
+        node.maintain(MaintenanceId(0), Maintenance::Note(roll));
+        while let Some(output) = node.poll() {
+            match output {
+                Output::Job(job) => node.complete(self.now.time, job.run(disk).unwrap()),
+                Output::Maintenance(_, MaintenanceResult::Noted { notes, watermarks, is_saved }) => {
+                    let signature = Signature { signer: node.seat().holder(), notes, is_saved, random: 0 };
+                    self.meta.answer(&Question::Sign(signature.into(), watermarks));
+                }
+                Output::Reply(..) | Output::Maintenance(..) => {}
+            }
+        }
+    }
+
+    /// The broker's watch shows it the roll call and the storage nodes.
+    pub fn tell(&mut self, broker: Name) {
+        let Roll { call, nodes, .. } = self.roll_call();
+        let env = &mut self.broker(broker).env;
+        env.roll_call = call;
+        nodes.into_iter().for_each(|(name, record)| env.nodes.set_record(name, Some(record)));
         self.run();
     }
 
@@ -151,6 +194,7 @@ impl Cluster {
         self.starts += 1;
         let mut env =
             Env::new(self.now, self.replication, LogTuning::default(), Default::default(), self.starts);
+        env.roll_call = self.roll_call().call;
         let me = Owner { name: name.into(), incarnation: Incarnation(self.starts) };
         let phase = Phase::TakingOver(Box::new(Takeover::start(SHARD, self.record().as_ref(), me, &mut env)));
         self.brokers.insert(name, Broker { env, phase, events: Vec::new(), unanswered: Vec::new() });
@@ -173,14 +217,7 @@ impl Cluster {
         nodes.set_record(name.into(), record);
         nodes.disconnected(name);
         if let Some(node) = &mut self.storage.get_mut(name).unwrap().process {
-            let hello = Hello {
-                version: VERSION,
-                cluster: CLUSTER,
-                node: name.into(),
-                class: Class::Write,
-                broker: Some(Incarnation(1)),
-            };
-            node.admit(Owner { name: "broker".into(), incarnation: Incarnation(1) });
+            let hello = Hello { version: VERSION, cluster: CLUSTER, node: name.into(), class: Class::Write };
             node.handle(self.now.time, connection_of(broker), Request::Hello(hello));
             nodes.welcomed(Welcome { seat: node.seat().clone(), status: node.status() });
         }
@@ -313,10 +350,7 @@ impl Cluster {
     }
 
     pub fn record(&self) -> Option<Versioned<ShardRecord>> {
-        let MetaReply::Shard(record) = self.meta.request("", MetaRequest::ReadShard(SHARD)) else {
-            unreachable!("memory answers")
-        };
-        record
+        self.meta.shard(SHARD)
     }
 
     pub fn closed(&self) -> Vec<ClosedGeneration> {
@@ -375,7 +409,6 @@ impl Cluster {
                 let outgoing = std::mem::take(&mut node.outgoing);
                 let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { continue };
                 let requests = [
-                    Request::RaiseWatermarks(outgoing.watermarks),
                     Request::Fence(outgoing.fences),
                     Request::Append { incarnation, appends: outgoing.appends },
                     Request::Read([outgoing.tail_reads, outgoing.backlog_reads].concat()),

@@ -1,10 +1,10 @@
 //! A takeover of a shard whose history the metadata store has forgotten.
 
-use ledger::owner::{Loss, Takeover};
+use ledger::owner::Takeover;
 use ledger::{GenerationId, StorageState, Time};
 
 use crate::broker::Phase;
-use crate::cluster::{Cluster, IMPASSES, META, REPORTS, WATERMARKS};
+use crate::cluster::{Cluster, IMPASSES, META};
 use crate::consent::accept;
 
 /// The store knows of generation 1, which holds x. It has forgotten generation 2, which holds y.
@@ -15,14 +15,14 @@ fn restored() -> Cluster {
     cluster.roll("old");
     cluster.append("old", "y");
     cluster.hold("old", &["a", "b", "c", META]);
-    cluster.meta = backup;
+    cluster.restart_meta(backup);
+    ["a", "b", "c"].into_iter().for_each(|node| cluster.sign(node));
     cluster
 }
 
 /// The broker "new" has claimed that shard after it was stopped.
 fn stopped() -> Cluster {
     let mut cluster = restored();
-    cluster.claim("finder");
     cluster.claim("new");
     cluster
 }
@@ -30,16 +30,6 @@ fn stopped() -> Cluster {
 fn takeover(cluster: &mut Cluster) -> &Takeover {
     let Phase::TakingOver(takeover) = &cluster.broker("new").phase else { panic!("new is not waiting") };
     takeover
-}
-
-#[test]
-fn a_takeover_that_is_challenged_opens_nothing_while_the_store_has_not_answered() {
-    let mut cluster = restored();
-    cluster.hold_only(REPORTS, "new", &[META]);
-    cluster.claim("new");
-    cluster.wait(2_000);
-    assert_eq!((cluster.open_generation(), cluster.held(REPORTS).len()), (1, 1));
-    assert_eq!(cluster.obstacle("new"), "it is waiting for the metadata store");
 }
 
 #[test]
@@ -76,28 +66,16 @@ fn restored_from_before_the_first_use() -> Cluster {
     let mut cluster = Cluster::new(3, &["a", "b", "c"]);
     let backup = cluster.meta.clone();
     cluster.claim("old");
+    cluster.append("old", "x");
     cluster.hold("old", &["a", "b", "c", META]);
-    cluster.meta = backup;
+    cluster.restart_meta(backup);
+    ["a", "b", "c"].into_iter().for_each(|node| cluster.sign(node));
     cluster
-}
-
-#[test]
-fn a_shard_that_seems_unused_is_not_opened_until_the_nodes_have_been_asked() {
-    let mut cluster = restored_from_before_the_first_use();
-    cluster.hold_only(WATERMARKS, "new", &["a", "b", "c"]);
-    cluster.claim("new");
-    assert_eq!(cluster.record().unwrap().value.open, None);
-    assert_eq!(takeover(&mut cluster).deadline(), Time(1_000_000));
-
-    cluster.release("new", &["a", "b", "c"]);
-    let Some(Loss::Superseded(Some(found))) = cluster.loss("new") else { panic!("it went on") };
-    assert_eq!((found.value.fork.is_some(), &found.value.open), (true, &None));
 }
 
 #[test]
 fn a_shard_that_was_stopped_before_its_first_use_looks_for_consent_every_second_and_then_opens() {
     let mut cluster = restored_from_before_the_first_use();
-    cluster.claim("finder");
     cluster.claim("new");
     assert_eq!(takeover(&mut cluster).deadline(), Time(1_000_000));
     cluster.hold_only(IMPASSES, "new", &[META]);
@@ -115,7 +93,6 @@ fn what_a_recovery_learns_of_a_lost_seat_while_it_waits_for_consent_is_not_forgo
     cluster.start("b");
     cluster.kill("a");
     cluster.set_state("a", StorageState::Lost);
-    cluster.claim("finder");
     cluster.claim("new");
     cluster.wait(1_000);
     accept(&mut cluster);

@@ -15,7 +15,7 @@ mod pacing;
 mod placement;
 mod reading;
 mod recovery;
+mod roll_call;
 mod seats;
 mod testimony;
-mod watermarks;
 mod writing;

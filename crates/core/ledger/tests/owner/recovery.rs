@@ -264,50 +264,6 @@ fn a_close_whose_reply_was_lost_is_recognised() {
 }
 
 #[test]
-fn metadata_that_has_gone_backwards_is_noticed_and_left_unclosed() {
-    let mut cluster = Cluster::serving();
-    let backup = cluster.meta.clone();
-    cluster.roll("old");
-    cluster.append("old", "x");
-
-    cluster.meta = backup;
-    cluster.claim("new");
-    assert!(matches!(cluster.loss("new"), Some(Loss::Superseded(Some(found))) if found.value.fork.is_some()));
-    assert_eq!(cluster.open_generation(), 1);
-}
-
-/// The restored store opens generation 2 on nodes that slept through the lost one, and generation 3 when the
-/// others are back. Returns whether it was then stopped.
-fn stops_a_fork_that_outruns_the_evidence() -> bool {
-    let mut cluster = Cluster::serving();
-    ["d", "e", "f", "g"].into_iter().for_each(|node| cluster.start(node));
-    let backup = cluster.meta.clone();
-    ["a", "b", "c"].into_iter().for_each(|node| cluster.kill(node));
-    cluster.wait(50);
-    cluster.append("old", "x");
-    cluster.hold("old", &["a", "b", "c", "d", "e", "f", "g", META]);
-    let lost = cluster.open_generation();
-
-    cluster.meta = backup;
-    ["d", "e", "f", "g"].into_iter().for_each(|node| cluster.kill(node));
-    ["a", "b", "c"].into_iter().for_each(|node| cluster.start(node));
-    while cluster.open_generation() < lost {
-        cluster.claim("second");
-    }
-    cluster.hold("second", &["a", "b", "c", "d", "e", "f", "g", META]);
-    ["d", "e", "f", "g"].into_iter().for_each(|node| cluster.start(node));
-    cluster.claim("third");
-    matches!(cluster.loss("third"), Some(Loss::Superseded(Some(found))) if found.value.fork.is_some())
-}
-
-#[test]
-fn a_fork_that_has_passed_the_lost_generation_confirms_nothing() {
-    assert!(stops_a_fork_that_outruns_the_evidence());
-    probe::plant(Some(probe::Bug::TrustOlderWatermarks));
-    assert!(!stops_a_fork_that_outruns_the_evidence());
-}
-
-#[test]
 fn a_claim_that_finds_a_rivals_record_does_not_take_it_for_its_own() {
     let mut cluster = Cluster::serving();
     cluster.hold_only(SWAPS, "new", &[META]);

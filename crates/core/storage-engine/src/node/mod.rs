@@ -4,7 +4,6 @@
 //! to an append, a copy or a fence, not a survey, and not even a flush. So whatever a generation's file holds was
 //! durable before it got there.
 
-mod admission;
 mod check_format;
 mod invariants;
 mod open;
@@ -18,7 +17,6 @@ use ledger::replica::Replica;
 use ledger::witness::Witness;
 use ledger::{ClusterId, Seat, Time};
 
-use self::admission::Admission;
 pub use self::open::Setup;
 use crate::archive::Archive;
 use crate::buffers::Buffers;
@@ -29,7 +27,7 @@ use crate::space::Space;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
 
-/// The node stops reading appends when this many outputs wait for the journal, however few bytes they stand for.
+/// The node stops reading appends when this many outputs wait for the disk, however few bytes they stand for.
 const AWAITING_SYNC_MAX: usize = 1 << 16;
 
 /// Everything that a storage node decides, apart from repair. A driver calls it under one lock, and then
@@ -40,7 +38,6 @@ pub struct Node {
     seat: Seat,
     replica: Replica,
     watermarks: Watermarks,
-    admission: Admission,
     witness: Witness,
     journal: Journal,
     buffers: Buffers,
@@ -50,6 +47,8 @@ pub struct Node {
     connections: BTreeMap<ConnectionId, Class>,
     /// The outputs that wait for the journal, in order, each with the batch that releases it.
     awaiting_sync: VecDeque<(BatchNumber, Output)>,
+    /// What waits for the watermarks, each with the number of the replica's changes that must be saved first.
+    awaiting_save: Vec<(u64, AfterSave)>,
     outputs: VecDeque<Output>,
     announced_room: Room,
     /// The last commit found no room.
@@ -60,6 +59,12 @@ pub struct Node {
     forgetting: Option<MaintenanceId>,
     now: Time,
     stats: Stats,
+}
+
+#[derive(Debug)]
+enum AfterSave {
+    Reply(ConnectionId, Reply),
+    Task(MaintenanceId, Maintenance),
 }
 
 impl Node {
@@ -78,14 +83,13 @@ impl Node {
     pub fn accepts_appends(&self) -> bool {
         let has_room = self.journal.has_spare() && !self.buffers.is_overfull();
         !self.journal.is_backlogged()
-            && self.awaiting_sync.len() < AWAITING_SYNC_MAX
+            && self.awaiting_sync.len() + self.awaiting_save.len() < AWAITING_SYNC_MAX
             && (has_room || self.status().room == Room::None)
     }
 
     /// A connection has closed. If an owner was writing on it, the watchers are told at once.
     pub fn disconnected(&mut self, now: Time, connection: ConnectionId) {
         self.advance(now);
-        self.admission.closed(connection);
         if self.connections.remove(&connection).is_some() {
             self.witness.closed(connection);
             self.tick(now);
@@ -94,6 +98,17 @@ impl Node {
 
     /// Starts a task. Its result comes out of [`Node::poll`] as an [`Output::Maintenance`] with the same `id`.
     pub fn maintain(&mut self, id: MaintenanceId, task: Maintenance) {
+        match &task {
+            Maintenance::Note(roll) => self.replica.take_roll(roll),
+            Maintenance::Drop { successor, .. } if !probe::planted(probe::Bug::DropWithoutWatermark) => {
+                self.replica.observe(*successor)
+            }
+            _ => return self.begin_task(id, task),
+        }
+        self.once_saved(self.replica.changes(), AfterSave::Task(id, task));
+    }
+
+    fn begin_task(&mut self, id: MaintenanceId, task: Maintenance) {
         if task == Maintenance::ForgetGaps {
             self.forgetting = Some(id);
             return;
@@ -109,20 +124,18 @@ impl Node {
             Maintenance::Store(..) if self.status().room < Room::Ample => {
                 result = Some(MaintenanceResult::Full)
             }
-            Maintenance::Store(key, _) => _ = self.replica.observe(*key),
-            Maintenance::Drop(key) => self.buffers.remove(*key),
-            Maintenance::Admit(broker) => {
-                self.admit(broker.clone());
-                result = Some(MaintenanceResult::Noted);
-            }
-            Maintenance::RaiseWatermarks(keys) => {
-                for &key in keys {
-                    self.replica.observe(key);
-                }
-                result = Some(MaintenanceResult::Noted);
-            }
-            Maintenance::ListWatermarks => {
-                result = Some(MaintenanceResult::Watermarks(self.replica.watermarks()))
+            Maintenance::Store(key, _) => self.replica.observe(*key),
+            Maintenance::Drop { key, .. } => self.buffers.remove(*key),
+            Maintenance::Note(_) => {
+                result = Some(MaintenanceResult::Noted {
+                    notes: if self.watermarks.has_signature() {
+                        self.replica.notes().clone()
+                    } else {
+                        Default::default()
+                    },
+                    watermarks: self.replica.watermarks(),
+                    is_saved: !self.watermarks.is_behind(),
+                })
             }
             Maintenance::ForgetGaps | Maintenance::ListDamaged | Maintenance::Reclaim(..) => {}
         }
@@ -140,17 +153,15 @@ impl Node {
 
     /// When to call [`Node::tick`] next.
     pub fn deadline(&self) -> Time {
-        self.witness.deadline().min(self.space.deadline()).min(self.admission.deadline())
+        self.witness.deadline().min(self.space.deadline())
     }
 
-    /// Reports silent owners, refuses brokers that have waited in vain, and measures the free space, as each falls
-    /// due.
+    /// Reports silent owners and measures the free space, as each falls due.
     pub fn tick(&mut self, now: Time) {
         self.advance(now);
         self.witness.report(|to, suspicions| {
             self.outputs.push_back(Output::Reply(to, Reply::Suspicions(suspicions)))
         });
-        self.refuse_unknown_brokers();
         if self.space.start_measuring(now) {
             self.start(Work::Measure);
             self.buffers.retire(|key| key.generation < self.replica.newest(key.shard));
@@ -181,8 +192,9 @@ impl Node {
                 }
             }
             Outcome::WatermarksSaved(save) => {
-                for (to, answers) in self.watermarks.finish_save(&save, fitted) {
-                    self.outputs.push_back(Output::Reply(to, Reply::Watermarks(answers)));
+                self.watermarks.finish_save(&save, fitted);
+                for (changes, next) in std::mem::take(&mut self.awaiting_save) {
+                    self.once_saved(changes, next);
                 }
             }
             Outcome::Checkpointed(checkpoint) => self.buffers.finish_checkpoint(checkpoint),
@@ -229,10 +241,10 @@ impl Node {
     }
 
     fn start_jobs(&mut self) {
-        if let Some(save) = self.watermarks.start_save(&self.replica) {
+        let may_grow = self.space.may_grow(self.now);
+        if let Some(save) = self.watermarks.start_save(&self.replica, may_grow) {
             self.start(Work::SaveWatermarks(save));
         }
-        let may_grow = self.space.may_grow(self.now);
         if (may_grow || !self.journal_is_blocked)
             && let Some(commit) = self.journal.start_commit()
         {
@@ -256,6 +268,15 @@ impl Node {
         if let Some(id) = self.forgetting.take_if(|_| self.gaps_through.is_none_or(is_gone)) {
             self.gaps_through = None;
             self.outputs.push_back(Output::Maintenance(id, MaintenanceResult::Done));
+        }
+    }
+
+    /// Holds `next` until so many of the replica's changes are saved.
+    fn once_saved(&mut self, changes: u64, next: AfterSave) {
+        match next {
+            next if !self.watermarks.covers(changes) => self.awaiting_save.push((changes, next)),
+            AfterSave::Reply(to, reply) => self.outputs.push_back(Output::Reply(to, reply)),
+            AfterSave::Task(id, task) => self.begin_task(id, task),
         }
     }
 

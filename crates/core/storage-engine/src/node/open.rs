@@ -4,12 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ledger::protocol::Room;
-use ledger::replica::Replica;
 use ledger::witness::Witness;
 use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
 
 use super::Node;
-use super::admission::Admission;
 use super::check_format::check_format;
 use crate::archive::Archive;
 use crate::buffers::Buffers;
@@ -57,8 +55,7 @@ impl Node {
         let mut buffers = Buffers::new(settings);
         let segments = replay(disk, cluster, &listing, &archive, &mut buffers)?;
 
-        let mut replica = Replica::new(incarnation);
-        let watermarks = Watermarks::load(disk, cluster, &listing, &mut replica)?;
+        let (watermarks, mut replica) = Watermarks::load(disk, cluster, &listing, incarnation)?;
         for key in archive.keys().into_iter().chain(buffers.unsynced()) {
             replica.observe(key);
         }
@@ -67,7 +64,6 @@ impl Node {
             seat: Seat { node: name, disk: disk_id, incarnation },
             replica,
             watermarks,
-            admission: Admission::new(settings.admission_patience()),
             witness: Witness::new(settings.timeouts),
             journal: Journal::new(cluster, settings, segments.used, segments.newest),
             buffers,
@@ -75,6 +71,7 @@ impl Node {
             space: Space::new(&settings),
             connections: BTreeMap::new(),
             awaiting_sync: VecDeque::new(),
+            awaiting_save: Vec::new(),
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
             journal_is_blocked: false,

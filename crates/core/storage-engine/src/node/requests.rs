@@ -2,12 +2,12 @@
 
 use ledger::protocol::{
     self, Append, Appended, Class, Copied, Copy, Fence, Hello, Read, ReadResult, Refusal, Reply, Request,
-    Room, Watermark, Welcome,
+    Room, Welcome,
 };
-use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Owner, Time};
+use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
 
-use super::Node;
+use super::{AfterSave, Node};
 use crate::arena::Arena;
 use crate::job::Work;
 use crate::{ConnectionId, Key, Output};
@@ -19,7 +19,6 @@ impl Node {
     /// Takes one request. Until a connection's hello has been welcomed, its other requests are ignored.
     pub fn handle(&mut self, now: Time, from: ConnectionId, request: Request) {
         self.advance(now);
-        // Only on a write connection has the broker been checked against the metadata store.
         const WRITER: Option<Class> = Some(Class::Write);
         match (request, self.connections.get(&from).copied()) {
             (Request::Hello(hello), _) => self.greet(from, &hello),
@@ -33,8 +32,6 @@ impl Node {
             }
             (Request::Copy(copy), WRITER) => self.copy(from, copy),
             (Request::Watch(shards), WRITER) => self.witness.watch(from, shards),
-            (Request::Watch(shards), None) => self.admission.on_watch(from, shards),
-            (Request::RaiseWatermarks(keys), WRITER) => self.raise_watermarks(from, keys),
             (_, None | Some(Class::Tail | Class::Backlog)) => {}
         }
     }
@@ -46,65 +43,23 @@ impl Node {
             Reply::Unwelcome(format!("this node is in cluster {}, not {}", self.cluster, hello.cluster))
         } else if hello.node != self.seat.node {
             Reply::Unwelcome(format!("this address is now {}'s, not {}'s", self.seat.node, hello.node))
-        } else if hello.class == Class::Write
-            && !hello.broker.is_some_and(|broker| self.admission.knows(broker))
-        {
-            probe::reached("store: a broker waits to be admitted");
-            self.admission.hold(self.now, from, hello.broker.unwrap_or_default());
-            return;
         } else {
-            self.welcome(from, hello.class)
+            self.connections.insert(from, hello.class);
+            Reply::Welcome(Welcome { seat: self.seat.clone(), status: self.status() })
         };
         self.reply(from, reply);
-    }
-
-    fn welcome(&mut self, from: ConnectionId, class: Class) -> Reply {
-        self.connections.insert(from, class);
-        Reply::Welcome(Welcome { seat: self.seat.clone(), status: self.status() })
-    }
-
-    /// Lets a broker write from now on. Call it for each one that registers in this node's metadata store.
-    pub fn admit(&mut self, broker: Owner) {
-        for (connection, waiting) in self.admission.admit(broker) {
-            let welcome = self.welcome(connection, Class::Write);
-            self.reply(connection, welcome);
-            if let Some(shards) = waiting.watch {
-                self.witness.watch(connection, shards);
-            }
-        }
-    }
-
-    pub(super) fn refuse_unknown_brokers(&mut self) {
-        for (connection, _) in self.admission.take_overdue(self.now) {
-            probe::reached("store: a broker is refused");
-            self.stats.brokers_refused += 1;
-            let reason = format!(
-                "{} does not find this broker in its own metadata store; either that node cannot reach etcd, \
-                 or this broker uses a copy of etcd, which must never share the cluster's storage nodes",
-                self.seat.node
-            );
-            self.reply(connection, Reply::Unwelcome(reason));
-        }
-    }
-
-    fn raise_watermarks(&mut self, from: ConnectionId, keys: Vec<Key>) {
-        let raise = |raised_to: Key| {
-            let newest = self.replica.observe(raised_to);
-            Watermark { raised_to, newest, previous: self.replica.previous(raised_to.shard) }
-        };
-        let answers = keys.into_iter().map(raise).collect();
-        if let Some((to, answers)) = self.watermarks.once_saved((from, answers), &self.replica) {
-            self.reply(to, Reply::Watermarks(answers));
-        }
     }
 
     fn append(&mut self, from: ConnectionId, incarnation: Incarnation, appends: Vec<Append>) {
         let mut at_once = Vec::new();
         let mut once_synced = Vec::with_capacity(appends.len());
-        for Append { shard, epoch, generation, tenure, tickets, entries, confirmed_ends } in appends {
+        for Append { shard, epoch, generation, tenure, roll_call, tickets, entries, confirmed_ends } in
+            appends
+        {
             let key = Key { shard, generation, tenure };
             self.witness.heard(from, shard, epoch);
-            let outcome = self.replica.admit(incarnation, key).and_then(|()| self.check(&entries));
+            let admitted = self.replica.admit(incarnation, key, roll_call);
+            let outcome = admitted.and_then(|_| self.check(&entries));
             let must_wait = outcome.is_ok() && !entries.is_empty() && !probe::planted(Bug::AckBeforeFsync);
             if outcome.is_ok() {
                 self.stats.entries_appended += entries.len() as u64;
@@ -112,8 +67,19 @@ impl Node {
             } else {
                 self.stats.appends_refused += 1;
             }
-            let answers = if must_wait { &mut once_synced } else { &mut at_once };
-            answers.push(Appended { shard, generation, tenure, tickets, outcome });
+            let answer = Appended { shard, generation, tenure, tickets, outcome };
+            match admitted {
+                _ if must_wait => once_synced.push(answer),
+                // A barrier leaves nothing in the journal, and yet clients are served on the strength of it.
+                Ok(changes)
+                    if !self.watermarks.covers(changes)
+                        && !answer.tickets.is_empty()
+                        && !probe::planted(Bug::BarrierBeforeWatermark) =>
+                {
+                    self.once_saved(changes, AfterSave::Reply(from, Reply::Appended(vec![answer])))
+                }
+                _ => at_once.push(answer),
+            }
         }
         if !at_once.is_empty() {
             self.reply(from, Reply::Appended(at_once));
@@ -153,7 +119,7 @@ impl Node {
     fn fence(&mut self, from: ConnectionId, fence: Fence) {
         self.stats.fences += 1;
         self.witness.heard(from, fence.shard, fence.epoch);
-        let newest = self.replica.fence(fence.key());
+        self.replica.fence(fence.key());
         let key = fence.key();
         let buffer = self.buffers.get(key);
         let mut tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
@@ -161,10 +127,10 @@ impl Node {
         tail.is_damaged =
             self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
-            Output::Reply(from, Reply::Fenced(tail.into_reply(fence, newest)))
+            Output::Reply(from, Reply::Fenced(tail.into_reply(fence)))
         } else {
             probe::reached("store: fence reads the disk");
-            self.job(Work::Fence { to: from, fence, newest, tail })
+            self.job(Work::Fence { to: from, fence, tail })
         };
         self.once_generation_is_synced(key, output);
     }

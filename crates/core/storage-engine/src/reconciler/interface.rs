@@ -36,8 +36,13 @@ pub enum Output {
 /// How far repair has got on this node, for metrics and for `/caught-up`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// Every generation that names an earlier disk or incarnation of this node is closed and reconciled.
+    /// Every generation that names an earlier disk or incarnation of this node is closed and reconciled, and the
+    /// disk can answer a roll call.
     pub caught_up: bool,
+    /// The node is new, and gets no seats until members have noted it.
+    pub is_joining: bool,
+    /// The disk was empty at the start, and has not yet learnt enough to answer a roll call.
+    pub is_empty: bool,
     /// The closed generations whose records name this node.
     pub generations: u64,
     /// How many of them this node is not known to hold its whole share of.

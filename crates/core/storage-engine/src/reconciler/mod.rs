@@ -11,9 +11,9 @@ mod catch_up;
 mod context;
 mod generation;
 mod interface;
-mod lineage;
 mod pull;
 mod questions;
+mod roll_call;
 mod scrub;
 mod sweep;
 mod tuning;
@@ -22,13 +22,13 @@ mod work;
 use std::time::Duration;
 
 use ledger::reconcile::{Answer, News, Roster};
-use ledger::{Replication, Seat, Time};
+use ledger::{Replication, RollCallId, Seat, StorageState, Time};
 use rand::SeedableRng;
 
 use self::context::Context;
 pub use self::interface::{Input, Output, Progress};
 pub use self::tuning::Tuning;
-use crate::{Maintenance, MaintenanceResult};
+use crate::MaintenanceResult;
 
 /// One node's repair, as a state machine. It hands each input to the part that waits for it.
 #[derive(Debug)]
@@ -38,7 +38,7 @@ pub struct Reconciler {
     questions: questions::Questions,
     scheduler: work::Scheduler,
     sweeper: sweep::Sweeper,
-    lineage: lineage::LineageCheck,
+    attendance: roll_call::Attendance,
     scrubber: scrub::Scrubber,
     catch_up: catch_up::CatchUp,
     deadline: Time,
@@ -66,7 +66,7 @@ impl Reconciler {
             questions: Default::default(),
             scheduler: Default::default(),
             sweeper: Default::default(),
-            lineage: Default::default(),
+            attendance: roll_call::Attendance::new(),
             scrubber: Default::default(),
             catch_up: Default::default(),
             deadline: Time::default(),
@@ -104,7 +104,7 @@ impl Reconciler {
         }
         let deadlines = [
             cx.roster.deadline(),
-            self.lineage.poll(cx),
+            self.attendance.poll(cx),
             self.sweeper.poll(cx),
             self.catch_up.poll(cx),
             self.scrubber.poll(cx),
@@ -130,7 +130,11 @@ impl Reconciler {
     pub fn progress(&self) -> Progress {
         let named = || self.cx.generations.values().filter(|state| state.record.is_some());
         let behind = || named().filter(|state| !state.is_complete(&self.cx.me.holder()));
+        let own = self.cx.roster.record(&self.cx.me.node);
         Progress {
+            caught_up: self.cx.counts.caught_up && self.attendance.signed > Some(RollCallId::NONE),
+            is_empty: self.attendance.signed == Some(RollCallId::NONE),
+            is_joining: own.is_none_or(|own| !own.standing.is_member && own.state != StorageState::Lost),
             generations: named().count() as u64,
             behind: behind().count() as u64,
             stuck: behind().filter(|state| state.failures > 0).count() as u64,
@@ -142,17 +146,17 @@ impl Reconciler {
     fn on_news(&mut self, news: News) {
         let cx = &mut self.cx;
         self.roster_changed |= matches!(news, News::Node(..) | News::Presence(..) | News::Following(_));
+        self.attendance.on_news(&news, cx);
         match news {
             News::Generation(key, revision) => {
                 cx.refresh(key, revision);
                 cx.state(key).is_watched = revision.is_some();
             }
-            News::Broker(broker) => cx.start(Maintenance::Admit(broker)),
+            News::RollCall(_) => {}
             News::Node(name, record) => cx.roster.set_record(cx.now, name, record),
             News::Presence(name, presence) => cx.roster.set_presence(cx.now, name, presence),
             News::Following(is_following) => {
                 self.questions.is_following = is_following;
-                self.lineage.is_wanted |= is_following;
                 for state in cx.generations.values_mut() {
                     // A record that was read while no watch ran may have been deleted without any news.
                     state.is_stale |= is_following && !state.is_watched;
@@ -168,9 +172,11 @@ impl Reconciler {
         match answer {
             Answer::Census(census) => self.catch_up.on_census(Some(census), cx),
             Answer::Unknown(None) => self.catch_up.on_census(None, cx),
-            Answer::LineageChecked(open) => self.lineage.on_checked(open, &mut self.sweeper, cx),
+            Answer::Roll(roll) => self.attendance.on_roll(roll, cx),
+            Answer::Signed => self.attendance.on_signed(&mut self.sweeper, cx),
+            Answer::RollUnknown => self.attendance.on_unknown(cx),
             Answer::Read(key, status) => {
-                questions::apply(key, status, &mut self.lineage, &mut self.sweeper, cx);
+                questions::apply(key, status, &mut self.attendance, &mut self.sweeper, cx);
                 self.questions.finish(key, true, cx);
             }
             Answer::Tried(key) => self.questions.finish(key, false, cx),
@@ -190,8 +196,9 @@ impl Reconciler {
                     self.cx.update(key, |state| state.invalidate_survey());
                 }
             }
-            MaintenanceResult::Watermarks(keys) => self.lineage.on_watermarks(keys, &mut self.cx),
-            MaintenanceResult::Noted => {}
+            MaintenanceResult::Noted { notes, watermarks, is_saved } => {
+                self.attendance.on_noted(notes, watermarks, is_saved, &mut self.cx)
+            }
             // The journal's gaps are forgotten. Until now they would have counted again at the next start.
             MaintenanceResult::Done => {
                 tracing::info!("caught up: every generation from before this start is closed and reconciled");

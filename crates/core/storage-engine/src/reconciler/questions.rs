@@ -6,7 +6,7 @@ use ledger::{Key, Time};
 
 use super::Output;
 use super::context::Context;
-use super::lineage::LineageCheck;
+use super::roll_call::Attendance;
 use super::sweep::Sweeper;
 
 const IN_FLIGHT_MAX: usize = 256;
@@ -74,20 +74,21 @@ impl Questions {
 pub(super) fn apply(
     key: Key,
     status: GenerationStatus,
-    lineage: &mut LineageCheck,
+    attendance: &mut Attendance,
     sweeper: &mut Sweeper,
     cx: &mut Context,
 ) {
     let is_unreported = status.provenance == Provenance::Foreign && !status.is_stopped;
     if is_unreported {
         probe::reached("reconcile: holds a generation that the store has forgotten");
-        lineage.report(key);
+        attendance.report(key);
     }
-    let may_delete = !is_unreported && sweeper.check_off(key) && lineage.has_finished_once;
+    let may_delete = !is_unreported && sweeper.check_off(key) && attendance.has_checked;
     let me = cx.me.holder();
     let state = cx.state(key);
     let is_own = status.provenance == Provenance::Own;
     state.is_spared = status.is_stopped || !may_delete;
+    let open = status.open;
     let action = status.action(key.generation, &me.node, state.named_at);
     let was_foreign = std::mem::replace(&mut state.is_foreign, !is_own && action == Action::Keep);
     if state.is_foreign && !was_foreign {
@@ -95,7 +96,7 @@ pub(super) fn apply(
             "keeping {key}: etcd has no record of opening it, so etcd may have been restored from a backup"
         );
     }
-    state.may_drop = action == Action::Drop && may_delete;
+    state.droppable_for = (action == Action::Drop && may_delete).then(|| open.unwrap_or(key));
     state.offer_to = None;
     let mut record = None;
     match action {

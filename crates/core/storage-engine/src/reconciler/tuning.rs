@@ -52,10 +52,9 @@ impl Tuning {
         (2 * last).clamp(self.retry(), 16 * self.retry())
     }
 
-    /// The least time between two checks of the lineage. Each reads every shard's record, and they are asked for
-    /// when watches break, which is when the metadata store is in trouble.
-    pub(super) fn lineage_spacing(&self) -> Duration {
-        4 * self.retry()
+    /// News of a roll call reaches all `nodes` at once, so each waits at random for up to this long before it asks.
+    pub(super) fn roll_call_spread(&self, nodes: usize) -> Duration {
+        self.retry() / 100 * nodes as u32
     }
 
     /// The pause before a generation is pulled again, after so many pulls in a row left entries missing.
@@ -117,7 +116,7 @@ mod tests {
             [0, 1, 4].map(|last| millis(tuning.census_backoff(Duration::from_secs(last)))),
             [250, 2000, 4000]
         );
-        assert_eq!([tuning.retry(), tuning.lineage_spacing()].map(millis), [250, 1000]);
+        assert_eq!([tuning.retry(), tuning.roll_call_spread(80)].map(millis), [250, 200]);
         assert_eq!(
             [tuning.pull_timeout(), tuning.link_timeout(), tuning.hung_after()].map(millis),
             [5000, 10_000, 140_000]

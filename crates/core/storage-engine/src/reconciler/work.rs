@@ -222,11 +222,11 @@ fn begin(key: Key, work: Work, cx: &mut Context) {
         }
         Work::Drop => {
             // All that was known about the data is about to be false, whatever a later read of the record says.
-            state.may_drop = false;
+            let successor = state.droppable_for.take().expect("it may be dropped");
             state.surveyed = None;
             state.ledgers_kept = None;
             state.is_on_disk = false;
-            Maintenance::Drop(key)
+            Maintenance::Drop { key, successor }
         }
     };
     cx.start(task);

@@ -103,7 +103,7 @@ fn another_clusters_or_nodes_directory_is_refused_and_left_alone() {
 fn a_recycled_segment_never_replays_its_earlier_life() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..400);
-    rig.task(Maintenance::Drop(KEY));
+    rig.task(Maintenance::Drop { key: KEY, successor: KEY });
     // The dropped entries stay in the spare segments, and behind the head of the current one.
     let mut other = 0;
     while rig.after_kill().unreadable(KEY, 1, 0..400).len() < 400 {

@@ -43,7 +43,7 @@ fn a_node_at_its_capacity_resumes_once_a_generation_is_dropped() {
     assert_serves_all_but_appends(&mut rig, taken);
     assert_eq!(announcements(&mut rig).pop(), Some(Room::None));
 
-    rig.task(Maintenance::Drop(KEY));
+    rig.task(Maintenance::Drop { key: KEY, successor: KEY });
     rig.pass_seconds(1);
     assert_eq!(announcements(&mut rig), [Room::Ample]);
     rig.fill(key(2, 1), 1, 0..100);

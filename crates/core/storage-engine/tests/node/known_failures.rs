@@ -88,7 +88,7 @@ fn failure_17_a_fence_outlives_the_deletion_of_its_generation() {
     let mut rig = Rig::new();
     rig.fill(KEY, 1, 0..1);
     rig.fence(KEY);
-    rig.task(Maintenance::Drop(KEY));
+    rig.task(Maintenance::Drop { key: KEY, successor: KEY });
     rig.pass_seconds(5);
     assert_eq!(rig.append(KEY, entries(KEY, 1, 1..2), vec![]), Err(Refusal::Fenced));
 }

@@ -1,6 +1,5 @@
 //! The whole node, on a disk in memory that crashes, rots and fills.
 
-mod admission;
 mod crashes;
 mod damage;
 mod disk;

@@ -23,7 +23,7 @@ fn a_dropped_generation_is_no_longer_listed_and_gives_its_space_back() {
     rig.fill(KEY, 1, 0..100);
     rig.fill(key(2, 7), 1, 0..1);
     assert_eq!(rig.task(Maintenance::List), MaintenanceResult::Listed(vec![KEY, key(2, 7)]));
-    rig.task(Maintenance::Drop(KEY));
+    rig.task(Maintenance::Drop { key: KEY, successor: KEY });
     assert_eq!(rig.task(Maintenance::List), MaintenanceResult::Listed(vec![key(2, 7)]));
     assert_eq!(rig.disk.names(&KEY.to_string()), [""; 0]);
     assert_eq!(

@@ -1,7 +1,7 @@
 //! Appends, fences and reads on a healthy disk.
 
 use ledger::protocol::{Hello, Refusal, Reply, Request};
-use ledger::{ClusterId, GenerationId, Time};
+use ledger::{ClusterId, Time};
 use storage_engine::{ConnectionId, Output, Queue, Settings, Setup};
 
 use crate::disk::FaultyDisk;
@@ -36,6 +36,7 @@ fn a_stuck_journal_holds_up_no_barrier_and_stops_the_intake() {
     let mut rig = Rig::new();
     rig.send_append(KEY, entries(KEY, 1, 0..1), vec![], 0);
     rig.send_append(KEY, vec![], vec![], 1);
+    rig.settle_but(&[storage_engine::Queue::Journal]);
     assert!(matches!(&rig.replies[..], [Reply::Appended(appended)] if appended[0].tickets.start.0 == 1));
     let stopped = (1..100).any(|id| {
         rig.send_append(KEY, entries(KEY, 1, id..id + 1), vec![], 0);
@@ -89,7 +90,7 @@ fn a_fence_gives_the_same_tail_from_memory_from_the_file_and_after_a_restart() {
     assert_eq!(rig.disk.bytes_read.get(), 0);
     assert_eq!(from_memory.confirmed_ends, [confirmed_end(1, 3), confirmed_end(3, 8)]);
     assert_eq!(from_memory.entries, [entry(KEY, 1, 3), entry(KEY, 2, 0), entry(KEY, 2, 1)]);
-    assert_eq!((from_memory.damaged, from_memory.newest.generation), (false, GenerationId(2)));
+    assert!(!from_memory.damaged);
     assert_eq!(rig.after_power_cut(1).fence(KEY), from_memory);
     rig.churn();
     rig.pass_seconds(2);

@@ -54,13 +54,7 @@ pub fn setup(incarnation: u64) -> Setup {
 }
 
 pub fn hello() -> Hello {
-    Hello {
-        version: protocol::VERSION,
-        cluster: setup(0).cluster,
-        node: setup(0).name,
-        class: Class::Write,
-        broker: Some(Incarnation(1)),
-    }
+    Hello { version: protocol::VERSION, cluster: setup(0).cluster, node: setup(0).name, class: Class::Write }
 }
 
 pub struct Rig {
@@ -84,8 +78,7 @@ impl Rig {
         Ok(Self::around(disk, node))
     }
 
-    pub fn around(disk: FaultyDisk, mut node: Node) -> Self {
-        node.admit(ledger::Owner { name: "broker".into(), incarnation: Incarnation(1) });
+    pub fn around(disk: FaultyDisk, node: Node) -> Self {
         let incarnation = node.seat().incarnation;
         let mut rig =
             Self { disk, node, incarnation, jobs: vec![], replies: vec![], now: Time(0), results: vec![] };
@@ -122,6 +115,7 @@ impl Rig {
     ) {
         let tickets = Ticket(ticket)..Ticket(ticket + 1);
         let append = Append {
+            roll_call: Some(ledger::RollCallId::NONE),
             shard: key.shard,
             epoch: Epoch(1),
             generation: key.generation,

@@ -1,13 +1,16 @@
 //! A node says that it has noted a generation only once no crash can make it forget.
 
-use ledger::protocol::{Reply, Request};
+use ledger::RollCallId;
+use ledger::protocol::Reply;
+use ledger::roll_call::{Notes, Roll, RollCall};
+use probe::Bug;
 use storage_engine::{Key, Maintenance, MaintenanceResult, Queue};
 
-use crate::rig::{Rig, key};
+use crate::rig::{KEY, Rig, key};
 
-/// Asks the node to note a generation of shard 1. Its jobs do not run.
+/// Sends a barrier of a generation of shard 1. The node's jobs do not run.
 fn raise(rig: &mut Rig, generation: u64) {
-    rig.send(Request::RaiseWatermarks(vec![key(1, generation)]));
+    rig.send_append(key(1, generation), Vec::new(), Vec::new(), 0);
 }
 
 fn raise_and_save(rig: &mut Rig, generation: u64) {
@@ -18,17 +21,27 @@ fn raise_and_save(rig: &mut Rig, generation: u64) {
 /// The generations that the node has answered for since the last call.
 fn answered(rig: &mut Rig) -> Vec<u64> {
     let generation = |reply| match reply {
-        Reply::Watermarks(answers) => Some(answers[0].raised_to.generation.0),
+        Reply::Appended(answers) => Some(answers[0].generation.0),
         _ => None,
     };
     rig.replies.drain(..).filter_map(generation).collect()
 }
 
-fn watermarks(rig: &mut Rig) -> Vec<Key> {
-    let MaintenanceResult::Watermarks(keys) = rig.task(Maintenance::ListWatermarks) else {
-        panic!("not watermarks")
+fn note(rig: &mut Rig, roll: Roll) -> (Notes, Vec<Key>, bool) {
+    let MaintenanceResult::Noted { notes, watermarks, is_saved } = rig.task(Maintenance::Note(roll.into()))
+    else {
+        panic!("nothing was noted")
     };
-    keys
+    (notes, watermarks, is_saved)
+}
+
+fn watermarks(rig: &mut Rig) -> Vec<Key> {
+    note(rig, Roll::default()).1
+}
+
+fn roll(id: u64, is_over: bool, newest: Option<Key>) -> Roll {
+    let call = RollCall { id: RollCallId(id), is_over, ..RollCall::default() };
+    Roll { call, newest: newest.map(|key| vec![key]), ..Roll::default() }
 }
 
 /// Runs the one save that may be under way at a time.
@@ -99,17 +112,68 @@ fn the_watermarks_count_towards_what_the_node_stores() {
 }
 
 #[test]
-fn a_full_disk_holds_no_answer_back() {
+fn a_full_disk_holds_no_answer_back_and_saves_once_it_has_room() {
     let mut rig = Rig::new();
     rig.disk.capacity.set(Some(rig.disk.used_bytes()));
     raise_and_save(&mut rig, 1);
     assert_eq!(answered(&mut rig), [1]);
+    let (notes, _, is_saved) = note(&mut rig, roll(5, true, Some(KEY)));
+    assert_eq!((notes.signed, is_saved), (RollCallId::NONE, false));
+
+    rig.disk.capacity.set(None);
+    rig.pass_seconds(3);
+    assert_eq!(watermarks(&mut rig.after_power_cut(0)), [key(1, 1)]);
 }
 
 #[test]
-fn only_so_many_answers_wait_for_a_slow_disk() {
+fn a_node_stops_reading_when_too_many_answers_wait_for_a_slow_disk() {
     let mut rig = Rig::new();
-    (0..5_000).for_each(|_| raise(&mut rig, 1));
+    let read = (0..100_000).take_while(|_| {
+        raise(&mut rig, 1);
+        rig.node.accepts_appends()
+    });
+    assert_eq!(read.count(), 65_535);
     rig.settle();
-    assert_eq!(answered(&mut rig).len(), 4_096);
+    assert!(rig.node.accepts_appends());
+}
+
+#[test]
+fn a_first_barrier_waits_until_the_watermark_is_saved() {
+    let waits = || {
+        let mut rig = Rig::new();
+        raise(&mut rig, 1);
+        answered(&mut rig).is_empty()
+    };
+    assert!(waits());
+    probe::plant(Some(Bug::BarrierBeforeWatermark));
+    assert!(!waits());
+}
+
+#[test]
+fn a_node_saves_a_later_watermark_before_it_deletes_a_generation() {
+    let is_safe = || {
+        let mut rig = Rig::new();
+        rig.fill(KEY, 1, 0..1);
+        rig.churn();
+        rig.start_task(Maintenance::Drop { key: KEY, successor: key(1, 2) });
+        rig.settle_but(&[Queue::Prompt]);
+        let was_kept = !rig.disk.names(&KEY.to_string()).is_empty();
+        rig.settle();
+        assert_eq!(rig.task_result(), Some(MaintenanceResult::Done));
+        was_kept && watermarks(&mut rig.after_power_cut(0)).contains(&key(1, 2))
+    };
+    assert!(is_safe());
+    probe::plant(Some(Bug::DropWithoutWatermark));
+    assert!(!is_safe());
+}
+
+#[test]
+fn an_empty_disk_signs_once_it_has_learnt_the_newest_generations_and_never_forgets_or_goes_back() {
+    let mut rig = Rig::new();
+    assert_eq!(note(&mut rig, roll(5, false, Some(KEY))).0.signed, RollCallId::NONE);
+    assert_eq!(note(&mut rig, roll(5, true, None)).0.signed, RollCallId::NONE);
+    note(&mut rig, roll(5, true, Some(KEY)));
+
+    let (notes, watermarks, _) = note(&mut rig.after_power_cut(0), roll(4, true, None));
+    assert_eq!((notes.signed, watermarks), (RollCallId(5), vec![KEY]));
 }

@@ -26,6 +26,8 @@ pub enum Command {
     Down(Selection),
     /// Read every generation on every holder, and count the intact copies of each entry.
     Verify(maintenance::Access),
+    /// After etcd has restarted: go on without the storage nodes that its roll call waits for.
+    SkipAbsent(maintenance::skip_absent::Args),
     /// After etcd has gone backwards: take the stopped shards' records from another copy of it.
     ImportShards(maintenance::import_shards::Args),
     /// After more was lost, of disks or of etcd, than the cluster can survive: give up what is gone, and go on.
@@ -39,6 +41,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Status(selection) => status::run(&selection),
         Command::Down(selection) => down::run(&selection),
         Command::Verify(access) => maintenance::verify::run(&access),
+        Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
         Command::ImportShards(args) => maintenance::import_shards::run(&args),
         Command::AcceptLoss(args) => maintenance::accept_loss::run(&args),
     }

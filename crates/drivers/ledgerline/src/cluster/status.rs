@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 
 use super::daemon::Daemon;
 use super::selection::Selection;
-use crate::manifest::Manifest;
+use crate::maintenance::{Access, skip_absent};
+use crate::manifest::{Manifest, Role};
 
 pub fn run(selection: &Selection) -> Result<()> {
     let manifest = Manifest::read(&selection.dir)?;
@@ -22,6 +23,13 @@ pub fn run(selection: &Selection) -> Result<()> {
         unready += usize::from(!ready);
     }
     println!("Service URL: {}", manifest.service_url);
+    if manifest.nodes.iter().any(|node| node.role == Role::Meta && node.is_ready()) {
+        match skip_absent::waiting(&Access::at(selection.dir.clone())) {
+            Ok(None) => {}
+            Ok(Some(advice)) => println!("Waiting: {advice}."),
+            Err(error) => println!("Whether a roll call is waiting is unknown: {error}."),
+        }
+    }
     ensure!(unready == 0, "{unready} node(s) not ready; see {}/NODE/log", selection.dir.display());
     Ok(())
 }

@@ -48,6 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
         await_empty(&etcd, name).await?;
         ensure_no_lost_history(&etcd, name).await?;
         println!("{name} is drained: no generation names it, and it can be switched off.");
+        println!("If it is to stay off, then run `ledgerline storage forget {name} --yes`, so that no roll call waits for it.");
         Ok(())
     })
 }

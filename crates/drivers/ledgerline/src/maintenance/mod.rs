@@ -7,6 +7,7 @@ pub mod forget;
 pub mod import_shards;
 mod reliance;
 pub mod retention;
+pub mod skip_absent;
 pub mod verify;
 
 use std::path::PathBuf;
@@ -35,6 +36,11 @@ pub struct Access {
 }
 
 impl Access {
+    /// The cluster that `cluster init` described in this directory.
+    pub fn at(dir: PathBuf) -> Self {
+        Self { dir: Some(dir), etcd: Vec::new() }
+    }
+
     fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let urls = self.urls()?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

@@ -94,11 +94,11 @@ impl Batch {
     ) -> Result<(Revision, Vec<Outcome>), Fatal> {
         let revision = wire::revision(response);
         let mut responses = response.op_responses().into_iter();
-        let clock = wire::outcome(true, responses.next(), revision);
+        let clock = wire::outcome(true, responses.next(), response);
         let clock = clock.reads.concat().first().map_or(Revision::ABSENT, |clock| clock.revision);
         if !response.succeeded() {
             let ours = settings.id;
-            return Err(match wire::outcome(true, responses, revision).record::<ClusterSettings>(0)? {
+            return Err(match wire::outcome(true, responses, response).record::<ClusterSettings>(0)? {
                 None => Fatal::Empty { ours },
                 Some(found) if found.value != *settings => Fatal::Foreign { ours, theirs: found.value.id },
                 Some(_) => Fatal::Backwards { seen, found: clock },
@@ -106,12 +106,12 @@ impl Batch {
         }
         let outcome = |txn: &Txn| {
             if txn.guards.is_empty() {
-                return wire::outcome(true, responses.by_ref().take(txn.then.len()), revision);
+                return wire::outcome(true, responses.by_ref().take(txn.then.len()), response);
             }
             let Some(TxnOpResponse::Txn(child)) = responses.next() else {
                 unreachable!("etcd answers each operation in kind");
             };
-            wire::outcome(child.succeeded(), child.op_responses(), revision)
+            wire::outcome(child.succeeded(), child.op_responses(), response)
         };
         Ok((if self.writes() { revision } else { clock }, self.txns.iter().map(outcome).collect()))
     }

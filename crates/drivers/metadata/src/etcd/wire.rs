@@ -11,7 +11,7 @@ use crate::{Error, key};
 impl Store for Endpoints {
     async fn transact(&self, plain: Txn) -> Result<Outcome, Error> {
         let response = self.send(Size::Small, txn(&plain)).await?;
-        Ok(outcome(response.succeeded(), response.op_responses(), revision(&response)))
+        Ok(outcome(response.succeeded(), response.op_responses(), &response))
     }
 }
 
@@ -84,13 +84,19 @@ pub fn revision(response: &TxnResponse) -> Revision {
 pub fn outcome(
     guards_held: bool,
     responses: impl IntoIterator<Item = TxnOpResponse>,
-    revision: Revision,
+    whole: &TxnResponse,
 ) -> Outcome {
     let items = |response| match response {
         TxnOpResponse::Get(mut found) => found.take_kvs().into_iter().map(item).collect(),
         _ => Vec::new(),
     };
-    Outcome { revision, guards_held, reads: responses.into_iter().map(items).collect() }
+    let term = whole.header().map_or(0, |header| header.raft_term());
+    Outcome {
+        revision: revision(whole),
+        term,
+        guards_held,
+        reads: responses.into_iter().map(items).collect(),
+    }
 }
 
 pub fn item(found: KeyValue) -> Item {

@@ -7,7 +7,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use etcd_supervisor::{Config, Recover, Report};
-use metadata::Client;
+use metadata::kv::{Op, Store, Txn};
+use metadata::{Client, MemoryStore, at_once};
 use rustix::fs::FlockOperation::{NonBlockingLockExclusive, Unlock};
 use rustix::fs::flock;
 use rustix::process::{Pid, Signal, kill_process};
@@ -62,6 +63,7 @@ impl Members {
             etcd_binary: self.etcd_binary.clone(),
             recover,
             copy: false,
+            absent_nodes_max: 0,
             shards: 1024,
             seats: 3,
             write_quorum: 3,
@@ -71,7 +73,26 @@ impl Members {
         self.supervisors[member] = Some(tokio::spawn(serve));
     }
 
+    /// There are no storage nodes to answer a roll call, so this ends any that has begun.
     pub async fn restart(&mut self, members: impl IntoIterator<Item = usize> + Clone) {
+        self.restart_only(members.clone()).await;
+        self.undo_roll_call(members.into_iter().next().unwrap()).await;
+    }
+
+    pub async fn undo_roll_call(&self, member: usize) {
+        let client = Client::connect(&[self.url(member)], None).await.unwrap();
+        let key = "/ledgerline/live/storage-roll-call";
+        let read = Txn::of([Op::Get(key.into())]);
+        let value =
+            at_once(MemoryStore::new(client.settings()).transact(read.clone())).reads[0][0].value.clone();
+        let write = Txn::of([Op::Put { key: key.into(), value: value.clone(), lease: None }]);
+        let is_undone =
+            async || client.transact(read.clone()).await.is_ok_and(|found| found.reads[0][0].value == value);
+        eventually("a write", async || is_undone().await || client.transact(write.clone()).await.is_ok())
+            .await;
+    }
+
+    pub async fn restart_only(&mut self, members: impl IntoIterator<Item = usize> + Clone) {
         members.clone().into_iter().for_each(|member| self.launch(member, None));
         for member in members {
             self.await_status(member, "ready\n").await;

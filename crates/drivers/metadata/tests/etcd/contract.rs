@@ -16,8 +16,9 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
     let etcd = members.client().await;
     let memory = MemoryStore::new(etcd.settings());
     let mut feed = Feed::of(&etcd);
-    assert_eq!([feed.next().await], *memory.snapshot());
+    assert_eq!([feed.next().await, feed.next().await], *memory.snapshot());
 
+    let start = memory.revision();
     contract(&memory).await;
     contract(&etcd).await;
 
@@ -25,7 +26,7 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
         Change::Shard(id, record) => Change::Shard(id, Versioned { revision: Revision::ABSENT, ..record }),
         other => other,
     };
-    for change in memory.changes_after(Revision::ABSENT) {
+    for change in memory.changes_after(start) {
         assert_eq!(without_revision(feed.next().await), without_revision(change));
     }
 }
@@ -67,6 +68,7 @@ async fn a_swap_applies_only_to_the_record_that_it_read(store: &impl Store) {
                 record: shard_record(9),
                 closed: None,
                 nodes: Vec::new(),
+                roll_call: crate::records::first_roll_call(),
             }),
         )
     };
@@ -135,10 +137,9 @@ async fn a_lost_disk_stays_lost(store: &impl Store) {
     assert_eq!(set(StorageState::Active).await, Some(StorageState::Lost));
     assert_eq!(register(1).await, StorageState::Lost);
     assert_eq!(register(2).await, StorageState::Active);
-    assert_eq!(
-        ask(store, MetaRequest::ReadStorage("a".into())).await,
-        MetaReply::Storage(Some(storage_record(2)))
-    );
+    let mut joining = storage_record(2);
+    joining.standing.joined_with = Some(joining.disk);
+    assert_eq!(ask(store, MetaRequest::ReadStorage("a".into())).await, MetaReply::Storage(Some(joining)));
 }
 
 async fn policies_and_loads_are_read_back(store: &impl Store) {

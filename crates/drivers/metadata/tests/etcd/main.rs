@@ -7,3 +7,4 @@ mod contract;
 mod members;
 mod races;
 mod records;
+mod roll_call;

@@ -5,8 +5,7 @@ use std::path::Path;
 
 use etcd_supervisor::Recover;
 use ledger::ShardId;
-use ledger::meta::{MetaReply, MetaRequest};
-use metadata::{Client, broker};
+use metadata::{Client, seats};
 
 use crate::client::claim;
 use crate::cluster::{Members, eventually_some};
@@ -21,9 +20,9 @@ async fn write(members: &Members, shards: Range<u32>) {
 async fn assert_holds(members: &Members, member: usize, shards: Range<u32>) {
     let client = Client::connect(&[members.url(member)], None).await.unwrap();
     for shard in shards {
-        let read = || broker::answer(&client, "broker", None, MetaRequest::ReadShard(ShardId(shard)));
+        let read = || seats::open_generation(&client, ShardId(shard));
         let found = eventually_some("a read", async || read().await.ok()).await;
-        assert_ne!(found, MetaReply::Shard(None), "member {member} lost shard {shard}");
+        assert_ne!(found, None, "member {member} lost shard {shard}");
     }
 }
 
@@ -77,8 +76,8 @@ async fn an_old_disk_that_is_wrongly_trusted_loses_writes() {
         members.launch(member, Some(advice));
     }
     let client = members.client().await;
-    let read = || broker::answer(&client, "broker", None, MetaRequest::ReadShard(ShardId(150)));
-    assert_eq!(eventually_some("a read", async || read().await.ok()).await, MetaReply::Shard(None));
+    let read = || seats::open_generation(&client, ShardId(150));
+    assert_eq!(eventually_some("a read", async || read().await.ok()).await, None);
 }
 
 /// Afterwards the quorum must need its vote.
@@ -125,6 +124,7 @@ async fn recovered_from_two_lost_disks() -> (Members, Recover) {
     for member in 0..3 {
         members.await_status(member, "ready\n").await;
     }
+    members.undo_roll_call(0).await;
     (members, advice)
 }
 

@@ -21,6 +21,11 @@ pub fn closed(generation: u64) -> ClosedGeneration {
     open.close(ledgers.into(), Vec::new(), WallTime(0)).unwrap()
 }
 
+/// What a new store has, and what [`Members`](crate::cluster::Members) puts back after each cold start.
+pub fn first_roll_call() -> roll_call::RollCall {
+    roll_call::RollCall { id: RollCallId::NONE.next(0), is_over: true, ..Default::default() }
+}
+
 pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGeneration>) -> MetaRequest {
     MetaRequest::Swap(Swap {
         shard: ShardId(shard),
@@ -29,6 +34,7 @@ pub fn swap(shard: u32, expected: Revision, epoch: u64, closed: Option<ClosedGen
         record: shard_record(epoch),
         closed,
         nodes: Vec::new(),
+        roll_call: first_roll_call(),
     })
 }
 
@@ -40,6 +46,7 @@ pub fn storage_record(disk: u64) -> StorageRecord {
         incarnation: Incarnation(1),
         rack: None,
         state: StorageState::Active,
+        standing: Standing::default(),
     }
 }
 

@@ -28,7 +28,7 @@ impl Link {
     ) -> Self {
         let (requests, queue) = mpsc::channel(QUEUE_MAX);
         let version = protocol::VERSION;
-        let hello = Hello { version, cluster, node: node.clone(), class: Class::Backlog, broker: None };
+        let hello = Hello { version, cluster, node: node.clone(), class: Class::Backlog };
         requests.try_send(Request::Hello(hello)).expect("the queue is new");
         tokio::spawn(async move {
             let Err(error) = converse(&address, silence_max, queue, &inputs).await;

@@ -53,19 +53,16 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         tasks: server.tasks(),
         incarnation: seat.incarnation,
         tuning: config.reconciler(),
-        report: Mutex::new(Report { progress: Progress::default(), last_task: Instant::now() }),
+        report: Mutex::new(Report {
+            progress: Progress { is_joining: true, ..Progress::default() },
+            last_task: Instant::now(),
+        }),
     });
     let (inputs, inbox) = mpsc::unbounded_channel();
     let (watcher, news) = mpsc::unbounded_channel();
-    let urgent = inputs.clone();
     etcd.watch_seats(seat.node.clone(), move |news| {
         for news in news {
-            if matches!(news, News::Broker(_)) {
-                // The broker's connections wait for this.
-                drop(urgent.send(Input::News(news)));
-            } else {
-                drop(watcher.send(news));
-            }
+            drop(watcher.send(news));
         }
     });
     let driver = Driver {
@@ -148,10 +145,17 @@ impl Driver {
                 if self.next_questions < now {
                     self.next_questions = now + self.shared.tuning.linger();
                 }
-                let mut due = self.next_questions;
-                if matches!(question, Question::Census { among: None, .. } | Question::CheckLineage { .. }) {
-                    due += self.shared.tuning.scan_jitter(etcd.settings().shards).mul_f64(rand::random());
-                }
+                let jitter = self.shared.tuning.scan_jitter(etcd.settings().shards);
+                let due = match question {
+                    // Every takeover may be waiting for these.
+                    Question::ReadRoll { .. } | Question::Sign(..) => now,
+                    Question::Census { among: None, .. } => {
+                        self.next_questions + jitter.mul_f64(rand::random())
+                    }
+                    Question::Census { .. } | Question::Read(_) | Question::Rewrite { .. } => {
+                        self.next_questions
+                    }
+                };
                 self.feed_back(async move {
                     tokio::time::sleep_until(due.into()).await;
                     Input::Answer(etcd.answer(question).await)

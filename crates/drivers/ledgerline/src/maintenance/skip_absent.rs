@@ -1,0 +1,74 @@
+//! `ledgerline cluster skip-absent`: goes on without the storage nodes that a roll call, or a new node, waits for.
+
+use anyhow::{Result, bail, ensure};
+use ledger::roll_call::Roll;
+use metadata::roll_call;
+
+use super::{Access, listed};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// Do it. Without this, only say who is absent, and what it risks.
+    #[arg(long)]
+    yes: bool,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    args.access.run(async |etcd| {
+        let roll = roll_call::read(&etcd).await?;
+        let Some(risk) = risk(&roll) else {
+            println!("Nothing waits for absent storage nodes.");
+            return Ok(());
+        };
+        println!("{risk}");
+        ensure!(
+            roll.call.is_over || roll.absent().len() < roll.call.awaited.len(),
+            "nothing was changed, since no storage node has answered. Start some first. If they are running, they \
+             use another etcd, and this one is a copy, which must never share their cluster"
+        );
+        if !args.yes {
+            bail!("nothing was changed; if those nodes cannot be brought back, run this again with --yes");
+        }
+        ensure!(roll_call::skip_absent(&etcd, &roll).await?, "the roll call has moved on; run this again");
+        println!("The cluster goes on. Declare the nodes that are gone for good with `ledgerline storage forget`.");
+        Ok(())
+    })
+}
+
+/// What waits for which nodes, and what it risks to go on without them. `None` if nothing waits.
+fn risk(roll: &Roll) -> Option<String> {
+    if !roll.call.is_over {
+        return roll.may_miss_a_restore().then(|| {
+            format!(
+                "etcd has restarted, and these storage nodes have not compared their disks with it: {}.\n\
+                 If etcd came back with all its data, going on without them is harmless. If it was restored from a \
+                 backup, or recovered with `--recover`, they may be the only ones that know of what it has lost. \
+                 Topics would then be served WITHOUT SOME ACKNOWLEDGED MESSAGES, until one of these nodes returns \
+                 and stops their shards. No message ID will be used twice.",
+                listed(roll.absent())
+            )
+        });
+    }
+    let joiners: Vec<_> = roll.joiners().map(|(name, _)| name).collect();
+    (!joiners.is_empty()).then(|| {
+        format!(
+            "These new storage nodes get no seats, because too few of the others are running to note them: {}.\n\
+             Going on is harmless, unless etcd is later restored from a backup that is older than this moment. A \
+             roll call might then not wait for them, and topics might be served WITHOUT SOME ACKNOWLEDGED MESSAGES. \
+             So take a new backup afterwards.",
+            listed(joiners)
+        )
+    })
+}
+
+/// What `cluster status` says of a roll call that is waiting, if one is.
+pub fn waiting(access: &Access) -> Result<Option<String>> {
+    let mut absent = Vec::new();
+    access.run(async |etcd| {
+        absent = roll_call::read(&etcd).await?.absent();
+        Ok(())
+    })?;
+    Ok((!absent.is_empty()).then(|| ledger::roll_call::advice(&absent)))
+}

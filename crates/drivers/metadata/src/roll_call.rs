@@ -1,0 +1,196 @@
+//! The roll call in the store. Its rules are in [`ledger::roll_call`].
+//!
+//! A restored etcd answers brokers a moment before its supervisor can begin a roll call. But every start of etcd
+//! begins a new Raft term, which each answer names. So the store records the last term that has been *vouched* for,
+//! and in any other no swap is acknowledged. A term is vouched for by beginning a roll call in it, or, after an
+//! ordinary election, by a majority of members that have run without a break.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledger::roll_call::{Edit, Roll, RollCall, Signature};
+use ledger::{ClusterSettings, Key, NodeName, Revision, RollCallId, StorageRecord};
+use serde::{Deserialize, Serialize};
+
+use crate::kv::{Op, Outcome, Store, Txn};
+use crate::{Error, Fatal, key, lineage};
+
+/// The last Raft term that was vouched for, and the members that have so far vouched for a later one.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Term {
+    vouched: u64,
+    proposed: u64,
+    vouchers: BTreeSet<String>,
+}
+
+/// A [`Roll`], with the revisions that guard an edit of it.
+struct Reading {
+    roll: Roll,
+    revisions: BTreeMap<String, Revision>,
+    term: u64,
+    is_vouched: bool,
+}
+
+/// The records of a new store, which has nothing to have forgotten.
+pub(crate) fn first_records() -> [Op; 2] {
+    let call = RollCall { id: RollCallId::NONE.next(0), is_over: true, ..RollCall::default() };
+    [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &Term::default())]
+}
+
+/// The reads that must come first in a transaction whose outcome goes to [`latest`].
+pub(crate) fn reads() -> [Op; 2] {
+    [key::TERM, key::ROLL_CALL].map(|key| Op::Get(key.into()))
+}
+
+/// The latest roll call. It is unknown while the store may have had a cold start that none has followed yet.
+pub(crate) fn latest(outcome: &Outcome) -> Result<RollCall, Error> {
+    if !is_vouched(outcome)? {
+        return Err(unvouched());
+    }
+    Ok(outcome.record(1)?.map(|call| call.value).unwrap_or_default())
+}
+
+fn is_vouched(outcome: &Outcome) -> Result<bool, Fatal> {
+    let is_vouched = outcome.record::<Term>(0)?.is_some_and(|term| term.value.vouched == outcome.term);
+    Ok(is_vouched || probe::planted(probe::Bug::TrustAnyTerm))
+}
+
+fn unvouched() -> Error {
+    probe::reached("roll call: an answer in a term that nobody has vouched for");
+    Error::Unknown("etcd has a new leader, and `ledgerline meta` has not vouched for it yet".into())
+}
+
+/// Begins a roll call after a cold start. With `may_share`, one that another member has begun since will do.
+pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: bool) -> Result<(), Error> {
+    loop {
+        let reading = Reading::of(store).await?;
+        if may_share && reading.is_vouched {
+            return Ok(());
+        }
+        let call = reading.roll.next_call(RollCallId::NONE, random, absent_max);
+        let term = Term { vouched: reading.term, ..Term::default() };
+        if reading
+            .write(store, [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &term)])
+            .await?
+        {
+            return Ok(());
+        }
+    }
+}
+
+/// Says that the member `name`, one of so many `members`, has run without a break into the present term.
+pub async fn vouch(store: &impl Store, name: &str, members: usize) -> Result<(), Error> {
+    loop {
+        let read = store.transact(Txn::of([Op::Get(key::TERM.into())])).await?;
+        let Some(found) = read.record::<Term>(0)? else { return Ok(()) };
+        let mut term = found.value;
+        if term.proposed != read.term {
+            term = Term { vouched: term.vouched, proposed: read.term, vouchers: BTreeSet::new() };
+        }
+        if term.vouched == read.term || !term.vouchers.insert(name.into()) {
+            return Ok(());
+        }
+        if 2 * term.vouchers.len() > members {
+            term = Term { vouched: read.term, ..Term::default() };
+        }
+        let txn = Txn::of([Op::put(key::TERM.into(), &term)]).guarded(key::TERM.into(), found.revision);
+        if store.transact(txn).await?.guards_held {
+            return Ok(());
+        }
+    }
+}
+
+/// Reads the roll call and the storage nodes.
+pub async fn read(store: &impl Store) -> Result<Roll, Error> {
+    Ok(Reading::vouched(store).await?.roll)
+}
+
+/// Carries out a node's [signature](ledger::reconcile::Question::Sign).
+pub(crate) async fn sign(store: &impl Store, signature: &Signature, watermarks: &[Key]) -> Result<(), Error> {
+    lineage::check(store, &signature.signer.node, watermarks).await?;
+    loop {
+        let reading = Reading::vouched(store).await?;
+        let Some(edit) = reading.roll.next_edit(signature) else { return Ok(()) };
+        reading.edit(store, edit, signature.random).await?;
+    }
+}
+
+/// Goes on without the nodes that are awaited in `seen`, or that its joiners wait for. Returns false, having done
+/// nothing more, if what is waited for has changed.
+pub async fn skip_absent(store: &impl Store, seen: &Roll) -> Result<bool, Error> {
+    if !seen.call.is_over {
+        let reading = Reading::vouched(store).await?;
+        return Ok(reading.roll.call == seen.call && reading.edit(store, Edit::End, 0).await?);
+    }
+    for (name, _) in seen.joiners() {
+        let reading = Reading::vouched(store).await?;
+        let Some((_, joiner)) = reading.roll.joiners().find(|(other, _)| *other == name) else { continue };
+        let mut member = joiner.clone();
+        member.standing.make_member();
+        if !reading.edit(store, Edit::Nodes(vec![(name.clone(), member)]), 0).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl Reading {
+    async fn of(store: &impl Store) -> Result<Self, Error> {
+        let ops = [Op::Get(key::TERM.into()), Op::Get(key::CLUSTER.into()), Op::List(key::NODES.into())];
+        let read = store.transact(Txn::of(ops)).await?;
+        let settings = read.record::<ClusterSettings>(1)?;
+        let settings = settings.ok_or_else(|| Error::Unknown("it holds no cluster".into()))?;
+        let mut roll = Roll { ack_quorum: settings.value.replication.ack_quorum(), ..Roll::default() };
+        for item in &read.reads[2] {
+            if let Some(name) = item.key.strip_prefix(key::STORAGE) {
+                roll.nodes.insert(NodeName::from(name), item.decode::<StorageRecord>()?);
+            } else if let Some(name) = item.key.strip_prefix(key::PRESENCE) {
+                roll.present.insert(name.into());
+            } else if item.key == key::ROLL_CALL {
+                roll.call = item.decode()?;
+            }
+        }
+        let revisions = read.reads.iter().flatten().map(|item| (item.key.clone(), item.revision)).collect();
+        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read)? })
+    }
+
+    async fn vouched(store: &impl Store) -> Result<Self, Error> {
+        Some(Self::of(store).await?).filter(|reading| reading.is_vouched).ok_or_else(unvouched)
+    }
+
+    async fn edit(&self, store: &impl Store, edit: Edit, random: u32) -> Result<bool, Error> {
+        let roll = &self.roll;
+        let put_call = |call: &RollCall| Op::put(key::ROLL_CALL.into(), call);
+        let ops = match edit {
+            Edit::Begin(after) => vec![put_call(&roll.next_call(after, random, roll.call.absent_max))],
+            Edit::Await(forgotten) => {
+                let mut call = roll.call.clone();
+                call.awaited.extend(forgotten);
+                vec![put_call(&call)]
+            }
+            Edit::End if roll.may_miss_a_restore() => {
+                tracing::warn!("the roll call ends without {}", roll.absent().join(", "));
+                let newest = lineage::newest(store).await?;
+                let highest = newest.iter().map(|key| key.generation).max().unwrap_or_default();
+                vec![put_call(&roll.call.ended(Some(highest)))]
+            }
+            Edit::End => vec![put_call(&roll.call.ended(None))],
+            Edit::Nodes(nodes) => {
+                // Rewriting the roll call makes any other founder's edit lose, and count the members again.
+                let turn = (roll.call.is_over && roll.is_being_founded()).then(|| put_call(&roll.call));
+                nodes.iter().map(|(name, node)| Op::put(key::storage(name), node)).chain(turn).collect()
+            }
+        };
+        self.write(store, ops).await
+    }
+
+    /// Applies if the roll call, and every record that is written, is still as it was read.
+    async fn write(&self, store: &impl Store, ops: impl IntoIterator<Item = Op>) -> Result<bool, Error> {
+        let mut txn = Txn::of(ops);
+        let keys: BTreeSet<_> = txn.written_keys().chain([key::ROLL_CALL]).map(String::from).collect();
+        for key in keys {
+            let revision = self.revisions.get(&key).copied().unwrap_or(Revision::ABSENT);
+            txn = txn.guarded(key, revision);
+        }
+        Ok(store.transact(txn).await?.guards_held)
+    }
+}
