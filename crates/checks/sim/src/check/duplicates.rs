@@ -38,10 +38,11 @@ impl Patience {
 
 impl Checker {
     /// A run of a producer begins.
-    pub fn add_sender(&mut self, topic: usize, may_be_doubled: bool) -> SenderId {
+    pub fn add_sender(&mut self, topic: usize, producer_id: u64, may_be_doubled: bool) -> SenderId {
         let senders = &mut self.topics[topic].senders;
         senders.push(Default::default());
-        senders.last_mut().expect("just added").may_be_doubled = may_be_doubled;
+        let sender = senders.last_mut().expect("just added");
+        (sender.producer_id, sender.may_be_doubled) = (producer_id, may_be_doubled);
         SenderId::try_from(senders.len() - 1).expect("a run is short")
     }
 

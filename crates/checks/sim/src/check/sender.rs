@@ -6,13 +6,14 @@ use bytes::Bytes;
 use ledger::Payload;
 use message::Metadata;
 
-use super::duplicates::Patience;
 use super::ensure;
 use super::label::Serial;
 use super::topic::Ordinal;
 
 #[derive(Default)]
 pub struct Sender {
+    /// The producer of which it is a run.
+    pub producer_id: u64,
     /// Each body, after its checksum.
     pub sent: BTreeSet<(u32, Bytes)>,
     /// The client has given up on the sends below this, so they may be missing.
@@ -21,21 +22,21 @@ pub struct Sender {
     pub repeats: BTreeMap<Serial, u32>,
     /// The promise makes an exception for its resends.
     pub may_be_doubled: bool,
-    /// Its last entry is a second copy. The promise allows that, since its resends began too long after their originals.
+    /// Its producer has resent something too long after the original, and this run has stored nothing new since. The
+    /// promise then lets all its resends be stored again.
     pub is_resending_late: bool,
     /// How often each is stored, and when it was first written.
     stored: BTreeMap<Serial, (u32, u64)>,
 }
 
 impl Sender {
+    /// When this send was first written, if it is stored.
+    pub fn first_millis(&self, serial: Serial) -> Option<u64> {
+        self.stored.get(&serial).map(|&(_, millis)| millis)
+    }
+
     /// It was written at the true time `millis`. `entry` names it in a violation.
-    pub fn store(
-        &mut self,
-        serial: Serial,
-        payload: &Payload,
-        (millis, patience): (u64, &Patience),
-        entry: impl Fn() -> String,
-    ) {
+    pub fn store(&mut self, serial: Serial, payload: &Payload, millis: u64, entry: impl Fn() -> String) {
         let next = self.stored.last_key_value().map_or(0, |(serial, _)| serial + 1);
         ensure!(
             self.sent.contains(&(payload.crc, payload.bytes.clone())),
@@ -43,11 +44,10 @@ impl Sender {
             "{} was never sent",
             entry()
         );
-        let (times, first_millis) = self.stored.entry(serial).or_insert((0, millis));
+        let (times, _) = self.stored.entry(serial).or_insert((0, millis));
         let is_new = serial + 1 >= next && *times <= self.repeats.get(&serial).copied().unwrap_or(0);
-        self.is_resending_late =
-            !is_new && (self.is_resending_late || patience.runs_out(*first_millis, millis));
-        if self.is_resending_late {
+        self.is_resending_late &= *times > 0;
+        if !is_new && self.is_resending_late {
             probe::reached("client: a resend comes too late, and is stored again");
         }
         ensure!(

@@ -242,10 +242,16 @@ impl Topic {
                 "{topic}: {position:?}, send {serial} of run {sender} of {producer} with sequence id {sequence_id},"
             )
         };
-        let Some(sender) = self.senders.get_mut(usize::from(sender)) else {
+        let Some(run) = self.senders.get(usize::from(sender)) else {
             violated!(Order, "{} is from a stranger", entry())
         };
-        sender.store(serial, payload, (millis, &self.patience), entry);
+        if run.first_millis(serial).is_some_and(|first| self.patience.runs_out(first, millis)) {
+            // A run may begin with the bytes that an earlier run ended with, so the label does not say which is late.
+            let producer_id = run.producer_id;
+            let runs = self.senders.iter_mut().filter(|run| run.producer_id == producer_id);
+            runs.for_each(|run| run.is_resending_late = true);
+        }
+        self.senders[usize::from(sender)].store(serial, payload, millis, entry);
         if !metadata.is_replicated {
             self.numbers.entry(producer.to_owned()).or_default().store(self.log.len(), metadata, millis);
         }

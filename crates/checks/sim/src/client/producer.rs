@@ -209,7 +209,8 @@ impl Producer {
         if instance.sender.is_none() {
             // Under a chosen name, nothing tells such a resend from a new run's message with the same payload.
             let may_be_doubled = kind == Kind::PulsarRs && self.plan.name.is_some();
-            instance.sender = Some(session.env.checker.add_sender(self.plan.topic, may_be_doubled));
+            instance.sender =
+                Some(session.env.checker.add_sender(self.plan.topic, session.id, may_be_doubled));
             instance.next_sequence_id = next_sequence_id;
             if next_sequence_id > 0 {
                 probe::reached("client: a new producer counts on from its namesake");
