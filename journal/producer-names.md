@@ -36,12 +36,15 @@ A stored wall time would let one wrong clock expire everything. Owners count by 
 
 Their last receipts are not known to be read, so each left a name for six hours. A ping right behind the last receipt clears it, but nobody knows which is the last.
 
-| Ping behind each receipt | Cost |
+| Ping behind each receipt | Cost, by reasoning |
 |---|---|
 | Never | Such programs fill the lane |
 | Always | A pong for every message of a slow producer, which is most of Harbormesh's |
 | For an attachment's first 32 | 4 million more pongs at each start of 129,000 producers, and some at the worst moment of each failover |
 | **The same, but only on a topic that a producer has left with unread receipts for a minute** | Nothing elsewhere. The first minute's programs stay for six hours |
+
+With the Python client, 300 programs each sent 1 to 10 messages and then killed themselves. Before the topic had noticed, all 300 names stayed. Of the next 300, 14 did:
+those exited before the client's thread had answered. A client that is not known to close for good is helped in the same way.
 
 A ping *after* a close would prove nothing: the client has dropped the producer, and ignores its receipts. Nor does a clean end of the socket, which a proxy also makes.
 
@@ -51,6 +54,8 @@ The usual way to slow a publisher is to leave its socket unread. Here that would
 its fingerprints, because under a chosen name no later pong can speak for them. So it is *paused*: its sends are ignored, it is pinged behind its last receipt, and when it
 answers it is told to attach again, and resends. That happens at a quarter of the room that its namespace has left, between 16,384 and 4 million receipts, or at 64 if the namespace is overdrawn.
 
+A Java producer that sent 300,000 unbatched messages at once, in a namespace whose share was used up, was paused 18 times. No send failed, and each message was stored once and in order.
+
 **A wrong guess** was that housekeeping could notice the pong, every five seconds. With the simulator's small limits 5 seeds of 3,000 made no progress in
 time. The pong now resumes the producer itself.
 
@@ -58,4 +63,6 @@ time. The pong now resumes the producer itself.
 
 The simulator's checker used to ask the brokers whether they had lost a fingerprint, and then excused every duplicate of every producer. It now excuses a second
 copy only if the first is older than the stated time, or if it continues such a producer's resends. Memory excuses nothing, although in 7% of the seeds each lane has
-3 to 40 KB until the faults end, and in 10% a producer is paused after 1 to 20 receipts.
+3 to 40 KB until the faults end, and in 10% a producer is paused after 1 to 20 receipts. With the old eviction put back, seed 584 of the first thousand stored a resend twice.
+
+The first version of that check accused the product in 2 seeds of 80,000. In both, the resend that came too late had the bytes of an earlier message, so its second copy looked like a new one.

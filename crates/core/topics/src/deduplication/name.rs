@@ -103,8 +103,12 @@ impl Name {
         OVERHEAD_BYTES
             + text
             + text.saturating_sub(SHORT_TEXT_BYTES) * (STORED_BYTE - 1)
-            + self.session.as_ref().map_or(0, |_| SESSION_BYTES)
-            + self.history.len() * size_of::<Entry>()
+            + self.changing_bytes()
+    }
+
+    /// The part of that which can change.
+    pub(super) fn changing_bytes(&self) -> usize {
+        self.session.as_ref().map_or(0, |_| SESSION_BYTES) + self.history.len() * size_of::<Entry>()
     }
 }
 

@@ -424,9 +424,9 @@ fn edit<R>(
     changed: &mut Vec<NameId>,
     change: impl FnOnce(&mut Name) -> R,
 ) -> R {
-    *bytes -= name.bytes();
+    *bytes -= name.changing_bytes();
     let result = change(name);
-    *bytes += name.bytes();
+    *bytes += name.changing_bytes();
     if name.history.has_removed() && !std::mem::replace(&mut name.is_changed, true) {
         changed.push(id);
     }

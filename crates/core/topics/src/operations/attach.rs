@@ -4,13 +4,12 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, detach, rivals};
-use crate::api::{Access, Attach, Event, Events, Handle, NAME_BYTES_MAX, Role};
+use crate::api::{Access, Attach, Event, Events, Handle, Role};
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
-use crate::subscription::STORED_BYTE;
 use crate::topic::Obstacle;
 
 /// A producer or a consumer, with its places in the lane's and the shard's indexes.
@@ -28,14 +27,7 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     if let Some(earlier) = shard.roster.get(attach.address) {
         cx.shared.attachments[earlier].charge.set(0);
     }
-    let name_bytes = match &attach.role {
-        // A name that is in use cannot be forgotten to make room, and is in every snapshot.
-        Role::Producer(options) => {
-            options.name.as_ref().map_or(0, |name| name.len().min(NAME_BYTES_MAX)) * STORED_BYTE
-        }
-        Role::Consumer(_) => 0,
-    };
-    let bytes = ATTACHMENT_BYTES + attach.kept_bytes() + name_bytes;
+    let bytes = ATTACHMENT_BYTES + attach.kept_bytes();
     let namespace = attach.topic.namespace();
     if let Err(refusal) = cx.shared.budgets.admit(namespace, bytes, demand_of(shard, attach, cx.shared)) {
         detach::detach(shard, attach.address, cx);
