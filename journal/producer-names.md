@@ -59,10 +59,15 @@ A Java producer that sent 300,000 unbatched messages at once, in a namespace who
 **A wrong guess** was that housekeeping could notice the pong, every five seconds. With the simulator's small limits 5 seeds of 3,000 made no progress in
 time. The pong now resumes the producer itself.
 
+## What a message costs
+
+`pulsar/src/tests/costs.rs` under callgrind, built with `--profile soak`: 8,674 instructions a message before and 8,556 after on a usual shard, and 5,509 and 5,405
+for one busy producer. A message still adds 34 bytes to the state ledger.
+
 ## Checks
 
 The simulator's checker used to ask the brokers whether they had lost a fingerprint, and then excused every duplicate of every producer. It now excuses a second
 copy only if the first is older than the stated time, or if it continues such a producer's resends. Memory excuses nothing, although in 7% of the seeds each lane has
-3 to 40 KB until the faults end, and in 10% a producer is paused after 1 to 20 receipts. With the old eviction put back, seed 584 of the first thousand stored a resend twice.
+3 to 40 KB until the faults end, and in 10% a producer is paused after 1 to 20 receipts. With the eviction of absent names put back, 7 of the first 4,000 seeds fail.
 
 The first version of that check accused the product in 2 seeds of 80,000. In both, the resend that came too late had the bytes of an earlier message, so its second copy looked like a new one.
