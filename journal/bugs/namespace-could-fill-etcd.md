@@ -9,5 +9,5 @@ which brokers call each other.
 
 **Fix.** Namespaces have [quotas](../quotas.md), and that route is closed to their administrators.
 
-**Test.** `brokers_that_race_fill_a_quota_exactly_in_few_transactions_and_deleting_refunds_it`,
+**Test.** `brokers_that_race_pass_a_quota_by_little_in_few_transactions_and_deleting_refunds_it`,
 `a_quota_reaches_a_stock_client_as_a_final_error`, `a_namespaces_administrator_can_neither_change_its_quota_nor_go_round_it`.

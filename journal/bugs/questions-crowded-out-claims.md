@@ -8,6 +8,7 @@
 
 **Fix.** A lane has at most 2,048 in flight, and the rest queue. Answering them from the watch instead was written first, and
 dropped: in a burst it would have called a new topic plain where its namespace makes topics partitioned.
-The catalogue has since been given [its own thread and queues](../catalogue-isolation.md).
+The catalogue has since been given [its own thread](../catalogue-isolation.md), and the queue is now at [its gate](../control-work.md).
 
-**Test.** `clients_cannot_crowd_a_lanes_own_requests_out_of_the_metadata_store`.
+**Test.** `a_flood_of_questions_waits_at_the_gate_and_not_in_etcd`, and
+`a_burst_of_questions_from_every_producer_goes_to_the_catalogue_and_none_is_guessed`.

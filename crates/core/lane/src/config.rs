@@ -80,6 +80,6 @@ pub struct InquiryTuning {
 
 impl Default for InquiryTuning {
     fn default() -> Self {
-        Self { bytes: 64 << 20, watchers: 2048, head_start_millis: 1000 }
+        Self { bytes: 128 << 20, watchers: 2048, head_start_millis: 1000 }
     }
 }

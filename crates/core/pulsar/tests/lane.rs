@@ -119,22 +119,39 @@ fn a_shard_that_is_lost_and_claimed_again_in_one_batch_is_flushed_once() {
     assert_eq!(port.claims.len(), 2);
 }
 
+/// An answer from memory would call a new topic plain, even where its namespace makes topics partitioned.
 #[test]
-fn clients_cannot_crowd_a_lanes_own_requests_out_of_the_metadata_store() {
+fn a_burst_of_questions_from_every_producer_goes_to_the_catalogue_and_none_is_guessed() {
+    const PRODUCERS: usize = 129_000;
     let port = &mut Port::default();
     let server = &mut server(port);
     let client = ClientId(1);
     batch(server, port, [Input::ClientOpened(client), Input::Client(client, Connect::default().into())]);
     port.answers = 0;
+    let topic = "persistent://harbormesh/shipments/container-0123456".into();
+    let question = PartitionedMetadata { topic, ..Default::default() };
+    batch(server, port, (0..PRODUCERS).map(|_| Input::Client(client, question.clone().into())));
+    assert_eq!((port.questions.len(), port.answers), (PRODUCERS, 0));
+    let answer = |id| Input::Cluster(lane::Input::Catalogue(id, Some(Answer::Partitions(0))));
+    let answers: Vec<_> = port.questions.drain(..).map(answer).collect();
+    batch(server, port, answers);
+    assert_eq!(port.answers, PRODUCERS);
+}
+
+#[test]
+fn questions_about_partitions_do_not_wait_for_a_store_that_has_gone() {
+    let port = &mut Port::default();
+    let server = &mut server(port);
+    let client = ClientId(1);
     let question = PartitionedMetadata { topic: "t".into(), ..Default::default() };
-    batch(server, port, (0..70_000).map(|_| Input::Client(client, question.clone().into())));
-    while !port.questions.is_empty() {
-        assert!(port.questions.len() < 10_000, "{} are asked at once", port.questions.len());
-        let answer = |id| Input::Cluster(lane::Input::Catalogue(id, Some(Answer::Partitions(0))));
-        let answers: Vec<_> = port.questions.drain(..).map(answer).collect();
-        batch(server, port, answers);
-    }
-    assert_eq!(port.answers, 70_000);
+    batch(server, port, [Input::ClientOpened(client), Input::Client(client, Connect::default().into())]);
+    port.answers = 0;
+    batch(server, port, [Input::Client(client, question.into())]);
+    batch(server, port, [Input::Cluster(lane::Input::Change(Change::Following(false)))]);
+    assert_eq!(port.answers, 1);
+    let late = lane::Input::Catalogue(port.questions[0], None);
+    batch(server, port, [Input::Cluster(late)]);
+    assert_eq!(port.answers, 1);
 }
 
 #[test]

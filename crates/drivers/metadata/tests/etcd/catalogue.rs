@@ -140,6 +140,32 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
     }
 }
 
+#[tokio::test]
+async fn a_flood_of_questions_waits_at_the_gate_and_not_in_etcd() {
+    let members = Members::start(1).await;
+    let service = broker(&members, Limits::default()).await;
+    let (flooded, mut held) = (service.share(NAMESPACE), Vec::new());
+    while let Ok(pass) = timeout(Duration::ZERO, unconstrained(flooded.enter(Work::Question))).await {
+        held.push(pass);
+    }
+    assert_eq!(held.len(), 192);
+    let (answered, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    let ask = |namespace: &'static str| {
+        let answered = answered.clone();
+        let question = Question::Partitions { topic: format!("{namespace}/t").into(), may_create: false };
+        service.ask(question, move |_| answered.send(namespace).unwrap());
+    };
+    (0..10_000).for_each(|_| ask(NAMESPACE));
+    for _ in 0..10 {
+        ask("harbor/west");
+        assert_eq!(answers.recv().await, Some("harbor/west"));
+    }
+    drop(held);
+    for _ in 0..10_000 {
+        assert_eq!(answers.recv().await, Some(NAMESPACE));
+    }
+}
+
 /// What a client would have, if it were told all the changes.
 struct Watcher {
     store: Share,
