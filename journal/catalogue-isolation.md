@@ -1,5 +1,7 @@
 # Keeping one namespace's questions from hurting the others
 
+**Partly superseded.** The threads and the bounded steps stand. The gates were replaced by [one](control-work.md).
+
 **Problem.** An independent audit stopped a broker's control thread for 21 s with one Subscribe, killed a broker with one schema and
 another with one listing, and killed etcd with 2,000 GetSchema. Each had its own small cause. The common one was that clients' work
 ran, unmeasured, on the thread and in the queues that takeovers need.

@@ -1,5 +1,7 @@
 # Counting a namespace's topics while forty brokers create them
 
+**Partly superseded.** The 32 counters and the groups stand. The exactness and the defaults were replaced in [control work](control-work.md).
+
 **Problem.** Nothing limited what a namespace could put in etcd, and an independent audit killed etcd with a token that could only
 consume. A quota needs a count. But we had avoided any record that new topics share, because thousands are created at once.
 
