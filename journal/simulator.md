@@ -103,6 +103,7 @@ Each of these failed seeds, and was changed in the simulator and not in the prod
 | did not count a write that only a backup had kept | the restored disk does hold it, durably | a restored backup reports what it kept |
 | counted only the copies on nodes that a restored record named | the holders that the store has forgotten keep theirs, and a released seat may have had a spare copy from outside its share | it counts those too, before and after, and checks that they delete nothing |
 | demanded that retention empty a topic whose name was lost | a subscription had survived with it, and no client knew to ack there | the operator removes such subscriptions, and then the same is demanded |
+| let a repair's write, held up inside etcd, apply to the etcd that was restored in its place | a restore ends every etcd process, and with it the request | such a write is lost. Brokers' requests still apply late, which is harsher than life |
 | lost track of which node was lost, or damaged, in three corner cases | | its own bookkeeping is mended |
 
 ## Where it excused too much
@@ -117,6 +118,7 @@ A check may excuse only what a promise excuses. These excuses went further, and 
 | the loss of every earlier message, after an operator had skipped one or expired a few | only those within the count or before the time, and only until a seek |
 | retention deleting any unacked message from before a subscription's creation or last seek | only those before the first that the subscription has since delivered |
 | a key held by two consumers, or an early end of a topic, under any backlog limit | only for messages that the limit could have skipped |
+| anything that a reader missed of a topic, for good, once it had been deleted or its shard had accepted a loss | where no retention applies, readers must get every later receipt's message, in order |
 | whatever a deposed owner said about the end of a topic | nothing |
 | a time to live that began anew whenever the message's generation closed | only if no ack's receipt has shown that its time was saved |
 

@@ -48,6 +48,8 @@ pub struct Question {
     inquiry: Inquiry,
     /// False once the caller has been told "unknown".
     is_awaited: bool,
+    /// It was held up inside the store before a restore, which none of the store's processes outlives.
+    predates_restore: bool,
 }
 
 pub struct Answer {
@@ -86,7 +88,10 @@ pub fn is_in_touch(env: &Env, host: Host) -> bool {
 
 pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
     let latency = env.network.latency();
-    env.agenda.after(latency, Event::Question(Box::new(Question { caller, inquiry, is_awaited: true })));
+    env.agenda.after(
+        latency,
+        Event::Question(Box::new(Question { caller, inquiry, is_awaited: true, predates_restore: false })),
+    );
 }
 
 /// Keeps a watch's list of the keys that it has told of. A broken watch starts again from a snapshot,
@@ -121,6 +126,10 @@ impl Metadata {
 
     pub fn on_question(&mut self, env: &mut Env, mut question: Box<Question>) -> Option<Rewritten> {
         let (caller, host) = (question.caller, question.caller.address.host);
+        let is_rewrite = matches!(question.inquiry, Inquiry::Storage(reconcile::Question::Rewrite { .. }));
+        if is_rewrite && question.predates_restore && env.checker.has_restored() {
+            return None;
+        }
         if question.is_awaited && (!is_in_touch(env, host) || self.dice.chance(self.flakiness)) {
             let finding = match &question.inquiry {
                 Inquiry::Broker(id, _) => Finding::Broker(*id, MetaReply::Unknown),
@@ -136,6 +145,7 @@ impl Metadata {
                 }
                 1 => {
                     probe::reached("fault: metadata request applies late");
+                    question.predates_restore = !env.checker.has_restored();
                     env.agenda.after(self.dice.millis(1..=8_000), Event::Question(question));
                     return None;
                 }

@@ -174,14 +174,10 @@ impl Checker {
     }
 
     /// A topic that has been deleted has no one true log. But nothing that it held before, and nothing of
-    /// another topic's, may ever come out of it, and a reader must pass over nothing that it has acknowledged since.
-    pub(super) fn check_forgotten_delivery(&mut self, line: Line, message: &Message, body: &Body) {
-        let attachment =
-            self.attachments.get_mut(&(line.socket, message.consumer_id)).expect("it has attached");
+    /// another topic's, may ever come out of it.
+    pub(super) fn check_forgotten_delivery(&self, line: Line, message: &Message, body: &Body) {
+        let attachment = &self.attachments[&(line.socket, message.consumer_id)];
         let (topic, id) = (&self.topics[attachment.topic], message.message_id);
-        if let Some(position) = position_of(id.ledger, id.entry) {
-            attachment.check_read_in_order(topic, position);
-        }
         let copies =
             position_of(id.ledger, id.entry).into_iter().flat_map(|at| self.ledgers.all_at(topic.shard, at));
         let Some(written_at) =

@@ -5,7 +5,7 @@ use message::Body;
 use pulsar_wire::{Command, Message, MessageId, ProducerSuccess, SendReceipt, SubType};
 
 use super::attachment::unacked_in;
-use super::{Asked, Checker, Publisher, Step, ensure, violated};
+use super::{Asked, Checker, Publisher, Step, ensure, position_of, violated};
 use crate::network::Socket;
 
 /// Who speaks, and to whom.
@@ -30,6 +30,13 @@ impl Checker {
             self.check_id(index, id, body);
             let topic = &mut self.topics[index];
             topic.highest_delivered = topic.highest_delivered.max((id.ledger, id.entry));
+            if topic.is_forgotten
+                && self.is_in_lasting_history(index, id)
+                && let Some(position) = position_of(id.ledger, id.entry)
+                && let Some(attachment) = self.attachments.get_mut(&(socket, message.consumer_id))
+            {
+                attachment.check_read_in_order(&self.topics[index], position);
+            }
         }
         if shard.is_some_and(|shard| self.has_strayed(shard)) {
             return;

@@ -240,7 +240,7 @@ impl Checker {
         let must_stay = self.topics[topic].is_forgotten
             && self.topics[topic].times_forgotten == times_forgotten_when_sent
             && self.retention.is_none()
-            && !self.has_strayed(self.topics[topic].shard)
+            && self.is_in_lasting_history(topic, id)
             && !self.asked.values().any(is_deleting);
         let topic = &mut self.topics[topic];
         ensure!(
@@ -258,6 +258,13 @@ impl Checker {
         if must_stay {
             topic.receipts_since.extend(position_of(id.ledger, id.entry));
         }
+    }
+
+    /// Whether the id is from a shard that has lost no history, or from after its lost history was given up.
+    fn is_in_lasting_history(&self, topic: usize, id: MessageId) -> bool {
+        let shard = self.topics[topic].shard;
+        let follows = |at: Position| self.follows_given_up_history(self.ledgers.key(shard, at.generation));
+        !self.has_strayed(shard) || position_of(id.ledger, id.entry).is_some_and(follows)
     }
 
     /// Clients keep the ids of many topics in one set, and keep them beyond a deletion or an accepted loss. A consumer
