@@ -39,7 +39,7 @@ Making every key a flag and rendering `--help` would have needed a second way to
 The mapping is more code than the derives were: the change added 372 lines that ship and removed 163. Timers that nothing varied
 then became constants, which gave 50 back.
 
-Nine real-process tests and the harness had reached a state through a private key. They now use the least memory, or cause the state as a client
+About a dozen real-process tests and the harness had reached a state through a private key. They now use the least memory, or cause the state as a client
 would: long subscription names bring about a snapshot, and 300,000 delayed messages overflow the index where 20,000 did. That test
 now overflows the index 2.4 times and not 20; `pulsar/src/tests/delays.rs` has the large ratios.
 
