@@ -131,7 +131,7 @@ fn unfinished_frames_hold_up_only_their_own_tenant_and_are_closed_in_the_end() {
         // Ten frames fill the holder's share, so more get through only as stalled connections are closed.
         eventually("stalled connections make room", || ended.load(Ordering::Relaxed) >= 40);
         scene.assert_unharmed();
-        assert!(scene.hits("limits.input_bytes") > 0.0);
+        assert!(scene.hits("input_buffers") > 0.0);
     });
 }
 
@@ -169,7 +169,7 @@ fn many_honest_clients_send_and_receive_the_largest_messages_at_once() {
         assert!(matches!((replies.next(), replies.next()), (Some(_), Some(Command::Success(_)))));
         socket.write_all(&frames[2]).unwrap();
     }
-    eventually("deliveries wait for room", || scene.hits("limits.output_bytes") > 0.0);
+    eventually("deliveries wait for room", || scene.hits("output_buffers") > 0.0);
     thread::scope(|scope| {
         for socket in readers {
             scope.spawn(|| assert!(matches!(RawClient::over(socket).next(), Some(Command::Message(_)))));
@@ -191,7 +191,7 @@ fn consumers_that_do_not_read_hold_up_only_their_own_tenant() {
         publish(&mut producer, sequence_id, LARGE);
     }
     scene.assert_unharmed();
-    assert!(scene.hits("limits.output_bytes") > 0.0);
+    assert!(scene.hits("output_buffers") > 0.0);
 }
 
 #[test]
@@ -261,7 +261,7 @@ fn a_tenant_with_too_many_connections_is_refused_by_name_and_another_is_not() {
     let scene = Scene::new(&["connections_max=40"]);
     let _share: Vec<_> = (0..30).map(|_| scene.attacker()).collect();
     match RawClient::over(socket_from(OTHER_ADDRESS, scene.port)).next() {
-        Some(Command::Error(error)) => assert_mentions(&error.message, &["127.0.0.2", "limits.connections"]),
+        Some(Command::Error(error)) => assert_mentions(&error.message, &["127.0.0.2", "connections_max"]),
         other => panic!("{other:?}"),
     }
     scene.assert_unharmed();
@@ -292,7 +292,7 @@ fn requests_that_overrun_their_time_slice_are_all_answered_in_order() {
             }
             scene.assert_unharmed();
         });
-        scene.hits("limits.time_slice_millis") > 0.0
+        scene.hits("time_slice") > 0.0
     });
 }
 

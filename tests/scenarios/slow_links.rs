@@ -101,7 +101,7 @@ fn eighty_photos_arrive_at_the_same_time_from_one_address_or_from_many() {
 #[test]
 fn uploads_beyond_the_budget_all_finish_and_hold_up_no_smaller_message() {
     let scene = Scene::new(&[LEAST_MEMORY, NEVER_STALLED]);
-    upload(&scene, |_| DEPOT, || scene.hits("limits.input_bytes") >= f64::from(TRUCKS / 2));
+    upload(&scene, |_| DEPOT, || scene.hits("input_buffers") >= f64::from(TRUCKS / 2));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn trucks_with_maps(scene: &Scene, count: u8) -> Vec<Truck> {
     for sequence_id in 0..4 {
         publish(&mut maps.client, sequence_id, PHOTO_BYTES);
     }
-    eventually("deliveries wait for room", || scene.hits("limits.output_bytes") > 0.0);
+    eventually("deliveries wait for room", || scene.hits("output_buffers") > 0.0);
     trucks
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A [`Charge`] is kept inside the thing that it pays for and is refunded when that is dropped, so no total is
 //! kept by hand and no way of losing a shard or a connection can leak. The counters are atomic only so that a
-//! charge can be dropped on any thread. Reading an account's [`Pressure`] takes no lookup.
+//! charge can be dropped on any thread. Reading an account's room takes no lookup.
 
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
@@ -12,21 +12,6 @@ use std::sync::{Arc, Weak};
 
 /// A holder may hold this many times what is free.
 const SHARE_OF_FREE: usize = 3;
-/// What cannot be refused, such as replies and acks, may take it up to this many times what is free.
-const OVERDRAFT_OF_FREE: usize = 7;
-
-/// How much of its share a holder holds. The fractions are those of a holder that is alone in its budget.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Pressure {
-    /// Up to half of the budget.
-    Low,
-    /// Up to three quarters. It should be given more only in small steps.
-    High,
-    /// It has its whole share, and gets nothing that can wait or be refused.
-    Full,
-    /// Over seven eighths. It gets nothing more at all, even if that means closing its connections.
-    Overdrawn,
-}
 
 #[derive(Debug)]
 struct Totals {
@@ -111,38 +96,6 @@ impl Account {
         self.0.held.load(Relaxed)
     }
 
-    /// How much of its share it holds now.
-    pub fn pressure(&self) -> Pressure {
-        self.pressure_with(0)
-    }
-
-    /// How much of its share it would hold if it were charged `more`.
-    #[inline]
-    pub fn pressure_with(&self, more: usize) -> Pressure {
-        let totals = &self.0.totals;
-        let held = self.held().saturating_add(more);
-        let left_by =
-            |total: &AtomicUsize| totals.limit.saturating_sub(total.load(Relaxed)).saturating_sub(more);
-        let free = left_by(&totals.within_shares);
-        if held <= free.min(totals.share_max()) {
-            Pressure::Low
-        } else if held <= free.saturating_mul(SHARE_OF_FREE).min(totals.share_max()) {
-            Pressure::High
-        } else if held <= left_by(&totals.used).saturating_mul(OVERDRAFT_OF_FREE) {
-            Pressure::Full
-        } else {
-            Pressure::Overdrawn
-        }
-    }
-
-    /// Whether it would be overdrawn even if it were refunded `less`.
-    pub fn is_overdrawn_without(&self, less: usize) -> bool {
-        let totals = &self.0.totals;
-        let less = less.min(self.held());
-        let free = totals.limit.saturating_sub(totals.used.load(Relaxed).saturating_sub(less));
-        self.pressure() == Pressure::Overdrawn && self.held() - less > free.saturating_mul(OVERDRAFT_OF_FREE)
-    }
-
     /// How much more it may take before it has its whole share. Whatever can wait asks this first.
     #[inline]
     pub fn room(&self) -> usize {
@@ -173,7 +126,7 @@ impl Account {
 
     /// Whether its share has room for `more`.
     pub fn admits(&self, more: usize) -> bool {
-        self.pressure_with(more) < Pressure::Full
+        more <= self.room()
     }
 
     /// Charges for new demand, if its share has room for it.
@@ -253,18 +206,21 @@ mod tests {
     }
 
     #[test]
-    fn pressure_rises_at_a_half_three_quarters_and_seven_eighths() {
-        let account = Budget::<String>::new(1024).account("a");
-        let levels = [512, 513, 768, 769, 896, 897].map(|held| account.charge(held).account().pressure());
-        use Pressure::*;
-        assert_eq!(levels, [Low, High, High, Full, Full, Overdrawn]);
+    fn what_is_owed_overdraws_only_the_holder_that_has_far_more_than_its_share() {
+        let mut budget = Budget::<String>::new(1024);
+        let is_overdrawn_with = |account: Account, held| account.charge(held).account().is_overdrawn();
+        assert_eq!([1152, 1153].map(|held| is_overdrawn_with(budget.account("a"), held)), [false, true]);
+
+        let _others = [budget.account("a").charge(1152), budget.account("b").charge(288)];
+        let small = budget.account("c").charge(10);
+        assert_eq!((small.account().room(), small.account().is_overdrawn()), (0, false));
     }
 
     #[test]
     fn a_holder_that_is_charged_more_than_the_whole_budget_leaves_the_others_their_room() {
         let mut budget = Budget::<String>::new(1024);
         let inherited = budget.account("a").charge(5000);
-        assert_eq!(inherited.account().pressure(), Pressure::Overdrawn);
+        assert!(inherited.account().is_overdrawn());
         assert_eq!(fill(&budget.account("b")).len(), 192);
     }
 

@@ -6,19 +6,19 @@
 //! owed is always granted.** So a holder that is alone can use three quarters, and the largest holder is always the
 //! first to reach its share.
 //!
-//! | Demand | Examples | Ask | Budget of the lane |
-//! |---|---|---|---|
-//! | Can wait | Prefetch, parked entries, bytes that have not arrived | [`Account::room`] | elastic |
-//! | New | A subscription, a topic, a producer | [`Account::try_charge`] | fixed |
-//! | Owed | An ack, a client's return, what a takeover inherits | [`Account::charge`] | that of its kind |
+//! | Demand | Examples | Ask |
+//! |---|---|---|
+//! | Can wait | Prefetch, parked entries, bytes that have not arrived | [`Account::room`] |
+//! | New | A subscription, a topic, a producer, a connection | [`Account::try_charge`] |
+//! | Owed | An ack, a client's return, what a takeover inherits | [`Account::charge`] |
 //!
-//! A lane has those two budgets, and not one, so that nobody's slowness can ever cause a refusal.
-//! `journal/budgets.md` compares this with the alternatives.
+//! What can wait never shares a budget with new demand, so that slowness causes no refusal. A client that only claims
+//! to be owed something is stopped at [`Account::is_overdrawn`]. `journal/one-rule.md` has the alternatives.
 //!
 //! - [`Buffers`] decides which connections may fill a socket's buffers, and which must wait or be closed.
 //! - [`Gathering`] decides whether a connection's frames wait for others to share their packet.
 //! - [`Lobby`] decides which callers may begin a TLS handshake.
-//! - [`TimeSlices`] decides when a tenant has had enough of one turn of an event loop.
+//! - [`TimeSlices`] decides when a holder has had enough of one turn of an event loop.
 //! - [`Limit`] names each limit for error messages and counters.
 
 #![warn(missing_docs)]
@@ -31,7 +31,7 @@ mod lobby;
 mod log_rate;
 mod time_slices;
 
-pub use account::{Account, Budget, Charge, Pressure};
+pub use account::{Account, Budget, Charge};
 pub use buffers::{Buffers, SMALL_BYTES};
 pub use gathering::{Gather, Gathering};
 pub use limit::{Limit, LimitCounts};

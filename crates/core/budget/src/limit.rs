@@ -1,21 +1,21 @@
-//! The limits that a client can run into, by the names of their settings.
+//! The limits that a client can run into.
 
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
 
-/// One limit. It is displayed as the key of its setting, so that an error says what to raise.
+/// One limit. Errors and metrics call it by the key of its setting, if it has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, strum::Display)]
 pub enum Limit {
     /// The connections of a broker.
-    #[strum(to_string = "limits.connections")]
+    #[strum(to_string = "connections_max")]
     Connections,
     /// Frames that have not fully arrived.
-    #[strum(to_string = "limits.input_bytes")]
+    #[strum(to_string = "input_buffers")]
     InputBytes,
     /// What clients have been sent and have not read.
-    #[strum(to_string = "limits.output_bytes")]
+    #[strum(to_string = "output_buffers")]
     OutputBytes,
-    /// A tenant's part of one turn of a lane.
-    #[strum(to_string = "limits.time_slice_millis")]
+    /// A holder's part of one turn of a lane.
+    #[strum(to_string = "time_slice")]
     TimeSlice,
     /// A holder's share of one of a lane's budgets.
     #[strum(to_string = "memory_bytes")]

@@ -43,7 +43,11 @@ pub fn admit_consumer(
     }
     let existing = topic.subscriptions.named(&request.subscription);
     if !properties.is_empty() && existing.is_none_or(|subscription| subscription.properties.is_empty()) {
-        cx.shared.budgets.admit(topic.name.namespace(), properties.bytes() * STORED_BYTE, demand)?;
+        cx.shared.budgets.admit(
+            topic.name.namespace(),
+            properties.bytes() * STORED_BYTE,
+            demand.min(Demand::Claimed),
+        )?;
     }
     let partition = topic.name.partition_index();
     let unacked_max = topic.subscriptions.unacked_max(&cx.shared.tuning);

@@ -23,12 +23,14 @@ pub struct BudgetStats {
 }
 
 /// Who asks for memory that stays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Demand {
-    /// Something that did not exist before.
+    /// Something that did not exist before. It must fit in the namespace's share.
     New,
-    /// A client that may have been attached before its topic moved or its connection broke.
-    Returning,
+    /// A client that may be returning, such as a reader. It is believed unless the namespace is overdrawn.
+    Claimed,
+    /// A client that returns to its own empty place. There are only so many of those.
+    Owed,
 }
 
 /// A lane's budgets, each with an account for every namespace.
@@ -80,10 +82,15 @@ impl Budgets {
         Ok(account.charge(bytes))
     }
 
-    /// Whether a namespace may keep `bytes` more. A client that returns is owed its place, and may go beyond the share.
+    /// Whether a namespace may keep `bytes` more.
     pub(crate) fn admit(&mut self, namespace: &str, bytes: usize, demand: Demand) -> Result<(), Refusal> {
         let account = self.fixed.account(namespace);
-        if account.admits(bytes) || (demand == Demand::Returning && !account.is_overdrawn()) {
+        let is_admitted = match demand {
+            Demand::New => account.admits(bytes),
+            Demand::Claimed => !account.is_overdrawn(),
+            Demand::Owed => true,
+        };
+        if is_admitted {
             return Ok(());
         }
         Err(self.out_of_memory(&format!(
