@@ -1,5 +1,8 @@
 # Budgets: one tenant cannot take a broker down
 
+**Superseded in part.** The share of three times what is free stands. The many budgets and their levels of pressure hurt honest users, and
+are replaced by [one rule](one-rule.md). "How to share" is replaced by [slow links](slow-links.md).
+
 ## The problem
 
 An independent audit attacked a secured cluster with one token. Oversized partial acks killed a shard's owner, and then each

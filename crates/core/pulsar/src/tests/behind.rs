@@ -175,13 +175,12 @@ fn clients_return_to_a_successor_that_has_no_room_for_newcomers() {
 }
 
 #[test]
-fn clients_return_to_their_own_places_even_if_what_was_inherited_overdraws_the_budget() {
+fn a_subscription_gets_its_consumer_back_even_if_what_was_inherited_overdraws_the_budget() {
     let mut rig = Rig::new();
     rig.fill(1);
     rig.consume(A, subscribe(SubType::Shared), 0);
     rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 1000);
     rig.consume(A, subscribe(SubType::Shared), 0);
-    rig.produce(FILLER, producer("filler"));
     assert_eq!(error_in(&rig.ask(B, subscribe(SubType::Shared))), Some(ServerError::ServiceNotReady));
 }
 

@@ -42,27 +42,22 @@ fn demand_of(shard: &Shard, attach: &Attach, shared: &Shared) -> Demand {
     let Some(topic) = shard.table.find(&attach.topic).map(|ledger| &shard.table[ledger]) else {
         return Demand::New;
     };
-    // Whether its name or its subscription is here and has nobody attached, and whether it may be returning without.
-    let (is_vacant, may_return) = match &attach.role {
-        Role::Producer(options) => {
-            let Some(text) = options.name.as_deref() else { return Demand::New };
-            let names = &topic.producers.names;
-            let name = names
-                .find(text, &shared.connections.subject(attach.address.client))
-                .and_then(|id| names.get(id));
-            (name.map(|name| name.producer().is_none()), Naming::of(text).is_generated())
-        }
-        // A subscription that is not stored is made anew whenever its consumer comes back.
-        Role::Consumer(options) => (
-            topic.subscriptions.named(&options.subscription).map(|it| it.consumers.is_empty()),
-            !(options.durable && topic.name.is_persistent()),
-        ),
+    let may_return = match &attach.role {
+        // Even a known name is only a claim, since each return lets it leave more fingerprints behind.
+        Role::Producer(options) => options.name.as_deref().is_some_and(|name| {
+            let subject = shared.connections.subject(attach.address.client);
+            Naming::of(name).is_generated() || topic.producers.names.find(name, &subject).is_some()
+        }),
+        Role::Consumer(options) => match topic.subscriptions.named(&options.subscription) {
+            Some(it) if it.consumers.is_empty() && attach.kept_bytes() <= ATTACHMENT_BYTES => {
+                return Demand::Owed;
+            }
+            Some(_) => true,
+            // A subscription that is not stored is made anew whenever its consumer comes back.
+            None => !(options.durable && topic.name.is_persistent()),
+        },
     };
-    match is_vacant {
-        Some(true) if attach.kept_bytes() <= ATTACHMENT_BYTES => Demand::Owed,
-        None if !may_return => Demand::New,
-        Some(_) | None => Demand::Claimed,
-    }
+    if may_return { Demand::Claimed } else { Demand::New }
 }
 
 /// Tries again the attaches that wait for rivals.

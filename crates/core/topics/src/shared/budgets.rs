@@ -29,7 +29,7 @@ pub enum Demand {
     New,
     /// A client that may be returning, such as a reader. It is believed unless the namespace is overdrawn.
     Claimed,
-    /// A client that returns to its own empty place. There are only so many of those.
+    /// The first consumer of a subscription that exists. There are no more of those than subscriptions.
     Owed,
 }
 
