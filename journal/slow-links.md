@@ -74,3 +74,6 @@ A lane can hold 256 MiB of input and 128 MiB of output, where it held 64 MiB of 
 for 192 MiB that were charged, because a buffer that grows by doubling leaves its old copies with the allocator for a while. Giving a reserved
 frame its whole buffer at once brought that to between 364 and 390 MiB. What TLS keeps of a blocked connection's output, 64 KiB at most, is no
 longer charged: it is less than the kernel keeps, and a thousand slow links would have filled their holder's share with it.
+
+A lane's time had a rule of its own, an equal slice for each holder in a long turn. It is now a budget like the others, of microseconds. A holder
+that is alone gets what it got before, and a turn with thousands of holders, which had no end, now has one. We chose this by reasoning.

@@ -18,7 +18,6 @@
 //! - [`Buffers`] decides which connections may fill a socket's buffers, and which must wait or be closed.
 //! - [`Gathering`] decides whether a connection's frames wait for others to share their packet.
 //! - [`Lobby`] decides which callers may begin a TLS handshake.
-//! - [`TimeSlices`] decides when a holder has had enough of one turn of an event loop.
 //! - [`Limit`] names each limit for error messages and counters.
 
 #![warn(missing_docs)]
@@ -29,7 +28,6 @@ mod gathering;
 mod limit;
 mod lobby;
 mod log_rate;
-mod time_slices;
 
 pub use account::{Account, Budget, Charge};
 pub use buffers::{Buffers, SMALL_BYTES};
@@ -37,4 +35,3 @@ pub use gathering::{Gather, Gathering};
 pub use limit::{Limit, LimitCounts};
 pub use lobby::Lobby;
 pub use log_rate::LogRate;
-pub use time_slices::TimeSlices;

@@ -16,7 +16,7 @@ mod throttle;
 use std::sync::Arc;
 use std::time::Duration;
 
-use budget::{Account, Charge, Limit, LimitCounts, LogRate, TimeSlices};
+use budget::{Account, Budget, Charge, Limit, LimitCounts, LogRate};
 use ledger::Time;
 use rustc_hash::FxHashMap;
 
@@ -66,13 +66,14 @@ pub struct TimeSlice {
     client: ClientId,
     began: Time,
     deadline: Time,
-    /// The tenant that pays for the time, if the turn was already long.
-    payer: Option<Arc<str>>,
+    /// Who pays for the time, if the turn was already long.
+    payer: Option<Account>,
     requests: usize,
 }
 
 struct Connection {
     tenant: Arc<str>,
+    time: Account,
     /// Its part of the broker's limit on connections. `None` until it has authenticated.
     _charge: Option<Charge>,
 }
@@ -86,7 +87,14 @@ pub struct Traffic {
     /// Limits the log lines that clients can cause.
     pub log_rate: LogRate,
     connections: FxHashMap<ClientId, Connection>,
-    slices: TimeSlices,
+    /// Some requests cost far more time than their bytes suggest. So a turn that has lasted this long has only as
+    /// long again for any one holder, and the other requests wait for the next turn.
+    time_slice: Duration,
+    /// Until then the turn is short, and is not accounted for at all.
+    short_until: Time,
+    /// The microseconds of a long turn, and what has been spent of this one's.
+    time: Budget,
+    time_spent: Vec<Charge>,
     throttle: Throttle,
     keep_alive_due: Time,
 }
@@ -94,12 +102,16 @@ pub struct Traffic {
 impl Traffic {
     /// A lane without connections. `frame_bytes_max` is the size of the largest request or message.
     pub fn new(limits: &Limits, pacing: Pacing, frame_bytes_max: usize, now: Time) -> Self {
+        let time_slice = Duration::from_millis(limits.time_slice_millis.max(1));
         Self {
             pace: Pace::new(pacing, now),
             buffers: ClientBuffers::new(limits, frame_bytes_max),
             log_rate: LogRate::default(),
             connections: FxHashMap::default(),
-            slices: TimeSlices::new(Duration::from_millis(limits.time_slice_millis.max(1))),
+            time_slice,
+            short_until: now,
+            time: Budget::new(time_slice.as_micros() as usize / 3 * 4),
+            time_spent: Vec::new(),
             throttle: Throttle::default(),
             keep_alive_due: Time::default(),
         }
@@ -107,7 +119,8 @@ impl Traffic {
 
     /// Notes a connection that has yet to show its token. The driver bounds its buffers until then.
     pub fn open_unauthenticated(&mut self, client: ClientId, address: &str) {
-        self.connections.insert(client, Connection { tenant: address.into(), _charge: None });
+        let time = self.time.account(address);
+        self.connections.insert(client, Connection { tenant: address.into(), time, _charge: None });
     }
 
     /// Counts a connection against `account`, which is the tenant's share of the broker's connections. The error is
@@ -122,9 +135,10 @@ impl Traffic {
                 Limit::Connections
             ));
         };
+        let time = self.time.account(tenant);
         let tenant = Arc::from(tenant);
         self.buffers.open(client, &tenant);
-        self.connections.insert(client, Connection { tenant, _charge: Some(charge) });
+        self.connections.insert(client, Connection { tenant, time, _charge: Some(charge) });
         Ok(())
     }
 
@@ -147,24 +161,25 @@ impl Traffic {
     /// Gives every tenant its time again.
     pub fn begin_turn(&mut self, now: Time) {
         self.buffers.now = now;
-        self.slices.begin_turn(now);
+        self.short_until = now + self.time_slice;
+        self.time_spent.clear();
     }
 
     /// `None` if the client's tenant has had its share of this turn, so that the read must wait for the next.
     pub fn begin_read(&mut self, client: ClientId, now: Time) -> Option<TimeSlice> {
         let slice = |deadline, payer| TimeSlice { client, began: now, deadline, payer, requests: 0 };
-        if let Some(deadline) = self.slices.shared_deadline(now) {
-            return Some(slice(deadline, None));
+        if now < self.short_until {
+            return Some(slice(self.short_until + self.time_slice, None));
         }
-        let Some(Connection { tenant, .. }) = self.connections.get(&client) else {
+        let Some(Connection { time, .. }) = self.connections.get(&client) else {
             return Some(slice(now, None));
         };
-        let Some(deadline) = self.slices.deadline(tenant, now) else {
+        if time.room() == 0 {
             probe::reached("traffic: a read waits for the next turn");
             self.buffers.limits_hit.count(Limit::TimeSlice);
             return None;
-        };
-        Some(slice(deadline, Some(Arc::clone(tenant))))
+        }
+        Some(slice(now + Duration::from_micros(time.room() as u64), Some(time.clone())))
     }
 
     /// Decides about the client's next request. `has_room` says whether the lane accepts publishes.
@@ -199,8 +214,8 @@ impl Traffic {
 
     /// Charges the client's tenant for the time that the read took.
     pub fn end_read(&mut self, slice: TimeSlice, clock: impl FnOnce() -> Time) {
-        if let Some(tenant) = slice.payer {
-            self.slices.spend(&tenant, clock() - slice.began);
+        if let Some(payer) = slice.payer {
+            self.time_spent.push(payer.charge((clock() - slice.began).as_micros() as usize));
         }
     }
 
@@ -235,5 +250,29 @@ impl Traffic {
     /// How often each limit has been reached.
     pub fn limits_hit(&self) -> LimitCounts {
         self.buffers.limits_hit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_a_long_turn_a_holder_waits_once_it_has_had_its_share_and_another_does_not() {
+        let mut traffic = Traffic::new(&Limits::default(), Pacing::default(), 1 << 20, Time(0));
+        let [busy, its_other, quiet] = [1, 2, 3].map(ClientId);
+        for (client, holder) in [(busy, "busy"), (its_other, "busy"), (quiet, "quiet")] {
+            traffic.open_unauthenticated(client, holder);
+        }
+        for turn in [Time(0), Time(1_000_000)] {
+            traffic.begin_turn(turn);
+            let (long, much_later) = (turn + traffic.time_slice, turn + 50 * traffic.time_slice);
+            let slice = traffic.begin_read(busy, long).expect("each turn gives it time again");
+            assert!(!traffic.is_out_of_time(&slice, Work::Other, || long));
+            assert!(traffic.is_out_of_time(&slice, Work::Other, || much_later));
+            traffic.end_read(slice, || much_later);
+            assert!(traffic.begin_read(its_other, much_later).is_none());
+            assert!(traffic.begin_read(quiet, much_later).is_some());
+        }
     }
 }
