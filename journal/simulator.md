@@ -125,7 +125,7 @@ A check may excuse only what a promise excuses. These excuses went further, and 
 ## What it does not cover
 
 The drivers (`net`, `broker`, `storage`), etcd and its client, and the wire codecs, since messages travel as values. A
-store job runs whole or dies part-way, but two never interleave as they can on real threads. A trim's read and write are
+store job runs whole or dies part-way, and another may run whole at any of its disk calls, unless a file is locked. A trim's read and write are
 one step. Its clients use no schemas, partitions or non-persistent topics, and none speaks as pulsar-rs. The metadata never
 goes backwards. A deleted topic is checked only for what must never come out of it. After an
 operator has accepted a real loss it checks only that nothing panics, that everyone is served again, and that repair ends.

@@ -96,6 +96,11 @@ impl Job {
         }
     }
 
+    /// Whether another job holds a file's lock just now. A driver that overlaps jobs on one thread must ask first.
+    pub fn may_wait_for_a_lock(&self) -> bool {
+        self.archive.has_locked_file()
+    }
+
     /// Does the work, blocking until it is over. After an error the node must not be used again.
     pub fn run(self, disk: &dyn Disk) -> Result<Done> {
         let archive = &*self.archive;

@@ -1,9 +1,10 @@
 //! A storage process: the real [`Node`] on a faulty disk, with its jobs run in any order, at any pace.
 
 mod inspection;
+mod overlap;
 mod reconciling;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::protocol::{Reply, Request, Room};
@@ -37,7 +38,8 @@ pub struct Work {
 }
 
 enum Stage {
-    Queued(Job),
+    /// Its number among the process's jobs.
+    Queued(u64),
     Finished(Done),
 }
 
@@ -58,6 +60,9 @@ pub struct Storage {
 struct Process {
     node: Node,
     alarm: Alarm,
+    /// The jobs that have not run yet, and how many there have been.
+    jobs: BTreeMap<u64, Job>,
+    job_count: u64,
     sockets: BTreeSet<Socket>,
     /// Sockets whose next frame is an append that the node has no room for.
     throttled: Vec<Socket>,
@@ -123,6 +128,8 @@ impl Storage {
         self.process = Some(Process {
             node,
             alarm: Alarm::default(),
+            jobs: BTreeMap::new(),
+            job_count: 0,
             sockets: BTreeSet::new(),
             throttled: Vec::new(),
             word: Word::default(),
@@ -265,16 +272,17 @@ impl Storage {
             return Ok(());
         };
         match stage {
-            Stage::Queued(job) => {
+            Stage::Queued(number) => {
+                // It may have run already, in the middle of another.
+                let Some(job) = process.jobs.remove(&number) else { return Ok(()) };
                 note!(env, "{} runs {:.160}", self.host(), format!("{job:?}"));
-                let outcome = job.run(&self.disk);
-                let stage = Stage::Finished(self.after_disk_work(env, outcome)?);
+                let jobs = &mut self.process.as_mut().expect("found above").jobs;
+                for outcome in overlap::run(job, jobs, &self.disk, &mut self.dice) {
+                    let stage = Stage::Finished(self.after_disk_work(env, outcome)?);
+                    let work = Box::new(Work { incarnation, stage });
+                    env.soon(&mut self.dice, 1_000, Event::Work(self.number, work));
+                }
                 env.pass(Moment::DiskWritten, self.host());
-                env.soon(
-                    &mut self.dice,
-                    1_000,
-                    Event::Work(self.number, Box::new(Work { incarnation, stage })),
-                );
             }
             Stage::Finished(done) => {
                 process.node.complete(self.clock.read(env.now()).time, done);
@@ -302,7 +310,9 @@ impl Storage {
                     env.send(socket, Packet::Reply(reply));
                 }
                 Output::Job(job) => {
-                    let work = Box::new(Work { incarnation, stage: Stage::Queued(job) });
+                    process.job_count += 1;
+                    process.jobs.insert(process.job_count, job);
+                    let work = Box::new(Work { incarnation, stage: Stage::Queued(process.job_count) });
                     let delay = self.dice.micros(self.job_micros_max / 20..=self.job_micros_max);
                     env.agenda.after(delay, Event::Work(self.number, work));
                 }
