@@ -24,6 +24,7 @@ mod scenarios {
     mod node_faults;
     mod operations;
     mod other_clients;
+    mod overload;
     mod placement;
     mod repair;
     mod retention;

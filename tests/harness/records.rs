@@ -37,7 +37,8 @@ impl Cluster {
         })
     }
 
-    fn with_etcd<T>(&self, read: impl AsyncFnOnce(&Client) -> T) -> T {
+    /// Gives `read` a client of the cluster's etcd.
+    pub fn with_etcd<T>(&self, read: impl AsyncFnOnce(&Client) -> T) -> T {
         let urls: Vec<_> =
             self.nodes("meta").iter().map(|node| format!("http://127.0.0.1:{}", node.ports[0])).collect();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use metadata::kv::{Op, Store, Txn};
+
 use crate::harness::{Cluster, Load, assert_mentions, eventually};
 
 #[test]
@@ -134,4 +136,24 @@ fn metadata_that_was_rolled_back_while_all_was_down_stops_the_shards() {
     cluster.roll_back(&right);
     cluster.start_all();
     load.finish(&mut cluster);
+}
+
+/// A read would not do: it shows that the others answer, but not that they hold all that this member has acknowledged.
+#[test]
+fn a_member_votes_again_only_after_the_others_have_committed_a_write_without_it() {
+    let mut cluster = Cluster::init("--meta 3 --storage 3 --brokers 1");
+    cluster.start("meta");
+    let revision = |cluster: &Cluster| {
+        let mut revision = None;
+        eventually("etcd answers", || {
+            let read = Txn::of([Op::Get("/any".into())]);
+            revision = cluster.with_etcd(async |etcd| etcd.transact(read).await.ok().map(|it| it.revision));
+            revision.is_some()
+        });
+        revision
+    };
+    cluster.kill("meta-0");
+    let before = revision(&cluster);
+    cluster.start("meta-0");
+    assert!(revision(&cluster) > before, "nothing was written");
 }

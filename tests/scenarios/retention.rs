@@ -60,7 +60,13 @@ fn a_size_limit_keeps_the_newest_and_holds_for_its_own_namespace_only() {
     let cluster = Cluster::up(&format!("{ONE_SHARD} --set broker:roll_bytes=1000000"));
     for topic in ["public/default/limited", "public/other/unlimited"] {
         cluster.produce(topic, &["oldest"]);
-        cluster.produce_megabytes(topic, 10);
+        // Retention takes whole generations, and one that goes on filling while its roll is under way can be of any size.
+        for _ in 0..10 {
+            let rolls = || cluster.metric("broker", "ledgerline_broker_rolls_total");
+            let before = rolls();
+            cluster.produce_megabytes(topic, 1);
+            eventually("the megabyte's generation is closed", || rolls() > before);
+        }
     }
     cluster.produce("limited", &["newest"]);
     eventually("both are in the generations' files", || stored(&cluster) > 18_000_000);

@@ -65,7 +65,9 @@ final class Producers extends Administered {
             }
         }
         try (var consumer = consumer(topic, SubscriptionType.Exclusive).subscribe()) {
-            expect(consumer, range(0, 10));
+            // The caller counts what is published, so no further message may mark the end.
+            var tenth = expect(consumer, range(0, 10)).get(9).getMessageId();
+            Check.that(consumer.getLastMessageIds().get(0).compareTo(tenth) == 0, "more than ten are stored");
         }
     }
 

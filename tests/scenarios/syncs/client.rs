@@ -1,9 +1,11 @@
 //! A client that does one thing at a time, and remembers what each reply has vouched for.
 
+use std::ops::Range;
+
 use message::{Body, Metadata};
 use pulsar_wire::{
     Ack, AckId, AckType, Command, Flow, Frame, GetTopicsOfNamespace, InitialPosition, MessageId, Producer,
-    SendMessage, ServerError, Subscribe,
+    SendMessage, ServerError, Subscribe, encode,
 };
 
 use crate::harness::{RawClient, eventually};
@@ -70,6 +72,23 @@ impl Client {
         let id = receipt.message_id;
         self.claims.push((reply, Claim::Stored(number)));
         Some(id)
+    }
+
+    /// Publishes one message to each of the topics that [`Self::create_topic`] has made, all at once.
+    pub fn publish_to_each(&mut self, topics: Range<u64>, first_number: u64) -> Option<()> {
+        let mut frames = Vec::new();
+        for (topic, number) in topics.clone().zip(first_number..) {
+            let metadata = Metadata { producer_name: "raw", sequence_id: number, ..Default::default() };
+            let send = SendMessage { producer_id: 1 + topic, sequence_id: number, ..Default::default() };
+            encode(&send.into(), Some(&Body::compose(&metadata, &payload(number))), &mut frames);
+        }
+        self.socket.write(&frames);
+        for _ in topics {
+            let Command::SendReceipt(receipt) = self.socket.next()? else { return None };
+            let claim = Claim::Stored(receipt.sequence_id);
+            self.claims.push((receipt.into(), claim));
+        }
+        Some(())
     }
 
     /// Creates a topic by attaching one more producer.

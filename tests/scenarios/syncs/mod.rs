@@ -6,6 +6,7 @@
 //! for the first. Of the store's layout they assume only that a payload is written as it is.
 
 mod client;
+mod etcd;
 mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,9 +16,9 @@ use pulsar_wire::InitialPosition;
 
 use self::client::{Claim, Client, number_of};
 use self::trial::{Breach, Trial};
-use crate::harness::assert_mentions;
 use crate::harness::disk_history::{Crash, Moment};
 use crate::harness::strace::Call;
+use crate::harness::{assert_mentions, eventually};
 
 /// Each message takes a block of 4 KiB, so the journal's space is used again after 64 of them.
 const SMALL_JOURNAL: &str = "storage:journal_bytes=262144";
@@ -61,6 +62,46 @@ fn a_power_cut_at_any_moment_leaves_all_that_any_reply_has_vouched_for() {
     for moment in moments {
         assert_eq!(trial.check_restart(moment), Ok(()), "after a power cut at moment {moment}");
     }
+}
+
+/// Many files are then made, written and synced at the same time, by different threads.
+#[test]
+fn a_power_cut_leaves_what_many_shards_have_written_at_once() {
+    const TOPICS: u64 = 24;
+    let mut trial = Trial::new(&[SMALL_JOURNAL, "storage:memory_bytes=65536", "broker:roll_bytes=4096"]);
+    let mut client = trial.start(None, SLOW_DISK);
+    (0..TOPICS).for_each(|topic| client.create_topic(topic).unwrap());
+    (0..60).for_each(|round| client.publish_to_each(0..TOPICS, round * TOPICS).unwrap());
+    let calls = trial.finish(client);
+    let syncs: Vec<_> =
+        calls.iter().filter(|call| call.name == "fdatasync" && PUBLISHING.is_touched_by(call)).collect();
+    assert!(syncs.windows(2).any(|pair| pair[1].began < pair[0].ended), "no two syncs overlapped");
+    assert_eq!(trial.check_every_moment(), Ok(()));
+}
+
+/// A file system that takes no direct writes refuses them with EINVAL.
+#[test]
+fn a_journal_that_goes_through_the_page_cache_is_synced_too() {
+    let nth = PUBLISHING.recurring_calls()["pwrite64"];
+    // strace refuses one write of each thread, and a second refusal rightly stops the node.
+    eventually("a message is vouched for after the first refusal", || {
+        let (mut trial, client) = PUBLISHING.life_with(&format!("pwrite64:error=EINVAL:when={nth}"), None);
+        let refused = trial.finish(client).into_iter().find(Call::was_made_to_fail).unwrap();
+        assert_mentions(&trial.log(), &["takes no direct writes"]);
+        assert_eq!(trial.check_every_moment(), Ok(()));
+        assert_eq!(trial.check_restart(trial.history.end()), Ok(()));
+        trial.claims.iter().filter(|&&(moment, _)| moment > trial.history.moment(refused.ended)).count() > 1
+    });
+}
+
+/// strace only pretends to write that byte, but a power cut is worked out from the trace.
+#[test]
+fn a_write_that_takes_only_one_byte_is_continued() {
+    let (mut trial, client) = PUBLISHING.life_with("pwritev2:retval=1:when=20+3", None);
+    assert!(client.claims.len() >= 2 * MESSAGES as usize, "the node has stopped");
+    trial.finish(client);
+    assert_eq!(trial.check_every_moment(), Ok(()));
+    assert_eq!(trial.check_restart(trial.history.end()), Ok(()));
 }
 
 #[test]
@@ -183,8 +224,13 @@ impl Workload {
     /// node carries on, so does the client, until the journal's space has been used again. The calls after a
     /// failed one succeed, as they do on Linux.
     fn life_with_an_error(&self, name: &str, nth: usize, bug: Option<Bug>) -> (Trial, Client) {
+        self.life_with(&format!("{name}:error=EIO:when={nth}"), bug)
+    }
+
+    /// The same for any `tampering` with its calls.
+    fn life_with(&self, tampering: &str, bug: Option<Bug>) -> (Trial, Client) {
         let mut trial = Trial::new(self.settings);
-        let mut client = trial.start(bug, &format!("{name}:error=EIO:when={nth}"));
+        let mut client = trial.start(bug, tampering);
         for round in 0..50 {
             let has_failed = trial.has_failed_a_call();
             let mut numbers = round * MESSAGES..(round + 1) * MESSAGES;
@@ -192,7 +238,7 @@ impl Workload {
                 return (trial, client);
             }
         }
-        panic!("no thread has called {name} {nth} times");
+        panic!("{tampering} has touched no call");
     }
 
     /// Fails, in turn, each kind of call that it makes on its files.

@@ -81,6 +81,11 @@ impl Trial {
         calls
     }
 
+    /// All that its processes have logged.
+    pub fn log(&self) -> String {
+        self.cluster.log(NODE)
+    }
+
     /// Whether strace has made a call fail yet.
     pub fn has_failed_a_call(&self) -> bool {
         memchr::memmem::find(&fs::read(self.trace_file()).unwrap(), b"(INJECTED)").is_some()

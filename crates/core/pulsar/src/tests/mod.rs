@@ -26,4 +26,5 @@ mod readers;
 mod retention;
 mod rig;
 mod sharing;
+mod snapshots;
 mod state;
