@@ -39,7 +39,7 @@ They found two bugs within minutes: [a directory's name that was never synced](b
 [a sync believed after a failed one](bugs/sync-believed-after-a-failed-one.md). Only a restart showed the second. We had expected the search
 for bytes to be the strong check and the restarts a formality.
 
-**Not covered:** a power cut that keeps some unsynced writes and not others, which the simulator does; and etcd's own files. A restart without
+**Not covered:** a power cut that keeps some unsynced writes and not others, which the simulator does. A restart without
 a power cut after a failed write is [judged by its system calls](bugs/restart-trusted-the-page-cache.md), since `strace` fails a call but loses no page.
 
 ## The audit's fifteen bugs
