@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Fence, Fenced, Reply, Request, Status, Welcome};
+use ledger::roll_call::RollCall;
 use ledger::{
     BrokerRecord, ClusterId, ClusterSettings, DiskId, Epoch, GenerationId, Incarnation, Now, OpenGeneration,
-    Owner, Replication, Revision, Seat, ShardId, ShardRecord, StorageRecord, StorageState, SwapId, Tenure,
-    Versioned,
+    Owner, Replication, Revision, Seat, ShardId, ShardRecord, Standing, StorageRecord, StorageState, SwapId,
+    Tenure, Versioned,
 };
 use message::Body;
 use pulsar::{Clients, Input, Server};
@@ -79,6 +80,7 @@ fn records() -> Vec<Change> {
             incarnation: RECORDED,
             rack: None,
             state,
+            standing: Standing { is_member: true, ..Default::default() },
         };
         Change::Storage(node.into(), Some(record))
     });
@@ -101,7 +103,9 @@ fn records() -> Vec<Change> {
         given_up_below: GenerationId::default(),
     };
     let shard = Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) });
-    [&storage[..], &[Change::Broker("me".into(), Some(broker)), shard, Change::Following(true)]].concat()
+    let roll_call = Change::RollCall(RollCall { is_over: true, ..Default::default() });
+    [&storage[..], &[Change::Broker("me".into(), Some(broker)), shard, roll_call, Change::Following(true)]]
+        .concat()
 }
 
 /// Two seats of three answer the fence, and have nothing. Returns whether the lane then closes the generation.
@@ -134,8 +138,7 @@ fn is_closed_when_the_first_node_runs_as(incarnation: Incarnation) -> bool {
 
     let fence = port.fence.expect("the seats are fenced");
     for node in &NODES[..2] {
-        let fenced =
-            Fenced { fence, confirmed_ends: vec![], entries: vec![], damaged: false, newest: fence.key() };
+        let fenced = Fenced { fence, confirmed_ends: vec![], entries: vec![], damaged: false };
         feed(port, from(port, node, Reply::Fenced(fenced)));
     }
     !port.swaps.is_empty()
