@@ -1,5 +1,8 @@
 # Two histories
 
+**Partly superseded by [the roll call](roll-call.md)**, which replaces the majority of watermarks and the admission of brokers. Tenures, the lineage, the rules for
+deleting and the ways of going on still stand.
+
 ## The problem
 
 etcd numbers a shard's generations, and a message ID is that number and an entry. So an etcd that goes backwards gives the same IDs out again, and

@@ -5,7 +5,7 @@ use ledger::ShardId;
 use ledgerline::manifest::Node;
 use pulsar_wire::Command;
 
-use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually};
+use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually, http};
 
 const SIX_NODES: &str = "--storage 6 --brokers 1 --shards 1";
 const FIRST_SEATS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
@@ -110,6 +110,10 @@ fn assert_waits_for_the_later_seats(cluster: &mut Cluster, backup: &Snapshot) {
         let is_named =
             |node| broker.metrics().is_ok_and(|page| page.contains(&format!("absent{{node=\"{node}\"}} 1")));
         LATER_SEATS.into_iter().all(is_named) && cluster.log("broker-0").contains(&names)
+    });
+    eventually("the console names them", || {
+        let overview = http(cluster.http_port("broker-0"), "GET /console/overview", &["Host: 127.0.0.1"], "");
+        overview.body.contains(&format!("These have not: {names}"))
     });
     assert_mentions(&cluster.operate("cluster status").1, &[&names, "skip-absent"]);
     let (passed, printed) = cluster.operate("cluster skip-absent");

@@ -76,7 +76,7 @@ pub struct Metadata {
     pub rehearsing: Option<(Host, Incarnation)>,
     /// It has had a cold start, and no roll call has begun yet.
     pub is_cold: bool,
-    /// When it last started, until it takes swaps again.
+    /// Since when cold starts have kept it from taking swaps.
     pub restarted_at: Option<Time>,
     /// How far each watch has been told.
     watches: BTreeMap<Socket, Revision>,

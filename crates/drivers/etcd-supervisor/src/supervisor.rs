@@ -75,7 +75,7 @@ impl Supervisor {
             facts.unusable = true;
         };
         // After any other start the term itself may be one that was used before.
-        let may_share = matches!(start, Start::Resume) && state.config.recover.is_none();
+        let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
         tokio::select! {
             status = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(status?)),
             Err(error) = monitor(&state, &local, self.new_cluster, may_share) => Err(error),
@@ -109,7 +109,6 @@ impl Supervisor {
     /// Decides how etcd is to be started. The error says what the member must wait for.
     async fn admit(&self) -> Result<Result<Start, String>, Error> {
         let config = &self.state.config;
-        self.state.facts().is_unbroken = false;
         if config.copy {
             wal::commit_all(&config.etcd_dir())?;
             return Ok(Ok(Start::Copy));
@@ -122,10 +121,12 @@ impl Supervisor {
         if namesakes.iter().any(|namesake| namesake.pid.is_some()) {
             return Ok(Err(format!("the other {} to stop. If this is a copy of it, see --copy", me.name)));
         }
+        let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
+        let is_cold = 2 * unbroken <= self.others.len() + 1;
+        self.state.facts().is_unbroken = !is_cold;
         if let Some(peers) = Peers::among(&reports).await
             && peers.pass_barrier().await
         {
-            self.state.facts().is_unbroken = reports.iter().any(|report| report.is_unbroken);
             return match me.disk {
                 Disk::Log(_) => Ok(Ok(Start::Resume)),
                 Disk::Blank | Disk::Unusable => self.rejoin(&peers, &me).await,
@@ -133,9 +134,6 @@ impl Supervisor {
         }
         let is_alone = reports.iter().all(|report| !matches!(report.disk, Disk::Log(_)));
         let recover = self.state.config.recover.filter(|recover| me.disk == Disk::Log(recover.end));
-        let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
-        let is_cold = 2 * unbroken <= self.others.len() + 1;
-        self.state.facts().is_unbroken = !is_cold && recover.is_none();
         // A leader that has been frozen would carry on in its old term, so a cold start waits as if it were silent.
         reports.retain(|report| !(is_cold && report.leader));
         Ok(match recover.map(|recover| recover.way) {

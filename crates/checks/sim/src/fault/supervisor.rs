@@ -18,7 +18,7 @@ impl World {
     pub(super) fn start_metadata_cold(&mut self, store: MemoryStore) {
         self.metadata.replace_store(&mut self.env, store);
         self.metadata.is_cold = !probe::planted(Bug::RollCallOnlyIfDeclared);
-        self.metadata.restarted_at = Some(self.env.now());
+        self.metadata.restarted_at.get_or_insert(self.env.now());
         self.elect_leader();
     }
 
