@@ -4,7 +4,7 @@
 
 When a storage node fails, BookKeeper keeps the ledger open and starts a *fragment* on other nodes. Several of its worst bugs
 live there: entries acknowledged on a node that the metadata never recorded, completions that fire half-way through the change,
-and a recovery that starts below the last fragment (failures 3, 4, 8 and 9 in `docs/promises.md`).
+and a recovery that starts below the last fragment (failures 3, 4, 8 and 9 in `docs/evidence.md`).
 
 ## Options
 

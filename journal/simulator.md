@@ -1,6 +1,6 @@
 # The simulator
 
-**Problem.** The ledger protocol's known failures (`docs/promises.md` lists 29) nearly all need two or three faults
+**Problem.** The ledger protocol's known failures (`docs/evidence.md` lists 29) nearly all need two or three faults
 within a few milliseconds. Tests on real processes meet a few hundred faults an hour, cannot replay one, and cannot
 see an fsync.
 

@@ -1,4 +1,4 @@
-//! `docs/promises.md` names the tests that hold each promise. A renamed test must not leave it pointing at nothing.
+//! `docs/evidence.md` names the tests that hold each promise. A renamed test must not leave it pointing at nothing.
 
 use std::fs;
 use std::path::Path;
@@ -7,16 +7,16 @@ use probe::Bug;
 use strum::IntoEnumIterator;
 
 #[test]
-fn every_test_that_the_promises_name_exists() {
+fn every_test_that_the_evidence_names_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     let source = sources_in(&root.join("crates")).concat() + &sources_in(&root.join("tests")).concat();
-    let promises = fs::read_to_string(root.join("docs/promises.md")).unwrap();
+    let evidence = fs::read_to_string(root.join("docs/evidence.md")).unwrap();
     let is_test_name =
         |word: &&str| word.contains('_') && word.chars().all(|c| c == '_' || c.is_ascii_alphanumeric());
     // The model's tests are made by a macro, from `name: ...`.
     let exists =
         |name: &&str| source.contains(&format!("fn {name}(")) || source.contains(&format!(" {name}: "));
-    let (found, missing): (Vec<_>, Vec<_>) = promises.split('`').filter(is_test_name).partition(exists);
+    let (found, missing): (Vec<_>, Vec<_>) = evidence.split('`').filter(is_test_name).partition(exists);
     assert_eq!(missing, [""; 0]);
     assert!(found.len() > 29, "only {found:?} are named");
 }

@@ -1,4 +1,4 @@
-//! Six ways in which deduplication and cursors have failed, or can fail, in Pulsar. `docs/promises.md`
+//! Six ways in which deduplication and cursors have failed, or can fail, in Pulsar. `docs/evidence.md`
 //! lists them under these numbers.
 
 use ledger::LedgerId;
