@@ -101,13 +101,16 @@ impl Checker {
         }
         let length = topic.length_at(asked_at);
         let numbers = topic.numbers.entry(name.clone()).or_default();
-        if success.last_sequence_id == -1 && topic.patience.runs_out(numbers.used_millis, self.wall_millis) {
-            numbers.forget_before(length);
+        // A name may be forgotten as a whole, but one that is remembered must have its highest number.
+        let may_be_forgotten =
+            !self.is_by_number || topic.patience.runs_out(numbers.used_millis, self.wall_millis);
+        if success.last_sequence_id == -1 && may_be_forgotten {
+            numbers.forgotten_at = self.now;
         }
         numbers.used_millis = numbers.used_millis.max(millis);
-        let last_known = numbers.highest_before(length).map_or(-1, u64::cast_signed);
+        let last_known = numbers.highest_in(&topic.log[..length]).map_or(-1, u64::cast_signed);
         ensure!(
-            success.last_sequence_id >= last_known || !self.is_by_number,
+            success.last_sequence_id >= last_known,
             StoredOnce,
             "{}: {name} is told that it stopped at {}, but {last_known} is stored",
             topic.name,

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use ledger::Payload;
 use message::Metadata;
 
-use super::ensure;
 use super::label::Serial;
-use super::topic::Ordinal;
+use super::topic::{Ordinal, Stored};
+use super::{Step, ensure};
 
 #[derive(Default)]
 pub struct Sender {
@@ -75,16 +75,15 @@ pub struct Numbers {
     pub used_below: u64,
     /// A true time at which the name was in use.
     pub used_millis: u64,
+    /// When brokers were last seen to have forgotten the name, and rightly.
+    pub forgotten_at: Step,
 }
 
 impl Numbers {
-    pub fn highest_before(&self, end: Ordinal) -> Option<u64> {
-        self.ends.iter().filter(|(ordinal, _)| *ordinal < end).map(|&(_, highest)| highest).max()
-    }
-
-    /// Brokers have rightly forgotten the name.
-    pub fn forget_before(&mut self, end: Ordinal) {
-        self.ends.retain(|(ordinal, _)| *ordinal >= end);
+    /// The highest that brokers must know of, in this beginning of the topic's log.
+    pub fn highest_in(&self, log: &[Stored]) -> Option<u64> {
+        let counts = |ordinal| log.get(ordinal).is_some_and(|it: &Stored| it.written_at > self.forgotten_at);
+        self.ends.iter().filter(|(ordinal, _)| counts(*ordinal)).map(|&(_, highest)| highest).max()
     }
 
     pub fn store(&mut self, ordinal: Ordinal, metadata: &Metadata, millis: u64) {
