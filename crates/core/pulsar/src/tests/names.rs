@@ -245,3 +245,12 @@ fn a_name_is_not_forgotten_while_its_sends_are_unconfirmed() {
     rig.wait_in_steps(2 * HOUSEKEEPING, HOUSEKEEPING);
     assert_eq!(rig.name_bytes(), 0);
 }
+
+#[test]
+fn a_paused_replicator_gets_no_receipt_for_a_marker_ahead_of_those_for_its_ignored_sends() {
+    let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = 2);
+    rig.produce(A, producer("p"));
+    assert_eq!(rig.send_all(A, 0..3), [true; 2]);
+    let marker = message::Metadata { marker_type: Some(10), ..metadata("p", 3) };
+    assert_eq!(rig.ask(A, send_with(&marker, 3)), []);
+}

@@ -36,6 +36,8 @@ pub fn publish(
     }
     let (metadata, summary) = match inspect(&body, &shard.table[ledger].name, &cx.shared.policies) {
         Ok(Some(inspected)) => inspected,
+        // Its receipt must not overtake those of the sends that were ignored.
+        Ok(None) if shard.table[ledger].producers.names.is_paused(producer.name) => return,
         Ok(None) => {
             // Without a receipt the replicator would resend it for ever, and its backlog would never empty.
             shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));
