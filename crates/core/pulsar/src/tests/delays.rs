@@ -178,3 +178,25 @@ fn the_chunks_of_a_delayed_message_stay_in_order_when_the_last_arrives_after_its
     rig.ask(B, send_with(&chunk(3), 3));
     assert_eq!(rig.received(A), [0, 1, 2, 3]);
 }
+
+/// The acks of the sooner ones leave more gaps than there is room for, and only the later ones can close those.
+#[test]
+fn delayed_messages_come_at_their_times_although_their_acks_leave_many_gaps() {
+    const COUNT: u64 = 10_000;
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.elastic_bytes = 16 << 10);
+    rig.consume(A, subscribe(SubType::Shared), 100);
+    fill_delayed(&mut rig, COUNT, |number| Some(if number % 2 == 0 { 1_000 } else { HOUR }));
+    for parity in [0, 1] {
+        let mut received = Vec::new();
+        for _ in 0..1_000 {
+            rig.wait(100);
+            let (numbers, ids): (Vec<_>, Vec<_>) =
+                rig.messages(A).into_iter().map(|(number, message)| (number, message.message_id)).unzip();
+            rig.tell(A, ack(&ids));
+            rig.flow(A, ids.len() as u32);
+            received.extend(numbers);
+        }
+        assert_eq!(received, Vec::from_iter((parity..COUNT).step_by(2)));
+        rig.wait(HOUR as u64);
+    }
+}

@@ -39,7 +39,8 @@ impl Subscription {
         Some(stretch.offsets.end)
     }
 
-    /// Sends the delayed entries that are due, as far as consumers can take them and they are at hand.
+    /// Sends the delayed entries that are due, as far as consumers can take them and they are at hand. They never wait
+    /// for room for a gap, because those that would close the gaps would wait behind them for ever.
     #[inline]
     pub(super) fn send_due(&mut self, round: &mut Round<impl Log, impl Events>) {
         while self.delays.is_some()
@@ -47,7 +48,6 @@ impl Subscription {
             && let Some((offset, slot)) = self.next_due(round)
             && !self.is_clogged(round)
             && let Some(anyone) = self.pick_consumer(None, round)
-            && self.has_room_for_gap(offset, round)
             && let Some(delays) = &mut self.delays
         {
             let Some(entry) = delays.fetcher.get(offset, round.tail) else {
