@@ -11,6 +11,9 @@ network healed it read those old answers, took the entries for new, and delivere
 confirmed publish shows that anyway. Otherwise the subscription waits for a barrier, which a deposed owner cannot pass (`waits_for_renewal` in
 `topics/src/subscription/dispatch.rs`).
 
+Our first fix measured that time by the lane's own clock, which stands still while the process is paused. So an owner that was paused, and not cut off,
+still delivered late, in 1 of 40,000 seeds. It now uses the wall clock, as the time to live itself does.
+
 Dating an entry by its arrival at the broker, as Kafka does, would have been one line. But a message that had waited out a storage outage could then
 expire at the moment of its receipt, and a late delivery does less harm than an early expiry.
 

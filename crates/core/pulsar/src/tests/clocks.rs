@@ -170,7 +170,9 @@ fn a_fast_clock_whose_messages_are_gone_does_not_draw_a_seek_back() {
 
 #[test]
 fn an_owner_whose_confirmation_took_longer_than_the_time_to_live_delivers_only_after_a_barrier() {
-    for (millis, is_delivered_at_once) in [(900, true), (1_500, false)] {
+    for (millis, paused_millis, is_delivered_at_once) in
+        [(900, 0, true), (1_500, 0, false), (500, 1_000, false)]
+    {
         let mut rig = rig();
         let retention = Retention { ttl_seconds: Some(1), ..Retention::default() };
         rig.shared.policies.set_retention("public/default".into(), Some(retention));
@@ -179,6 +181,8 @@ fn an_owner_whose_confirmation_took_longer_than_the_time_to_live_delivers_only_a
         rig.wait(10_000);
         rig.tell(B, send("p", 0));
         rig.tick(millis);
+        // A lane's own time stands still while its process is paused.
+        rig.now.wall.0 += paused_millis;
         rig.confirm_one();
         // A successor may have had the shard for all that time.
         let at_once = rig.received(A);

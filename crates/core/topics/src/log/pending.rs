@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::log::{Log, Ticket};
-use ledger::{GenerationId, LedgerId, Time};
+use ledger::{GenerationId, LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
@@ -98,10 +98,11 @@ pub struct Pending {
     queue: VecDeque<(Ticket, Confirmation, Action)>,
     asked: Confirmation,
     arrived: Confirmation,
-    /// The broker is known to have owned the shard at this time, or later.
-    owned_at: Time,
+    /// The broker is known to have owned the shard at this time, or later. It is by the wall clock, because the lane's
+    /// own stands still in a pause, which is just when a shard is lost.
+    owned_at: WallTime,
     /// A confirmation that will bring that time up to date, and when it was asked for.
-    renewal: Option<(Confirmation, Time)>,
+    renewal: Option<(Confirmation, WallTime)>,
     publishes: usize,
     finished_requests: u64,
 }
@@ -117,12 +118,13 @@ impl Pending {
     }
 
     /// The confirmation to wait for, unless the broker is known to have owned the shard within `span` before `now`.
-    pub fn renewal_within(&mut self, span: Duration, now: Time) -> Option<Confirmation> {
+    pub fn renewal_within(&mut self, span: Duration, now: WallTime) -> Option<Confirmation> {
         if let Some((_, asked_at)) = self.renewal.take_if(|(renewal, _)| *renewal <= self.arrived) {
             self.owned_at = self.owned_at.max(asked_at);
         }
         let next = self.next();
-        (self.owned_at + span < now).then(|| self.renewal.get_or_insert((next, now)).0)
+        let unsure_for = Duration::from_millis(now.0.saturating_sub(self.owned_at.0));
+        (unsure_for > span).then(|| self.renewal.get_or_insert((next, now)).0)
     }
 
     /// How many actions wait, other than publishes, which the lane bounds by their bytes.
@@ -169,7 +171,7 @@ impl Pending {
         assert!(self.arrived <= confirmation, "confirmations arrive in order");
         self.arrived = confirmation;
         if let Action::Publish(publish) = &action {
-            self.owned_at = self.owned_at.max(publish.arrived);
+            self.owned_at = self.owned_at.max(publish.arrived.wall);
             self.publishes -= 1;
         } else {
             self.finished_requests += 1;
@@ -210,7 +212,7 @@ pub struct Publish {
     pub name: NameId,
     pub stamp: Stamp,
     pub summary: Summary,
-    pub arrived: Time,
+    pub arrived: Now,
 }
 
 /// A send whose bytes are stored already, at `offset`.

@@ -57,7 +57,7 @@ pub fn publish(
     }
     match topic.producers.names.judge(name, &metadata, &body, topic.producers.rule, &cx.shared.tuning) {
         Verdict::New(stamp) => {
-            let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now.time };
+            let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };
             append(shard, publish, body, cx);
         }
         Verdict::Resend(offset) => {
@@ -133,7 +133,7 @@ pub fn published(
 ) {
     let id = shard.table[publish.ledger].entries.chain.id_at(position);
     cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
-    cx.shared.latencies.record(cx.now.time - publish.arrived);
+    cx.shared.latencies.record(cx.now.time - publish.arrived.time);
 
     let body = body_of(payload);
     let summary = publish.summary;

@@ -62,7 +62,7 @@ impl Subscription {
         let may_send =
             || self.durable && !self.consumers.is_empty() && self.cursor.floor() < round.chain.end();
         let ttl = round.ttl.filter(|_| may_send());
-        let renewal = ttl.and_then(|ttl| round.pending.renewal_within(ttl, round.cx.now.time));
+        let renewal = ttl.and_then(|ttl| round.pending.renewal_within(ttl, round.cx.now.wall));
         if let Some(renewal) = renewal {
             probe::reached("dispatch: makes sure of the shard, for a time to live");
             self.wake_at(renewal, round);
