@@ -51,7 +51,8 @@ it at three quarters of the budget, and acks are refused at nine eighths, which 
 batch no longer evicts its consumer, since the ack of the whole batch follows.
 
 The same mark stops clients that only claim to be returning. We tried granting every producer that returns to a name that is remembered. The
-test in which a client comes back under 2,000 names and never answers a ping then broke its bound on memory.
+test in which a client comes back under 2,000 names and never answers a ping then broke its bound on memory. Refusing them all
+[was wrong too](bugs/overdraft-locked-out-producers.md), so a name that an overdraft found in use is owed its return.
 
 ## On real processes
 

@@ -102,6 +102,46 @@ fn a_takeover_keeps_all_that_it_inherits_although_that_is_more_than_its_share() 
     }
 }
 
+/// `billing` has five unread receipts when two lanes at 60% of their budgets become one at 120%.
+fn overdrawn_by_a_takeover() -> Rig {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.fixed_bytes = LITTLE_MEMORY * 120 / 75);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.connect(A, JAVA);
+    rig.produce(A, producer("billing"));
+    rig.send_frames(A, (0..5).map(|number| send("billing", number)));
+    rig.crowd();
+    rig.wait(100);
+    rig.crash_to(|tuning| tuning.budgets.fixed_bytes = LITTLE_MEMORY);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig
+}
+
+#[test]
+fn a_producer_returns_at_once_although_a_takeover_has_overdrawn_its_namespace() {
+    let mut rig = overdrawn_by_a_takeover();
+    // Its connection may break again while the overdraft lasts.
+    for next in 5..10 {
+        rig.connect(A, JAVA);
+        assert_eq!(rig.produce(A, again("billing")).last_sequence_id, next as i64 - 1);
+        let sends = (next - 2..=next).map(|number| send("billing", number));
+        assert_eq!(rig.send_frames(A, sends), [false, false, true]);
+        rig.disconnect(A);
+    }
+}
+
+#[test]
+fn returning_to_an_overdrawn_namespace_again_and_again_gains_few_fingerprints() {
+    let mut rig = overdrawn_by_a_takeover();
+    let before = rig.name_bytes();
+    for first in (1..20).map(|round| round * 100) {
+        if matches!(rig.ask(B, again("billing"))[..], [Command::ProducerSuccess(_)]) {
+            rig.send_frames(B, (first..first + 100).map(|number| send("billing", number)));
+        }
+        rig.disconnect(B);
+    }
+    assert!((64..=3 * 64).contains(&((rig.name_bytes() - before) / FINGERPRINT)));
+}
+
 #[test]
 fn a_producer_that_closes_leaves_nothing_even_with_sends_on_their_way() {
     let mut rig = with_little_memory();

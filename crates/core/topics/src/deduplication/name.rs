@@ -53,6 +53,8 @@ pub struct Name {
     /// The highest sequence numbers among its confirmed entries.
     pub(super) numbers: Numbers,
     pub(super) history: History,
+    /// While its history is shorter than this, its producer may return even to an overdrawn namespace.
+    pub(super) history_owed: u32,
     /// Whether the state ledger has ever been told of it.
     pub(super) is_saved: bool,
     /// Whether it is on the list of names that the state ledger must be told about.
@@ -73,6 +75,7 @@ impl Name {
             unconfirmed: 0,
             numbers: Numbers::default(),
             history: History::default(),
+            history_owed: u32::MAX,
             is_saved: false,
             is_changed: false,
         }
@@ -81,6 +84,11 @@ impl Name {
     /// The producer that is attached under it.
     pub fn producer(&self) -> Option<Address> {
         self.session.as_ref().map(|session| session.producer)
+    }
+
+    /// Whether a producer may take it however short memory is.
+    pub fn is_owed_a_return(&self) -> bool {
+        self.session.is_none() && self.history.len() < self.history_owed as usize
     }
 
     /// Whether it has no producer, and all that was sent under it is confirmed.

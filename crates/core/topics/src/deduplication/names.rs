@@ -25,6 +25,8 @@ use crate::settings::TopicTuning;
 const STRAYS: &str = "";
 /// One producer's unread receipts may take a quarter of the room that its namespace has left.
 const ROOM_PER_UNREAD_RECEIPT: usize = 4 * size_of::<Entry>();
+/// How many more fingerprints a name may gather by coming back to an overdrawn namespace again and again.
+const FINGERPRINTS_OWED: u32 = 64;
 
 /// What has to be remembered of a send once it is confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,12 +113,16 @@ impl Names {
     ) -> NameId {
         self.key.get_or_insert(new_key);
         let id = self.find(&text, &subject).unwrap_or_else(|| self.add(text, subject));
+        let is_overdrawn = self.is_overdrawn();
         self.edit(id, |name| {
             assert!(name.session.is_none(), "a name has one producer at a time");
             name.session = Some(Box::new(Session::new(producer)));
             name.away = None;
             name.left_spent = false;
             name.is_closed_for_good = false;
+            if !is_overdrawn {
+                name.history_owed = u32::MAX;
+            }
         });
         // The key may be new although the name is not, and a successor must not count the old absence.
         self.note_change(id);
@@ -159,13 +165,22 @@ impl Names {
 
     /// The producer has gone. Its name will go too, unless some answer may yet depend on it.
     pub fn release(&mut self, id: NameId, rule: Rule, connections: &Connections) {
+        let is_overdrawn = self.is_overdrawn();
         self.edit(id, |name| {
             let mut session = name.session.take().expect("its producer was attached");
             session.collect_pong(connections, &mut name.history);
             name.history.shrink(0);
+            // An overdraft must not lock out those that it found attached. But each return can leave fingerprints
+            // behind, so what is owed never rises while the overdraft lasts.
+            let owed = name.history.len() as u32 + name.unconfirmed + FINGERPRINTS_OWED;
+            name.history_owed = if is_overdrawn { name.history_owed.min(owed) } else { 0 };
         });
         self.on_absent(id, rule);
         self.settle();
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.charge.as_ref().is_some_and(|charge| charge.account().is_overdrawn())
     }
 }
 

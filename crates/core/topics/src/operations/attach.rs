@@ -42,16 +42,21 @@ fn demand_of(shard: &Shard, attach: &Attach, shared: &Shared) -> Demand {
     let Some(topic) = shard.table.find(&attach.topic).map(|ledger| &shard.table[ledger]) else {
         return Demand::New;
     };
+    // What is owed is not measured, so it must not bring large properties with it.
+    let is_small = attach.kept_bytes() <= ATTACHMENT_BYTES;
     let may_return = match &attach.role {
-        // Even a known name is only a claim, since each return lets it leave more fingerprints behind.
-        Role::Producer(options) => options.name.as_deref().is_some_and(|name| {
-            let subject = shared.connections.subject(attach.address.client);
-            Naming::of(name).is_generated() || topic.producers.names.find(name, &subject).is_some()
-        }),
-        Role::Consumer(options) => match topic.subscriptions.named(&options.subscription) {
-            Some(it) if it.consumers.is_empty() && attach.kept_bytes() <= ATTACHMENT_BYTES => {
-                return Demand::Owed;
+        Role::Producer(options) => {
+            let Some(text) = options.name.as_deref() else { return Demand::New };
+            let (names, subject) =
+                (&topic.producers.names, shared.connections.subject(attach.address.client));
+            match names.find(text, &subject).and_then(|id| names.get(id)) {
+                Some(name) if name.is_owed_a_return() && is_small => return Demand::Owed,
+                Some(_) => true,
+                None => Naming::of(text).is_generated(),
             }
+        }
+        Role::Consumer(options) => match topic.subscriptions.named(&options.subscription) {
+            Some(it) if it.consumers.is_empty() && is_small => return Demand::Owed,
             Some(_) => true,
             // A subscription that is not stored is made anew whenever its consumer comes back.
             None => !(options.durable && topic.name.is_persistent()),

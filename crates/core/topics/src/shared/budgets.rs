@@ -29,7 +29,8 @@ pub enum Demand {
     New,
     /// A client that may be returning, such as a reader. It is believed unless the namespace is overdrawn.
     Claimed,
-    /// The first consumer of a subscription that exists. There are no more of those than subscriptions.
+    /// The first consumer of a subscription that exists, or the producer of a name that was in use when its namespace
+    /// became overdrawn. There are no more of those than subscriptions and names.
     Owed,
 }
 
