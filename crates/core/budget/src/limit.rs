@@ -4,6 +4,7 @@ use strum::{EnumCount, EnumIter, IntoEnumIterator};
 
 /// One limit. Errors and metrics call it by the key of its setting, if it has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumIter, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum Limit {
     /// The connections of a broker.
     #[strum(to_string = "connections_max")]
@@ -15,22 +16,17 @@ pub enum Limit {
     #[strum(to_string = "output_buffers")]
     OutputBytes,
     /// A holder's part of one turn of a lane.
-    #[strum(to_string = "time_slice")]
     TimeSlice,
     /// A holder's share of one of a lane's budgets.
     #[strum(to_string = "memory_bytes")]
     Memory,
     /// The topics of one shard.
-    #[strum(to_string = "topics_per_shard")]
     TopicsPerShard,
     /// The subscriptions and readers of one topic.
-    #[strum(to_string = "subscriptions_per_topic")]
     SubscriptionsPerTopic,
     /// The consumers of one subscription.
-    #[strum(to_string = "consumers_per_subscription")]
     ConsumersPerSubscription,
     /// A namespace's part of the dispatch and the attaches of one turn.
-    #[strum(to_string = "steps_per_turn")]
     StepsPerTurn,
 }
 

@@ -33,14 +33,15 @@ pub struct Tuning {
     pub message_bytes_max: usize,
     /// Whether the balancer may move shards.
     pub balance: bool,
-    /// How long each measurement of the shards' loads lasts. The balancer's other times follow from it.
-    pub balance_period_millis: NonZeroU32,
     /// How long a lookup or an attach waits for a takeover. Keep it within the clients' operation timeout.
     pub hold_seconds: u64,
     /// A client that has been silent for this long is pinged, and after twice as long it is dropped.
     pub keep_alive_seconds: NonZeroU32,
-    /// The bounds on clients' questions to the catalogue.
-    pub inquiries: InquiryTuning,
+    /// The memory of clients' unanswered questions to the catalogue. A question for which there is no room is treated
+    /// as if the metadata store had not answered.
+    pub inquiry_bytes: usize,
+    /// How long a new topic's first producers may be kept waiting for its watchers' consumers. Zero is not at all.
+    pub head_start_millis: u64,
     /// When a broker or a storage node counts as failed or slow.
     pub timeouts: Timeouts,
     /// When generations roll, and how large appends are.
@@ -55,31 +56,13 @@ impl Default for Tuning {
             unconfirmed_bytes: 32 << 20,
             message_bytes_max: 5 << 20,
             balance: true,
-            balance_period_millis: NonZeroU32::new(5000).expect("this is not zero"),
             hold_seconds: 20,
             keep_alive_seconds: NonZeroU32::new(30).expect("this is not zero"),
-            inquiries: InquiryTuning::default(),
+            inquiry_bytes: 128 << 20,
+            head_start_millis: 1000,
             timeouts: Timeouts::default(),
             log: LogTuning::default(),
             topics: TopicTuning::default(),
         }
-    }
-}
-
-/// The bounds on what clients may ask the catalogue through one lane.
-#[derive(Clone, Copy, Debug)]
-pub struct InquiryTuning {
-    /// The memory of all unanswered questions, of which one namespace may use three quarters. A question for
-    /// which there is no room is treated as if the metadata store had not answered.
-    pub bytes: usize,
-    /// Topic watchers, of which one namespace may have three quarters. A client that is refused one polls.
-    pub watchers: usize,
-    /// How long a new topic's first producers may be kept waiting for its watchers' consumers. Zero is not at all.
-    pub head_start_millis: u64,
-}
-
-impl Default for InquiryTuning {
-    fn default() -> Self {
-        Self { bytes: 128 << 20, watchers: 2048, head_start_millis: 1000 }
     }
 }

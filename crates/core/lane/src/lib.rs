@@ -27,8 +27,9 @@ pub mod traffic;
 
 pub use topics::ClientId;
 
+pub use self::catalogue::WATCHERS_MAX;
 pub use self::client_table::ClientTable;
-pub use self::config::{InquiryTuning, LaneConfig, Tuning};
+pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};
 pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Response};

@@ -1,4 +1,4 @@
-//! The four values from which the timeouts of ownership, failover and storage links follow.
+//! The two settings from which the timeouts of ownership, failover and storage links follow.
 //!
 //! No promise depends on any of them. Too short a timeout moves shards and rolls generations needlessly, and too
 //! long a one lengthens the stall after a failure. Give every broker and storage node of a cluster the same values.
@@ -9,58 +9,36 @@ use std::time::Duration;
 /// How long a node's record outlives the node in the metadata store.
 pub const LEASE: Duration = Duration::from_secs(10);
 
-/// With fewer, an owner would be suspected after missing a single heartbeat.
-const MISSED_HEARTBEATS_MIN: u32 = 4;
+/// The pause before a swap in the metadata store is repeated, and between the rolls of a shard that cannot confirm.
+pub const RETRY_SWAP: Duration = Duration::from_millis(20);
+/// The pause before a failed read of a record is repeated.
+pub const RETRY_READ: Duration = Duration::from_millis(50);
+
+/// How many heartbeats an owner must miss before its shards are taken over.
+const MISSED_HEARTBEATS: u32 = 8;
 
 /// When a broker or a storage node counts as failed or slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
-    /// How often an owner writes to the seats of each of its shards.
-    pub heartbeat_millis: NonZeroU32,
-    /// How many heartbeats an owner must miss before its shards are taken over. Less than 4 counts as 4.
-    pub missed_heartbeats: u32,
+    /// How long an owner may be silent before its shards are taken over.
+    pub failover_millis: NonZeroU32,
     /// How long a storage node may take to answer a write before it counts as slow.
     pub slow_storage_millis: NonZeroU32,
-    /// The shortest pause before a request to the metadata store is repeated.
-    pub retry_millis: NonZeroU32,
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
         let non_zero = |millis| NonZeroU32::new(millis).expect("the defaults are not zero");
-        Self {
-            heartbeat_millis: non_zero(250),
-            missed_heartbeats: 8,
-            slow_storage_millis: non_zero(1000),
-            retry_millis: non_zero(20),
-        }
+        Self { failover_millis: non_zero(2000), slow_storage_millis: non_zero(1000) }
     }
-}
-
-fn millis(setting: NonZeroU32) -> Duration {
-    Duration::from_millis(setting.get().into())
 }
 
 /// Of owners and their successors.
 impl Timeouts {
-    /// The timeouts that follow from a node's two settings: the [silence](Self::silence) after which an owner
-    /// has failed, and the time after which a storage node is [slow](Self::slow).
-    pub fn of_settings(failover_millis: NonZeroU32, slow_storage_millis: NonZeroU32) -> Self {
-        let usual = Self::default();
-        let heartbeat_millis = failover_millis.get() / usual.missed_heartbeats;
-        let heartbeat_millis = NonZeroU32::new(heartbeat_millis).unwrap_or(NonZeroU32::MIN);
-        Self { heartbeat_millis, slow_storage_millis, ..usual }
-    }
-
-    /// The inverse of [`Self::of_settings`].
-    pub fn failover_millis(self) -> NonZeroU32 {
-        NonZeroU32::new(self.silence().as_millis() as u32).unwrap_or(NonZeroU32::MAX)
-    }
-
     /// How often an owner writes to the seats of each of its shards. It is also the pace of all other periodic
     /// work.
     pub fn heartbeat(self) -> Duration {
-        millis(self.heartbeat_millis)
+        Duration::from_millis((self.failover_millis.get() / MISSED_HEARTBEATS).max(1).into())
     }
 
     /// A thread that has not run for this long was paused, and does not blame others for its own silence.
@@ -70,7 +48,7 @@ impl Timeouts {
 
     /// An owner that its seats have not heard for this long has failed. A closed connection needs no such wait.
     pub fn silence(self) -> Duration {
-        self.missed_heartbeats.max(MISSED_HEARTBEATS_MIN) * self.heartbeat()
+        MISSED_HEARTBEATS * self.heartbeat()
     }
 
     /// After this much silence, seats begin to report it, and no client is sent to the owner for as long again.
@@ -119,7 +97,7 @@ impl Timeouts {
 impl Timeouts {
     /// A node that leaves a write unanswered for this long is slow. It is also the least time between two rolls.
     pub fn slow(self) -> Duration {
-        millis(self.slow_storage_millis)
+        Duration::from_millis(self.slow_storage_millis.get().into())
     }
 
     /// How long a node is avoided after it was last slow, so that a sick one cannot cause flapping.
@@ -180,24 +158,6 @@ impl Timeouts {
     }
 }
 
-/// Of the metadata store.
-impl Timeouts {
-    /// The pause before a swap is repeated, and between the rolls of a shard that cannot confirm.
-    pub fn retry_swap(self) -> Duration {
-        millis(self.retry_millis)
-    }
-
-    /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
-    pub fn watch_delay(self) -> Duration {
-        2 * self.retry_swap()
-    }
-
-    /// The pause before a failed read of a record is repeated.
-    pub fn retry_read(self) -> Duration {
-        5 * self.retry_swap() / 2
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -230,9 +190,8 @@ mod tests {
             (timeouts.hedge_backlog(), 2000),
             (timeouts.hedge_anyway(), 3000),
             (timeouts.alert(), 5000),
-            (timeouts.retry_swap(), 20),
-            (timeouts.watch_delay(), 40),
-            (timeouts.retry_read(), 50),
+            (RETRY_SWAP, 20),
+            (RETRY_READ, 50),
         ]
         .into_iter()
         .enumerate()
@@ -243,7 +202,7 @@ mod tests {
 
     #[test]
     fn no_setting_has_an_owner_suspected_between_two_heartbeats() {
-        let timeouts = Timeouts { missed_heartbeats: 0, ..Timeouts::default() };
+        let timeouts = Timeouts { failover_millis: NonZeroU32::MIN, ..Timeouts::default() };
         assert!(timeouts.suspicion() >= 2 * timeouts.heartbeat());
     }
 }

@@ -109,7 +109,7 @@ impl Server {
         self.close(client, out);
     }
 
-    /// Closes a connection because its tenant has too many, and tells the client so.
+    /// Closes a connection because its holder has too many, and tells the client so.
     pub fn turn_away(&mut self, client: ClientId, reason: &str, out: &mut (impl Clients + Peers)) {
         out.send(client, &Command::error(NO_REQUEST, ServerError::TooManyRequests, reason), None);
         self.close(client, out);

@@ -139,7 +139,7 @@ fn a_change_that_a_watcher_could_not_be_told_is_asked_for_again() {
 #[test]
 fn opening_and_closing_watchers_piles_up_no_questions_and_leaves_room_for_others() {
     let mut rig = Rig::new();
-    let most = Tuning::default().inquiries.watchers;
+    let most = lane::WATCHERS_MAX;
     for watcher_id in 0..2 * most as u64 {
         rig.watch("evil/ns", watcher_id);
         rig.send(UnwatchTopics { request_id: 0, watcher_id });

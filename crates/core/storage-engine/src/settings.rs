@@ -1,7 +1,5 @@
 //! A node's tuning: mostly the sizes that bound its memory and its journal. All may change between starts.
 
-use std::time::Duration;
-
 use ledger::Timeouts;
 
 /// A storage node derives these from its settings, and tests choose them freely.
@@ -28,11 +26,6 @@ pub struct Settings {
     /// On a busy node, the journal's syncs start at least this far apart, because each costs far more processor
     /// time than an entry does. A lone append never waits for this.
     pub sync_interval_micros: u64,
-    /// When a sync of the journal takes this long, a second thread takes over the sockets. The pauses that
-    /// background work makes for a slow journal follow from it too.
-    pub slow_sync_millis: u32,
-    /// How often the free space is measured, and how soon a write that found no room is tried again.
-    pub measure_space_millis: u32,
     /// When to report that a shard's owner is silent. It should be the same as the brokers'.
     pub timeouts: Timeouts,
 }
@@ -50,8 +43,6 @@ impl Default for Settings {
             run_bytes: 64 << 10,
             index_cache_bytes: 64 << 20,
             sync_interval_micros: 1000,
-            slow_sync_millis: 5,
-            measure_space_millis: 1000,
             timeouts: Timeouts::default(),
         }
     }
@@ -76,16 +67,6 @@ impl Settings {
             sync_interval_micros: 0,
             ..Self::default()
         }
-    }
-
-    /// [`Settings::slow_sync_millis`], but never zero.
-    pub fn slow_sync(&self) -> Duration {
-        Duration::from_millis(self.slow_sync_millis.max(1).into())
-    }
-
-    /// [`Settings::measure_space_millis`], but never zero.
-    pub fn measure_space(&self) -> Duration {
-        Duration::from_millis(self.measure_space_millis.max(1).into())
     }
 
     /// The nearest settings that fit each other, and that leave most of a small capacity to entries.

@@ -11,12 +11,14 @@ use ledger::protocol::{Room, Status};
 
 use crate::Settings;
 
+/// How often the free space is measured, and how soon a write that found no room is tried again.
+const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Default)]
 pub(crate) struct Space {
     /// The configured capacity, less what the journal may grow to.
     capacity: u64,
     reserve: u64,
-    interval: Duration,
     status: Status,
     /// `None` while a measurement is under way.
     next_measurement: Option<Time>,
@@ -26,12 +28,7 @@ pub(crate) struct Space {
 impl Space {
     pub fn new(settings: &Settings) -> Self {
         let capacity = settings.capacity_bytes.unwrap_or(u64::MAX).saturating_sub(settings.journal_bytes);
-        Self {
-            capacity,
-            reserve: settings.reserve_bytes,
-            interval: settings.measure_space(),
-            ..Self::default()
-        }
+        Self { capacity, reserve: settings.reserve_bytes, ..Self::default() }
     }
 
     pub fn status(&self) -> Status {
@@ -49,9 +46,9 @@ impl Space {
 
     /// The file system has `free` bytes left, and the generations take `used`.
     pub fn measured(&mut self, now: Time, free: u64, used: u64) {
-        self.next_measurement = Some(now + self.interval);
+        self.next_measurement = Some(now + MEASURE_INTERVAL);
         // If the disk were still full, a retry would have failed again by now.
-        self.failed_at.take_if(|failed_at| now - *failed_at > 3 * self.interval);
+        self.failed_at.take_if(|failed_at| now - *failed_at > 3 * MEASURE_INTERVAL);
         let free_bytes = free.min(self.capacity.saturating_sub(used));
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
@@ -88,6 +85,6 @@ impl Space {
 
     /// Whether to try a write that needs room.
     pub fn may_grow(&self, now: Time) -> bool {
-        self.failed_at.is_none_or(|failed_at| now - failed_at >= self.interval)
+        self.failed_at.is_none_or(|failed_at| now - failed_at >= MEASURE_INTERVAL)
     }
 }

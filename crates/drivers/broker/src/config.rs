@@ -68,7 +68,7 @@ pub struct Config {
     backlog_bytes_per_second: u64,
     /// How long a new topic's first producers may wait for the pattern consumers that watch for it. With 0 they
     /// never wait, and a consumer that starts at `Latest` may miss the first messages.
-    #[serde_inline_default(Tuning::default().inquiries.head_start_millis)]
+    #[serde_inline_default(Tuning::default().head_start_millis)]
     head_start_millis: u64,
     /// A client that has been silent for this long is pinged, and after twice as long its connection is closed.
     #[serde_inline_default(Tuning::default().keep_alive_seconds)]
@@ -81,7 +81,7 @@ pub struct Config {
     #[serde_inline_default(Tuning::default().hold_seconds)]
     pub wait_seconds: u64,
     /// How long a broker that is told to stop waits for others to take its shards.
-    #[serde_inline_default(Limits::default().handover_seconds)]
+    #[serde_inline_default(10)]
     pub handover_seconds: u64,
     /// Whether shards are moved between brokers to even out their load.
     #[serde_inline_default(Tuning::default().balance)]
@@ -104,7 +104,7 @@ pub struct Config {
     metadata_bytes_max: u64,
     /// How long a broker may be silent before its shards are taken over. One that dies and closes its connections is
     /// replaced at once. No promise depends on this. Give all brokers and storage nodes the same value.
-    #[serde_inline_default(Timeouts::default().failover_millis())]
+    #[serde_inline_default(Timeouts::default().failover_millis)]
     failover_millis: NonZeroU32,
     /// A storage node that takes this long over a write is avoided for a while. No promise depends on this. Give all
     /// brokers and storage nodes the same value.
@@ -130,8 +130,9 @@ impl Config {
         tuning.balance = self.balance;
         tuning.hold_seconds = self.wait_seconds;
         tuning.keep_alive_seconds = self.keep_alive_seconds;
-        tuning.inquiries.head_start_millis = self.head_start_millis;
-        tuning.timeouts = Timeouts::of_settings(self.failover_millis, self.slow_storage_millis);
+        tuning.head_start_millis = self.head_start_millis;
+        tuning.timeouts =
+            Timeouts { failover_millis: self.failover_millis, slow_storage_millis: self.slow_storage_millis };
         tuning.log.roll_bytes = self.roll_bytes;
         tuning.log.roll_age_seconds = self.roll_age_seconds;
         tuning.topics.unacked_entries_max = self.unacked_entries_max;

@@ -21,28 +21,22 @@ pub fn check(lane_bytes: usize) -> Result<(), Error> {
 }
 
 pub fn divide(lane_bytes: usize) -> (Tuning, Limits) {
-    let scale = |size: &mut usize| {
-        *size = (*size as u128 * lane_bytes as u128 / LANE_BYTES_DEFAULT as u128) as usize;
-    };
     let (mut tuning, mut limits) = (Tuning::default(), Limits::default());
-    parts(&mut tuning, &mut limits).into_iter().for_each(scale);
-    scale(&mut tuning.topics.delayed_entries_max);
-    scale(&mut limits.link_queue_bytes);
-    (tuning, limits)
-}
-
-/// The bytes that clients can make a lane hold, all at the same time.
-fn parts<'a>(tuning: &'a mut Tuning, limits: &'a mut Limits) -> Vec<&'a mut usize> {
-    vec![
+    for size in [
         &mut limits.input_bytes,
         &mut limits.output_bytes,
+        &mut limits.link_queue_bytes,
         &mut tuning.unconfirmed_bytes,
-        &mut tuning.inquiries.bytes,
+        &mut tuning.inquiry_bytes,
         &mut tuning.topics.tail_cache_bytes,
         &mut tuning.topics.read_budget_bytes,
+        &mut tuning.topics.delayed_entries_max,
         &mut tuning.topics.budgets.fixed_bytes,
         &mut tuning.topics.budgets.elastic_bytes,
-    ]
+    ] {
+        *size = (*size as u128 * lane_bytes as u128 / LANE_BYTES_DEFAULT as u128) as usize;
+    }
+    (tuning, limits)
 }
 
 #[cfg(test)]
@@ -52,8 +46,16 @@ mod tests {
     #[test]
     fn the_parts_leave_a_quarter_of_any_lane_for_what_is_not_counted() {
         for lane_bytes in [LANE_BYTES_MIN, LANE_BYTES_DEFAULT, 1 << 40] {
-            let (mut tuning, mut limits) = divide(lane_bytes);
-            let total: usize = parts(&mut tuning, &mut limits).into_iter().map(|size| *size).sum();
+            let (Tuning { unconfirmed_bytes, inquiry_bytes, topics, .. }, limits) = divide(lane_bytes);
+            // The bytes that clients can make a lane hold, all at the same time.
+            let total = limits.input_bytes
+                + limits.output_bytes
+                + unconfirmed_bytes
+                + inquiry_bytes
+                + topics.tail_cache_bytes
+                + topics.read_budget_bytes
+                + topics.budgets.fixed_bytes
+                + topics.budgets.elastic_bytes;
             assert!((lane_bytes / 2..=lane_bytes / 4 * 3).contains(&total), "{total} of {lane_bytes}");
         }
     }

@@ -94,7 +94,7 @@ impl Ports<'_> {
         self.wiring.closings.push_back(Input::ClientClosed(client));
     }
 
-    /// Charges tenants for the output that has grown or shrunk.
+    /// Charges holders for the output that has grown or shrunk.
     #[cold]
     pub fn charge_output(&mut self) {
         while let Some(OutputChange { id, held, has_moved }) = self.network.next_output_change() {
@@ -138,10 +138,10 @@ impl Clients for Ports<'_> {
         transport::credentials::installed().is_some()
     }
 
-    fn admit(&mut self, client: ClientId, tenant: &str) -> Result<(), String> {
+    fn admit(&mut self, client: ClientId, holder: &str) -> Result<(), String> {
         let account =
-            self.wiring.connections.lock().expect("nothing panics with this lock held").account(tenant);
-        self.wiring.traffic.open(client, tenant, &account)?;
+            self.wiring.connections.lock().expect("nothing panics with this lock held").account(holder);
+        self.wiring.traffic.open(client, holder, &account)?;
         self.network.trust(ConnectionId(client.0));
         Ok(())
     }

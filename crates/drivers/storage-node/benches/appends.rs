@@ -78,7 +78,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         fresh_disk: DiskId(1),
         settings,
     };
-    let mut server = Server::open(Arc::new(Directory::lock(data.path(), &setup.settings)?), setup)?;
+    let mut server = Server::open(Arc::new(Directory::lock(data.path())?), setup)?;
     let listener = transport::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?;
     server.start(listener)?;

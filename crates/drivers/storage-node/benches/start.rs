@@ -43,7 +43,7 @@ struct Args {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let data = tempfile::tempdir()?;
-    let directory = Directory::lock(data.path(), &Settings::default())?;
+    let directory = Directory::lock(data.path())?;
     populate(&args, &Hasty(&directory));
     for (name, _) in directory.list()? {
         let file = File::open(data.path().join(name))?;

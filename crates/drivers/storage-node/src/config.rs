@@ -61,7 +61,7 @@ pub struct Config {
     #[serde_inline_default(Tuning::default().scrub_every_seconds)]
     scrub_every_seconds: u64,
     /// This is the brokers' setting of the same name, and should have the same value.
-    #[serde_inline_default(Timeouts::default().failover_millis())]
+    #[serde_inline_default(Timeouts::default().failover_millis)]
     failover_millis: NonZeroU32,
     /// This is the brokers' setting of the same name, and should have the same value.
     #[serde_inline_default(Timeouts::default().slow_storage_millis)]
@@ -79,7 +79,10 @@ impl Config {
             buffer_bytes: scaled(usual.buffer_bytes),
             chunk_bytes: scaled(usual.chunk_bytes),
             index_cache_bytes: scaled(usual.index_cache_bytes),
-            timeouts: Timeouts::of_settings(self.failover_millis, self.slow_storage_millis),
+            timeouts: Timeouts {
+                failover_millis: self.failover_millis,
+                slow_storage_millis: self.slow_storage_millis,
+            },
             ..usual
         }
     }

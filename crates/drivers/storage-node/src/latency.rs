@@ -5,9 +5,12 @@ use std::time::{Duration, Instant};
 
 use transport::status::prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
+/// When a sync of the journal takes this long, a second thread takes over the sockets. The pauses that background
+/// work makes for a slow journal follow from it too.
+pub const SLOW_SYNC: Duration = Duration::from_millis(5);
+
 #[derive(Debug)]
 pub struct JournalLatency {
-    slow_sync: Duration,
     averages: Mutex<Option<Averages>>,
     pub histogram: Histogram,
 }
@@ -21,9 +24,9 @@ struct Averages {
 }
 
 impl JournalLatency {
-    pub fn new(slow_sync: Duration) -> Self {
+    pub fn new() -> Self {
         let histogram = Histogram::new(exponential_buckets(50e-6, 2.0, 16));
-        Self { slow_sync, averages: Mutex::new(None), histogram }
+        Self { averages: Mutex::new(None), histogram }
     }
 
     pub fn record(&self, started: Instant) {
@@ -43,10 +46,10 @@ impl JournalLatency {
         let averages = *self.averages.lock().expect("a panic ends the process");
         let Some(Averages { recent, usual, updated }) = averages else { return };
         // The margin keeps the jitter of a very fast disk from counting, and an idle journal needs no protection.
-        let is_disturbed = recent > 2 * usual + self.slow_sync / 20;
-        if is_disturbed && updated.elapsed() < 20 * self.slow_sync {
+        let is_disturbed = recent > 2 * usual + SLOW_SYNC / 20;
+        if is_disturbed && updated.elapsed() < 20 * SLOW_SYNC {
             // The pause is bounded, because repair must go on even beside a journal that is always slow.
-            std::thread::sleep((2 * recent).min(4 * self.slow_sync));
+            std::thread::sleep((2 * recent).min(4 * SLOW_SYNC));
         }
     }
 }

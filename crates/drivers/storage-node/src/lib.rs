@@ -46,7 +46,7 @@ use crate::status::NodeStatus;
 
 /// Runs a storage node until a signal ends it. It saves nothing first, since it must survive a crash anyway.
 pub fn run(config: Config) -> Result<(), Error> {
-    let directory = Arc::new(Directory::lock(&config.data_dir, &config.engine())?);
+    let directory = Arc::new(Directory::lock(&config.data_dir)?);
     let listener = bind(config.listen)?;
     let http = bind(config.http)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

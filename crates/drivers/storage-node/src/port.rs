@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ledger::Time;
 use ledger::protocol::{self, Class, Reply, Request};
-use storage_engine::{Done, Job, Settings};
+use storage_engine::{Done, Job};
 use transport::{ConnectionId, Event, Network};
 
 use crate::group_commit::GroupCommit;
@@ -26,6 +26,8 @@ const CONGESTED_BYTES: usize = 8 << 20;
 const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
 /// Before its hello, a caller may make the node buffer only this much.
 const HELLO_BYTES_MAX: usize = 4 << 10;
+/// Another thread may schedule the next measurement of space without waking the port, so its sleep is bounded.
+const SLEEP_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Peer {
@@ -49,8 +51,6 @@ pub struct Port {
     paused: BTreeSet<ConnectionId>,
     accepts_appends: bool,
     deadline: Time,
-    /// Another thread may schedule the next measurement of space without waking the port, so its sleep is bounded.
-    sleep_max: Duration,
     commit: Option<Job>,
     group_commit: GroupCommit,
     reads: Reads,
@@ -64,7 +64,7 @@ pub struct Commit {
 }
 
 impl Port {
-    pub fn new(class: Class, hub: Arc<Hub>, network: Network<Peer>, settings: &Settings) -> Self {
+    pub fn new(class: Class, hub: Arc<Hub>, network: Network<Peer>) -> Self {
         Self {
             class,
             hub,
@@ -74,7 +74,6 @@ impl Port {
             paused: BTreeSet::new(),
             accepts_appends: true,
             deadline: Time(0),
-            sleep_max: settings.measure_space() / 2,
             commit: None,
             group_commit: GroupCommit::default(),
             reads: Reads::default(),
@@ -85,7 +84,7 @@ impl Port {
     pub fn turn(&mut self) -> io::Result<Option<Commit>> {
         let sleep =
             if self.inputs.is_empty() { self.deadline - self.hub.clock().time() } else { Duration::ZERO };
-        self.network.wait(Some(sleep.min(self.sleep_max)))?;
+        self.network.wait(Some(sleep.min(SLEEP_MAX)))?;
         while let Some(event) = self.network.next_event() {
             match event {
                 Event::Incoming(socket) => _ = self.network.adopt(socket, Peer::default()),

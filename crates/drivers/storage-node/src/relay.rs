@@ -9,9 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use storage_engine::Settings;
-
 use crate::hub::Hub;
+use crate::latency::SLOW_SYNC;
 use crate::port::Port;
 use crate::{Directory, Error};
 
@@ -19,7 +18,7 @@ pub struct Relay {
     port: Mutex<Port>,
     hub: Arc<Hub>,
     directory: Arc<Directory>,
-    settings: Settings,
+    sync_interval: Duration,
     commits: AtomicU64,
     /// An idle node's standby sleeps until the next commit.
     is_dozing: Mutex<bool>,
@@ -27,13 +26,13 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>, settings: Settings) -> Self {
+    pub fn new(port: Port, hub: Arc<Hub>, directory: Arc<Directory>, sync_interval: Duration) -> Self {
         let port = Mutex::new(port);
         Self {
             port,
             hub,
             directory,
-            settings,
+            sync_interval,
             commits: 0.into(),
             is_dozing: false.into(),
             alarm: Condvar::new(),
@@ -67,8 +66,7 @@ impl Relay {
             next = port.committed(done);
             if commit.is_paced && next.is_none() {
                 // Asleep, not polling: no frame wakes the thread, and all of them share the next sync.
-                let interval = Duration::from_micros(self.settings.sync_interval_micros);
-                std::thread::sleep(interval.saturating_sub(started.elapsed()));
+                std::thread::sleep(self.sync_interval.saturating_sub(started.elapsed()));
             }
         }
     }
@@ -84,7 +82,7 @@ impl Relay {
     fn stand_by(&self) -> MutexGuard<'_, Port> {
         loop {
             let commits = self.commits.load(Relaxed);
-            std::thread::sleep(self.settings.slow_sync());
+            std::thread::sleep(SLOW_SYNC);
             let mut is_dozing = self.is_dozing.lock().expect("a panic ends the process");
             if self.commits.load(Relaxed) != commits {
                 continue;
@@ -94,7 +92,7 @@ impl Relay {
             }
             *is_dozing = true;
             // The wait is bounded in case the leader announced its commit and has yet to unlock the port.
-            let _ = self.alarm.wait_timeout(is_dozing, 20 * self.settings.slow_sync());
+            let _ = self.alarm.wait_timeout(is_dozing, 20 * SLOW_SYNC);
         }
     }
 }

@@ -41,7 +41,7 @@ fn start(data: &tempfile::TempDir) -> Running {
         fresh_disk: DiskId(1),
         settings,
     };
-    let mut server = Server::open(Arc::new(Directory::lock(data.path(), &settings).unwrap()), setup).unwrap();
+    let mut server = Server::open(Arc::new(Directory::lock(data.path()).unwrap()), setup).unwrap();
     let listener = transport::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     server.start(listener).unwrap();
@@ -179,9 +179,6 @@ fn a_stranger_is_told_what_is_wrong_and_harms_nobody() {
 #[test]
 fn a_directory_is_refused_while_it_is_in_use() {
     let data = tempfile::tempdir().unwrap();
-    let _first = Directory::lock(&data.path().join("new/data"), &Settings::default()).unwrap();
-    assert!(matches!(
-        Directory::lock(&data.path().join("new/data"), &Settings::default()),
-        Err(Error::InUse { .. })
-    ));
+    let _first = Directory::lock(&data.path().join("new/data")).unwrap();
+    assert!(matches!(Directory::lock(&data.path().join("new/data")), Err(Error::InUse { .. })));
 }

@@ -3,7 +3,7 @@
 
 use rustix::process::{Resource, getrlimit};
 
-/// The most sockets of each kind that callers may hold. A tenant or an address gets three quarters of each.
+/// The most sockets of each kind that callers may hold. One holder gets three quarters of each.
 #[derive(Clone, Copy, Debug)]
 pub struct Descriptors {
     /// A broker's clients.

@@ -8,7 +8,6 @@ mod plan;
 mod rates;
 mod tolerance;
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move, ShardLoad};
@@ -23,18 +22,23 @@ use crate::cluster::Cluster;
 use crate::directory::Directory;
 use crate::shards::ShardTable;
 
-/// A plan that has not been carried out in this many periods is replaced.
-const PLAN_LASTS_PERIODS: u64 = 3;
-/// An overload that lasts for more periods is the new state of things, and moves may be its cure.
-const SIT_OUT_PERIODS: u64 = 12;
+/// Every lane measures the same stretches of the wall clock, of this length. Otherwise a load that rises everywhere
+/// would look like an imbalance, between the lanes that have reported it and those that have not.
+const PERIOD_MILLIS: u64 = 5000;
+/// The loads are read this long after a period's end, when all of them have been published.
+const READ_DELAY_MILLIS: u64 = PERIOD_MILLIS / 5;
+const PLAN_INTERVAL: Duration = Duration::from_millis(2 * READ_DELAY_MILLIS);
+/// An imbalance must last through three measurements, because a burst or a draining queue is soon over.
+const PATIENCE: Duration = Duration::from_millis(2 * PERIOD_MILLIS).saturating_add(PLAN_INTERVAL);
+/// A plan that has not been carried out in this time is replaced.
+const PLAN_LASTS: Duration = Duration::from_millis(3 * PERIOD_MILLIS);
+/// An overload that lasts for longer is the new state of things, and moves may be its cure.
+const SIT_OUT: Duration = Duration::from_millis(12 * PERIOD_MILLIS);
 /// A lane counts as overloaded if it was behind with its input at this many of a period's heartbeats.
 const OVERLOADED_TICKS: u32 = 3;
 
 #[derive(Debug)]
 pub struct Balancer {
-    /// Every lane measures the same stretches of the wall clock. Otherwise a load that rises everywhere would
-    /// look like an imbalance, between the lanes that have reported it and those that have not.
-    period_millis: u64,
     pub is_behind: bool,
     ticks_behind: u32,
     measured_at: Time,
@@ -50,36 +54,20 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn new(period_millis: NonZeroU32, now: Now) -> Self {
-        let period_millis = u64::from(period_millis.get());
+    pub fn new(now: Now) -> Self {
         Self {
-            period_millis,
             is_behind: false,
             ticks_behind: 0,
             measured_at: now.time,
-            measured_period: now.wall.0 / period_millis,
+            measured_period: now.wall.0 / PERIOD_MILLIS,
             published_any: false,
             read_period: None,
             rates: None,
             next_plan: now.time,
-            plan_expires: now.time + Duration::from_millis(PLAN_LASTS_PERIODS * period_millis),
+            plan_expires: now.time + PLAN_LASTS,
             uneven_since: None,
             tolerance: Tolerance::default(),
         }
-    }
-
-    /// The loads are read this long after a period's end, when all of them have been published.
-    fn read_delay_millis(&self) -> u64 {
-        self.period_millis / 5
-    }
-
-    fn plan_interval(&self) -> Duration {
-        Duration::from_millis(2 * self.read_delay_millis())
-    }
-
-    /// An imbalance must last through three measurements, because a burst or a draining queue is soon over.
-    fn patience(&self) -> Duration {
-        Duration::from_millis(2 * self.period_millis) + self.plan_interval()
     }
 
     /// Publishes this lane's loads at the end of each period. The first lane of the first broker also plans moves.
@@ -89,7 +77,7 @@ impl Balancer {
             return;
         }
         self.ticks_behind += u32::from(self.is_behind);
-        let period = env.now.wall.0 / self.period_millis;
+        let period = env.now.wall.0 / PERIOD_MILLIS;
         if period != self.measured_period {
             self.measured_period = period;
             self.publish_loads(*lane, table, env);
@@ -129,13 +117,12 @@ impl Balancer {
 
     pub fn on_reply(&mut self, reply: MetaReply, now: Time) {
         if let MetaReply::Loads(loads) = reply {
-            let sit_out = Duration::from_millis(SIT_OUT_PERIODS * self.period_millis);
-            self.rates.get_or_insert_with(|| Rates::new(sit_out)).update(loads, now);
+            self.rates.get_or_insert_with(|| Rates::new(SIT_OUT)).update(loads, now);
         }
     }
 
     fn read_loads(&mut self, env: &mut Env) {
-        let period = env.now.wall.0.saturating_sub(self.read_delay_millis()) / self.period_millis;
+        let period = env.now.wall.0.saturating_sub(READ_DELAY_MILLIS) / PERIOD_MILLIS;
         if self.read_period.replace(period) != Some(period) {
             env.ask_meta(None, MetaRequest::ReadLoads);
         }
@@ -152,11 +139,11 @@ impl Balancer {
         let has_pending = directory.moves.iter().any(|step| directory.is_pending(step));
         let is_due = now >= self.next_plan && (!has_pending || now >= self.plan_expires);
         let Some(rates) = self.rates.as_ref().filter(|_| is_due) else { return };
-        self.next_plan = now + self.plan_interval();
-        let costs = costs(rates, directory, self.patience(), now);
+        self.next_plan = now + PLAN_INTERVAL;
+        let costs = costs(rates, directory, now);
         // A broker without any shard has just joined or come back, and that is no passing burst.
-        let patience = if costs.values().any(Vec::is_empty) { self.plan_interval() } else { self.patience() };
-        let slack = self.tolerance.slack(&costs, now, self.patience());
+        let patience = if costs.values().any(Vec::is_empty) { PLAN_INTERVAL } else { PATIENCE };
+        let slack = self.tolerance.slack(&costs, now, PATIENCE);
         // An imbalance that has been noticed is followed up by the same measure.
         let slack = if self.uneven_since.is_some() || has_pending { 0.0 } else { slack };
         let epoch_of =
@@ -169,13 +156,13 @@ impl Balancer {
         if has_pending || self.uneven_since.is_some_and(|since| now - since >= patience) {
             tracing::info!(shards = moves.len(), "moving shards to even out the load");
             env.ask_meta(None, MetaRequest::PublishMoves(moves));
-            self.plan_expires = now + Duration::from_millis(PLAN_LASTS_PERIODS * self.period_millis);
+            self.plan_expires = now + PLAN_LASTS;
             self.uneven_since = None;
         }
     }
 }
 
-fn costs(rates: &Rates, directory: &Directory, patience: Duration, now: Time) -> ShardCosts {
+fn costs(rates: &Rates, directory: &Directory, now: Time) -> ShardCosts {
     // Even an idle shard costs memory and heartbeats, and may wake up.
     let base = (rates.total() / directory.shards().count().max(1) as f64 / 8.0).max(10.0);
     let mut costs: ShardCosts = directory.available().map(|(name, _)| (name.clone(), Vec::new())).collect();
@@ -183,7 +170,7 @@ fn costs(rates: &Rates, directory: &Directory, patience: Duration, now: Time) ->
         let owner = &known.record.value.owner;
         if let Some(shards) = costs.get_mut(&owner.name).filter(|_| directory.member(owner).is_some()) {
             let is_ignored = probe::planted(Bug::BalanceByCount)
-                || (probe::planted(Bug::ForgetMovedLoad) && now - known.since < 2 * patience);
+                || (probe::planted(Bug::ForgetMovedLoad) && now - known.since < 2 * PATIENCE);
             let rate = if is_ignored { 0.0 } else { rates.of(shard) };
             shards.push((shard, base + rate));
         }

@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn three_services_can_ask_one_lane_for_the_schemas_of_fifty_thousand_topics_at_once() {
-        let mut inquiries = Inquiries::new(crate::config::InquiryTuning::default().bytes);
+        let mut inquiries = Inquiries::new(crate::config::Tuning::default().inquiry_bytes);
         for n in 0..150_000 {
             inquiries.push(n, question("harbormesh/shipments-in-transit"), Some(ClientId(1))).unwrap();
         }

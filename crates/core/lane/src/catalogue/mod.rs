@@ -21,8 +21,11 @@ use self::head_starts::HeadStarts;
 use self::inquiries::{Inquiries, Inquiry};
 use self::watchers::Watchers;
 use crate::cluster::Cluster;
-use crate::config::InquiryTuning;
+use crate::config::Tuning;
 use crate::port::{Peers, Protocol, Response};
+
+/// The most topic watchers of a lane, which namespaces share. A client that is refused one polls.
+pub const WATCHERS_MAX: usize = 2048;
 
 /// Pairs the catalogue's answer to an admission with the attaches that wait for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,14 +53,14 @@ enum Asker {
 }
 
 impl Catalogue {
-    pub fn new(tuning: InquiryTuning) -> Self {
+    pub fn new(tuning: &Tuning) -> Self {
         Self {
             partitions: BTreeMap::new(),
-            inquiries: Inquiries::new(tuning.bytes),
+            inquiries: Inquiries::new(tuning.inquiry_bytes),
             admissions: BTreeMap::new(),
             next_admission: AdmissionId(0),
             was_following: false,
-            watchers: Watchers::new(tuning.watchers),
+            watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
         }
     }

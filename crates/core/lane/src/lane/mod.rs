@@ -8,6 +8,8 @@ mod admin;
 mod clients;
 mod stats;
 
+use std::time::Duration;
+
 use std::mem;
 
 use ledger::meta::{MetaId, MetaReply};
@@ -29,6 +31,9 @@ use crate::links::Links;
 use crate::lookups::Lookups;
 use crate::port::{Input, Peers, Protocol};
 use crate::shards::{Heartbeats, Shards, UnreadableShards, isolation, seats};
+
+/// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
+const WATCH_DELAY: Duration = Duration::from_millis(40);
 
 /// The shards that one thread of a broker owns, with its links to storage and its clients' routes.
 ///
@@ -67,9 +72,9 @@ impl Lane {
             heartbeats: Heartbeats::default(),
             links: Links::new(settings.id),
             failover: Failover::new(tuning.timeouts, settings.replication),
-            balancer: Balancer::new(tuning.balance_period_millis, now),
+            balancer: Balancer::new(now),
             unreadable: UnreadableShards::default(),
-            catalogue: Catalogue::new(tuning.inquiries),
+            catalogue: Catalogue::new(tuning),
             lookups: Lookups::default(),
             next_tick: now.time + tuning.timeouts.heartbeat(),
             next_watch: Time::NEVER,
@@ -309,7 +314,7 @@ impl Lane {
         cluster.has_news = true;
         match change {
             Change::Shard(shard, record) => {
-                self.next_watch = self.next_watch.min(now + cluster.env.timeouts.watch_delay());
+                self.next_watch = self.next_watch.min(now + WATCH_DELAY);
                 shards.on_record(shard, record, cluster, out);
             }
             Change::Broker(name, record) => {

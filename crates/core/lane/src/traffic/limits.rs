@@ -6,7 +6,7 @@ pub struct Limits {
     /// With more than this waiting for a storage node, the link to it is closed.
     pub link_queue_bytes: usize,
     /// The most client connections of the whole broker. Three quarters of its limit on open files is the most
-    /// if that is less. Like the next two, it is shared so that one tenant gets three quarters at most.
+    /// if that is less. Like the next two, it is shared so that one holder gets three quarters at most.
     pub connections: usize,
     /// What one lane may hold of frames that have not fully arrived. Beyond it, senders of large frames wait.
     pub input_bytes: usize,
@@ -14,10 +14,6 @@ pub struct Limits {
     pub output_bytes: usize,
     /// While others wait for either, a connection that holds some and moves nothing for this long is closed.
     pub stall_seconds: u64,
-    /// Once a lane's turn has taken this long, each tenant's requests get this much more of it at most.
-    pub time_slice_millis: u64,
-    /// How long a stopping broker waits for others to take its shards.
-    pub handover_seconds: u64,
 }
 
 impl Default for Limits {
@@ -28,8 +24,6 @@ impl Default for Limits {
             input_bytes: 256 << 20,
             output_bytes: 128 << 20,
             stall_seconds: 10,
-            time_slice_millis: 10,
-            handover_seconds: 10,
         }
     }
 }

@@ -28,6 +28,9 @@ use topics::ClientId;
 
 /// Well within the shortest keep-alive that a client can ask for, which is a second.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
+/// Some requests cost far more time than their bytes suggest. So a turn that has lasted this long has only as
+/// long again for any one holder, and the other requests wait for the next turn.
+const TIME_SLICE: Duration = Duration::from_millis(10);
 /// Publishes, acks and grants are so cheap that the clock is read only after this many of them.
 const CHEAP_REQUESTS_PER_CLOCK_READ: usize = 64;
 
@@ -72,7 +75,7 @@ pub struct TimeSlice {
 }
 
 struct Connection {
-    tenant: Arc<str>,
+    holder: Arc<str>,
     time: Account,
     /// Its part of the broker's limit on connections. `None` until it has authenticated.
     _charge: Option<Charge>,
@@ -87,10 +90,7 @@ pub struct Traffic {
     /// Limits the log lines that clients can cause.
     pub log_rate: LogRate,
     connections: FxHashMap<ClientId, Connection>,
-    /// Some requests cost far more time than their bytes suggest. So a turn that has lasted this long has only as
-    /// long again for any one holder, and the other requests wait for the next turn.
-    time_slice: Duration,
-    /// Until then the turn is short, and is not accounted for at all.
+    /// Until this time the turn is short, and is not accounted for at all.
     short_until: Time,
     /// The microseconds of a long turn, and what has been spent of this one's.
     time: Budget,
@@ -102,15 +102,13 @@ pub struct Traffic {
 impl Traffic {
     /// A lane without connections. `frame_bytes_max` is the size of the largest request or message.
     pub fn new(limits: &Limits, pacing: Pacing, frame_bytes_max: usize, now: Time) -> Self {
-        let time_slice = Duration::from_millis(limits.time_slice_millis.max(1));
         Self {
             pace: Pace::new(pacing, now),
             buffers: ClientBuffers::new(limits, frame_bytes_max),
             log_rate: LogRate::default(),
             connections: FxHashMap::default(),
-            time_slice,
             short_until: now,
-            time: Budget::new(time_slice.as_micros() as usize / 3 * 4),
+            time: Budget::new(TIME_SLICE.as_micros() as usize / 3 * 4),
             time_spent: Vec::new(),
             throttle: Throttle::default(),
             keep_alive_due: Time::default(),
@@ -120,25 +118,25 @@ impl Traffic {
     /// Notes a connection that has yet to show its token. The driver bounds its buffers until then.
     pub fn open_unauthenticated(&mut self, client: ClientId, address: &str) {
         let time = self.time.account(address);
-        self.connections.insert(client, Connection { tenant: address.into(), time, _charge: None });
+        self.connections.insert(client, Connection { holder: address.into(), time, _charge: None });
     }
 
-    /// Counts a connection against `account`, which is the tenant's share of the broker's connections. The error is
+    /// Counts a connection against `account`, which is the holder's share of the broker's connections. The error is
     /// what to tell the client before closing it.
-    pub fn open(&mut self, client: ClientId, tenant: &str, account: &Account) -> Result<(), String> {
+    pub fn open(&mut self, client: ClientId, holder: &str, account: &Account) -> Result<(), String> {
         let Some(charge) = account.try_charge(1) else {
             self.buffers.limits_hit.count(Limit::Connections);
             return Err(format!(
-                "{tenant} has {} connections to this broker, which is its share; close some, or raise {} and \
+                "{holder} has {} connections to this broker, which is its share; close some, or raise {} and \
                  the broker's limit on open files",
                 account.held(),
                 Limit::Connections
             ));
         };
-        let time = self.time.account(tenant);
-        let tenant = Arc::from(tenant);
-        self.buffers.open(client, &tenant);
-        self.connections.insert(client, Connection { tenant, time, _charge: Some(charge) });
+        let time = self.time.account(holder);
+        let holder = Arc::from(holder);
+        self.buffers.open(client, &holder);
+        self.connections.insert(client, Connection { holder, time, _charge: Some(charge) });
         Ok(())
     }
 
@@ -151,25 +149,25 @@ impl Traffic {
     /// Counts and logs that a connection is about to be closed because of `limit`.
     pub fn note_cut_off(&mut self, client: ClientId, limit: Limit) {
         self.buffers.limits_hit.count(limit);
-        if let Some(Connection { tenant, .. }) = self.connections.get(&client)
+        if let Some(Connection { holder, .. }) = self.connections.get(&client)
             && self.log_rate.allows(self.buffers.now)
         {
-            tracing::warn!(%tenant, "closing a connection that holds buffers while its tenant is over its share of {limit}");
+            tracing::warn!(%holder, "closing a connection that holds buffers while its holder is over its share of {limit}");
         }
     }
 
-    /// Gives every tenant its time again.
+    /// Gives every holder its time again.
     pub fn begin_turn(&mut self, now: Time) {
         self.buffers.now = now;
-        self.short_until = now + self.time_slice;
+        self.short_until = now + TIME_SLICE;
         self.time_spent.clear();
     }
 
-    /// `None` if the client's tenant has had its share of this turn, so that the read must wait for the next.
+    /// `None` if the client's holder has had its share of this turn, so that the read must wait for the next.
     pub fn begin_read(&mut self, client: ClientId, now: Time) -> Option<TimeSlice> {
         let slice = |deadline, payer| TimeSlice { client, began: now, deadline, payer, requests: 0 };
         if now < self.short_until {
-            return Some(slice(self.short_until + self.time_slice, None));
+            return Some(slice(self.short_until + TIME_SLICE, None));
         }
         let Some(Connection { time, .. }) = self.connections.get(&client) else {
             return Some(slice(now, None));
@@ -212,7 +210,7 @@ impl Traffic {
         is_out_of_time
     }
 
-    /// Charges the client's tenant for the time that the read took.
+    /// Charges the client's holder for the time that the read took.
     pub fn end_read(&mut self, slice: TimeSlice, clock: impl FnOnce() -> Time) {
         if let Some(payer) = slice.payer {
             self.time_spent.push(payer.charge((clock() - slice.began).as_micros() as usize));
@@ -266,7 +264,7 @@ mod tests {
         }
         for turn in [Time(0), Time(1_000_000)] {
             traffic.begin_turn(turn);
-            let (long, much_later) = (turn + traffic.time_slice, turn + 50 * traffic.time_slice);
+            let (long, much_later) = (turn + TIME_SLICE, turn + 50 * TIME_SLICE);
             let slice = traffic.begin_read(busy, long).expect("each turn gives it time again");
             assert!(!traffic.is_out_of_time(&slice, Work::Other, || long));
             assert!(traffic.is_out_of_time(&slice, Work::Other, || much_later));

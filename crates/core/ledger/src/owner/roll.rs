@@ -14,6 +14,7 @@ use super::swap::{Outcome, PendingSwap};
 use super::writer::Writer;
 use super::{Env, Health, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest};
+use crate::timeouts::RETRY_SWAP;
 use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
 
 /// Clients pack an entry number into 28 bits. Half of that leaves room for a roll that has to wait.
@@ -86,8 +87,7 @@ impl Roller {
         let is_old = writer.confirmed().entries > 0 && self.too_old_at <= env.now.time;
         if best > writer.health(env) {
             let stuck = !writer.has_quorums_of(Health::Good, env);
-            self.next_attempt =
-                self.last_attempt + if stuck { env.timeouts.retry_swap() } else { env.timeouts.slow() };
+            self.next_attempt = self.last_attempt + if stuck { RETRY_SWAP } else { env.timeouts.slow() };
         } else if is_old || self.requested {
             self.next_attempt = self.last_attempt + env.timeouts.slow();
         }
@@ -99,7 +99,7 @@ impl Roller {
                 let size = writer.confirmed();
                 let is_big = size.bytes >= env.tuning.roll_bytes || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
-                let may_retry = env.roll_call.is_over && self.last_attempt + env.timeouts.retry_swap() <= now;
+                let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
                 if self.next_attempt <= now || (is_big && may_retry) {
                     self.phase =
                         Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));

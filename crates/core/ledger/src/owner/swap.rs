@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::{Env, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
+use crate::timeouts::RETRY_SWAP;
 use crate::{
     ClosedGeneration, OpenGeneration, Revision, RollCallId, Seat, ShardId, ShardRecord, StorageRecord,
     StorageState, SwapId, Tenure, Time, Versioned,
@@ -123,7 +124,7 @@ impl PendingSwap {
             | MetaReply::Closed(_)
             | MetaReply::Storage(_)
             | MetaReply::Loads(_) => {
-                self.attempt = Attempt::Due(env.now.time + env.timeouts.retry_swap());
+                self.attempt = Attempt::Due(env.now.time + RETRY_SWAP);
                 return Outcome::Unknown;
             }
         };

@@ -13,6 +13,7 @@ use super::{Env, Loss, ShardLog, TakeoverReport};
 use crate::lineage::Fork;
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
 use crate::protocol::{Copied, Fence, Fenced};
+use crate::timeouts::RETRY_READ;
 use crate::{ClosedGeneration, Epoch, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned};
 
 /// One attempt to become a shard's owner. It ends with [`Progress::Opened`] or with a [`Loss`].
@@ -257,7 +258,7 @@ impl Recovering {
 
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, env: &Env) {
         if matches!(self.earlier, Earlier::Reading(awaited) if awaited == id) {
-            self.earlier = Earlier::Due(env.now.time + env.timeouts.retry_read());
+            self.earlier = Earlier::Due(env.now.time + RETRY_READ);
             if let MetaReply::Closed(closed) = reply {
                 self.earlier = Earlier::Read(closed);
             }

@@ -27,7 +27,7 @@ use rand::SeedableRng;
 
 use self::context::Context;
 pub use self::interface::{Input, Output, Progress};
-pub use self::tuning::Tuning;
+pub use self::tuning::{PULL_TIMEOUT, Tuning};
 use crate::MaintenanceResult;
 
 /// One node's repair, as a state machine. It hands each input to the part that waits for it.

@@ -9,6 +9,7 @@ use ledger::reconcile::Gap;
 use ledger::{ClosedGeneration, Entry, EntryId, Key, LedgerId, NodeName, Time};
 
 use super::context::Context;
+use super::tuning::PULL_TIMEOUT;
 
 /// Each round ends in a sync, which the journal may have to wait behind.
 const ROUND_BYTES: u64 = 256 << 10;
@@ -101,7 +102,7 @@ impl Pull {
     ) -> (BTreeMap<NodeName, Vec<Read>>, u64) {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
         let mut bytes = 0;
-        self.timeout_at = cx.now + cx.tuning.pull_timeout();
+        self.timeout_at = cx.now + PULL_TIMEOUT;
         self.rounds += 1;
         while bytes < ROUND_BYTES
             && self.asked.len() < ROUND_READS

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// After this long without an answer, a pull turns to another holder.
+pub const PULL_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The pace of repair and scrubbing.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
@@ -17,12 +20,6 @@ pub struct Tuning {
     pub sweep_every_seconds: u64,
     /// The pause after the metadata store has failed to answer. All other backoffs are multiples of it.
     pub retry_millis: u32,
-    /// How long a question to the metadata store waits for others with which to share a transaction.
-    pub linger_millis: u32,
-    /// How long another node may take to answer a pull's reads.
-    pub pull_timeout_seconds: u32,
-    /// How long the disk may finish no task, beyond the time between two sweeps, before it counts as hung.
-    pub hung_after_seconds: u64,
 }
 
 impl Default for Tuning {
@@ -34,9 +31,6 @@ impl Default for Tuning {
             scrub_bytes_per_second: 16 << 20,
             sweep_every_seconds: 20,
             retry_millis: 250,
-            linger_millis: 50,
-            pull_timeout_seconds: 5,
-            hung_after_seconds: 120,
         }
     }
 }
@@ -60,38 +54,6 @@ impl Tuning {
     /// The pause before a generation is pulled again, after so many pulls in a row left entries missing.
     pub(super) fn pull_backoff(&self, failures: u32) -> Duration {
         self.retry() * (2 << failures.min(8)).min(120)
-    }
-
-    /// After this long without an answer, a pull turns to another holder.
-    pub(super) fn pull_timeout(&self) -> Duration {
-        Duration::from_secs(self.pull_timeout_seconds.max(1).into())
-    }
-
-    /// A connection to another node closes after this much silence, by when no pull is waiting for it.
-    pub fn link_timeout(&self) -> Duration {
-        2 * self.pull_timeout()
-    }
-
-    /// A disk has hung if it finishes no task for this long. A sweep is a task, so an idle node has some too.
-    pub fn hung_after(&self) -> Duration {
-        Duration::from_secs(self.hung_after_seconds.saturating_add(self.sweep_every_seconds))
-    }
-
-    /// How long the driver holds a question back, so that others can join it.
-    pub fn linger(&self) -> Duration {
-        Duration::from_millis(self.linger_millis.into())
-    }
-
-    /// How long the driver holds back the news of closed generations. A takeover closes many, and none is urgent,
-    /// so reconciling them waits and takes no time from etcd or from this node while topics are stalled.
-    pub fn news_delay(&self) -> Duration {
-        8 * self.linger()
-    }
-
-    /// A question that reads every shard's record is delayed at random by up to this long, because after a
-    /// power cut all nodes ask it at once.
-    pub fn scan_jitter(&self, shards: u32) -> Duration {
-        self.linger() / 50 * shards
     }
 }
 
@@ -117,13 +79,5 @@ mod tests {
             [250, 2000, 4000]
         );
         assert_eq!([tuning.retry(), tuning.roll_call_spread(80)].map(millis), [250, 200]);
-        assert_eq!(
-            [tuning.pull_timeout(), tuning.link_timeout(), tuning.hung_after()].map(millis),
-            [5000, 10_000, 140_000]
-        );
-        assert_eq!(
-            [tuning.linger(), tuning.news_delay(), tuning.scan_jitter(1024)].map(millis),
-            [50, 400, 1024]
-        );
     }
 }

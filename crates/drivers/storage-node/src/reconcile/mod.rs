@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use ledger::protocol::Read;
 use ledger::reconcile::{News, Question};
 use ledger::{Incarnation, NodeName, Presence};
-use storage_engine::reconciler::{Input, Output, Progress, Reconciler, Tuning};
+use storage_engine::reconciler::{Input, Output, PULL_TIMEOUT, Progress, Reconciler, Tuning};
 use storage_engine::{Maintenance, MaintenanceResult};
 use tokio::sync::mpsc;
 use transport::Clock;
@@ -20,6 +20,15 @@ use transport::status::Metrics;
 use self::link::Link;
 use crate::hub::Hub;
 use crate::{Config, Error, MaintenanceHandle, Server};
+
+/// How long a question to the metadata store waits for others with which to share a transaction.
+const LINGER: Duration = Duration::from_millis(50);
+/// How long the news of closed generations is held back. A takeover closes many, and none is urgent, so reconciling
+/// them waits and takes no time from etcd or from this node while topics are stalled.
+const NEWS_DELAY: Duration = Duration::from_millis(400);
+/// A disk has hung if it finishes no task for this long, beyond the time between two sweeps. A sweep is a task, so an
+/// idle node has some too.
+const HUNG_AFTER: Duration = Duration::from_secs(120);
 
 /// What the node's other threads see of the reconciler: its progress, and whether the disk still answers.
 pub struct Reconciling {
@@ -76,7 +85,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     };
     server.spawn("reconcile", move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.spawn(gather(news, driver.shared.tuning.news_delay(), driver.inputs.clone()));
+        runtime.spawn(gather(news, NEWS_DELAY, driver.inputs.clone()));
         let Err(error) = runtime.block_on(driver.run(inbox));
         runtime.shutdown_background();
         Err(error)
@@ -143,13 +152,14 @@ impl Driver {
                 let etcd = self.etcd.clone();
                 let now = Instant::now();
                 if self.next_questions < now {
-                    self.next_questions = now + self.shared.tuning.linger();
+                    self.next_questions = now + LINGER;
                 }
-                let jitter = self.shared.tuning.scan_jitter(etcd.settings().shards);
                 let due = match question {
                     // Every takeover may be waiting for these.
                     Question::ReadRoll { .. } | Question::Sign(..) => now,
+                    // This reads every shard's record, and after a power cut all nodes ask it at once.
                     Question::Census { among: None, .. } => {
+                        let jitter = Duration::from_millis(etcd.settings().shards.into());
                         self.next_questions + jitter.mul_f64(rand::random())
                     }
                     Question::Census { .. } | Question::Read(_) | Question::Rewrite { .. } => {
@@ -179,7 +189,8 @@ impl Driver {
         let link = self.links.entry(source.clone()).or_insert_with(|| {
             let record = self.reconciler.roster().record(&source);
             let address = record.map(|record| record.address.to_string()).unwrap_or_default();
-            let silence_max = self.shared.tuning.link_timeout();
+            // By then no pull is waiting for the link.
+            let silence_max = 2 * PULL_TIMEOUT;
             Link::open(self.etcd.settings().id, source, address, silence_max, self.inputs.clone())
         });
         link.send(reads);
@@ -204,7 +215,7 @@ impl Reconciling {
 
     /// False if the disk has hung. The node then lets its lease end, so that others plan and repair in its place.
     pub fn is_healthy(&self) -> bool {
-        self.report().last_task.elapsed() < self.tuning.hung_after()
+        self.report().last_task.elapsed() < HUNG_AFTER + Duration::from_secs(self.tuning.sweep_every_seconds)
     }
 
     pub fn presence(&self) -> Presence {
