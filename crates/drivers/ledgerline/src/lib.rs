@@ -8,14 +8,14 @@ mod maintenance;
 pub mod manifest;
 mod meta;
 mod process;
-#[cfg(test)]
-mod reference;
 mod rest;
 mod security;
 mod settings;
 mod standalone;
 mod storage;
 mod terminal;
+#[cfg(test)]
+mod tests;
 mod version;
 
 use std::process::ExitCode;
