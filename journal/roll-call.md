@@ -76,6 +76,8 @@ at most 12 steps: a majority that signs, joins without witnesses, a signature th
   generation's first barrier still waits for one save. So does a deletion: otherwise the seats that a restored store names could all deny a generation.
 - A full disk signed from memory. After a restart it counted as empty, and with one more such disk the roll call never ended: 7 of 30,000 seeds.
   A disk now counts only once a signature has been saved on it.
+- A request for an operator's consent, made in the lost history, reached the restored store late. Its higher epoch then kept out every later one, so
+  the shard could never go on: 1 of 80,000 seeds. A report now counts only up to the shard's own epoch.
 - A cold start waits for a member that still believes that it leads, since a frozen leader would wake in a term that was vouched for. Our first version
   waited for ever, because etcd refuses to give its status while it has no leader, so the belief was never corrected.
 

@@ -29,10 +29,18 @@ pub(crate) async fn report(store: &impl Store, shard: ShardId, impasse: Impasse)
     let posted = store.get::<Record>(key::impasse(shard)).await?;
     match posted.as_ref().map(|posted| &posted.value) {
         Some(posted) if posted.impasse == impasse && posted.is_accepted => return Ok(MetaReply::Accepted),
-        Some(posted) if posted.impasse == impasse || posted.impasse.epoch > impasse.epoch => {}
+        Some(posted) if posted.impasse == impasse => {}
+        Some(posted) if posted.impasse.epoch > impasse.epoch && has_reached(store, posted).await? => {}
         _ => drop(write(store, Record { shard, impasse, is_accepted: false }, revision_of(&posted)).await?),
     }
     Ok(MetaReply::Done)
+}
+
+/// Whether the shard has got as far as the epoch of this report. If not, the report comes from a history that the
+/// store has lost, and must not keep later ones out.
+async fn has_reached(store: &impl Store, posted: &Record) -> Result<bool, Error> {
+    let shard = store.get::<ShardRecord>(key::shard(posted.shard)).await?;
+    Ok(shard.is_some_and(|shard| shard.value.epoch >= posted.impasse.epoch))
 }
 
 /// The losses that shards are waiting to have accepted.

@@ -1,7 +1,8 @@
 //! A takeover of a shard whose history the metadata store has forgotten.
 
+use ledger::meta::{Cause, Impasse, MetaRequest};
 use ledger::owner::Takeover;
-use ledger::{GenerationId, StorageState, Time};
+use ledger::{Epoch, GenerationId, ShardId, StorageState, Time};
 
 use crate::broker::Phase;
 use crate::cluster::{Cluster, IMPASSES, META};
@@ -59,6 +60,16 @@ fn with_consent_it_goes_on_far_beyond_the_forgotten_numbers_and_keeps_what_the_s
     assert_eq!((record.fork, cluster.history("new")), (None, vec!["x".into()]));
     cluster.append("new", "z");
     assert_eq!(cluster.confirmed("new").len(), 1);
+}
+
+#[test]
+fn a_report_that_arrives_late_from_the_lost_history_does_not_keep_the_operator_out() {
+    let mut cluster = restored();
+    let late = Impasse { epoch: Epoch(99), generation: GenerationId(2), cause: Cause::Loss("old".into()) };
+    cluster.meta.request("old", MetaRequest::ReportImpasse(ShardId(0), late));
+    cluster.claim("new");
+    accept(&mut cluster);
+    assert!(cluster.is_serving("new"));
 }
 
 /// The store has forgotten that the shard was ever used.
