@@ -262,6 +262,17 @@ fn a_byte_every_few_seconds_does_not_roll_a_shard_every_few_seconds() {
 }
 
 #[test]
+fn a_roll_that_is_slow_to_come_counts_as_one() {
+    let mut rig = Rig::new();
+    assert!(publish_and_expire(&mut rig));
+    rig.fill(1);
+    (0..10).for_each(|_| rig.wait(5_000));
+    assert!(rig.log.wants_roll);
+    rig.roll();
+    assert_eq!((0..100).filter(|_| publish_and_expire(&mut rig)).count(), 2);
+}
+
+#[test]
 fn trims_do_not_rewrite_a_large_snapshot_each_time() {
     let mut rig = Rig::tuned(|tuning| tuning.small_roll_seconds = 0);
     for client in clients(0..2000) {

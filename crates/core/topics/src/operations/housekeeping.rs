@@ -21,17 +21,18 @@ const SMALL_ROLLS_BURST: u32 = 4;
 struct SmallRolls {
     /// When those so far would have been made, had they been evenly spaced.
     paid_at: Time,
+    /// The generation whose roll was last counted. Housekeeping asks again at each look until that roll has come.
+    paid_for: GenerationId,
 }
 
 impl SmallRolls {
-    /// Whether there may be one more `now`. If so, it is counted.
-    fn admit(&mut self, now: Time, interval: Duration) -> bool {
+    /// Whether the `open` generation may roll `now`. If so, that is counted once.
+    fn admit(&mut self, open: GenerationId, now: Time, interval: Duration) -> bool {
         let paid_at = self.paid_at.max(now) + interval;
-        let is_admitted = paid_at <= now + interval * SMALL_ROLLS_BURST;
-        if is_admitted {
-            self.paid_at = paid_at;
+        if self.paid_for != open && paid_at <= now + interval * SMALL_ROLLS_BURST {
+            *self = Self { paid_at, paid_for: open };
         }
-        is_admitted
+        self.paid_for == open
     }
 }
 
@@ -87,7 +88,8 @@ impl Housekeeper {
         }
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;
         let interval = Duration::from_secs(cx.shared.tuning.small_roll_seconds);
-        if is_worth_it || (expired_bytes > 0 && self.small_rolls.admit(cx.now.time, interval)) {
+        if is_worth_it || (expired_bytes > 0 && self.small_rolls.admit(self.opened.0, cx.now.time, interval))
+        {
             probe::reached("retention: asks for a roll");
             cx.log.request_roll();
         }
