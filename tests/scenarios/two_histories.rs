@@ -173,9 +173,63 @@ fn a_new_node_is_not_ready_without_witnesses_until_an_operator_skips_them() {
     cluster.launch("storage-3");
     eventually("it waits", || cluster.operate("cluster skip-absent").1.contains("to note them: storage-3"));
     assert!(!cluster.node("storage-3").is_ready());
+    assert_mentions(
+        &cluster.operate("cluster status").1,
+        &["to note this new one", "to note them: storage-3"],
+    );
     assert!(cluster.operate("cluster skip-absent --yes").0);
     cluster.await_ready("storage-3");
     cluster.produce("topic", &["b"]);
+}
+
+#[test]
+fn an_operator_can_go_on_after_a_cold_start_at_which_no_disk_can_sign() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.kill_all();
+    cluster.start("meta");
+    for node in ["storage-0", "storage-1"] {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    assert_mentions(
+        &cluster.operate("cluster skip-absent --yes").1,
+        &["nothing was changed", "storage forget"],
+    );
+    for command in ["storage forget storage-2 --yes --even-if-data-is-lost", "cluster skip-absent --yes"] {
+        eventually(command, || cluster.operate(command).0);
+    }
+    cluster.start("broker");
+    cluster.produce("topic", &["a"]);
+}
+
+/// One member kept running, and may have lagged. The second gives it a quorum, but is too slow to begin the roll call.
+#[test]
+fn a_member_that_joins_during_a_cold_start_does_not_vouch_for_it() {
+    let mut cluster = Cluster::init("--meta 3 --storage 3 --brokers 1");
+    cluster.start("meta");
+    cluster.start("storage");
+    ["storage", "meta-0", "meta-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    let report = http(cluster.http_port("meta-2"), "GET /member", &["Host: 127.0.0.1"], "");
+    let etcd = &serde_json::from_str::<serde_json::Value>(&report.body).unwrap()["body"]["pid"];
+    // A child writes it. A file that this process had open for writing could not be run while another test forks.
+    let script = format!("#!/bin/sh\nkill -STOP $PPID\nexec /proc/{etcd}/exe \"$@\"\n");
+    let wrapper = cluster.dir.join("pausing-etcd");
+    let write = ["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, &script];
+    assert!(std::process::Command::new("sh").args(write).arg(&wrapper).status().unwrap().success());
+    cluster.configure("meta-0", &format!("etcd_binary={}", wrapper.display()));
+    // So it is sure to start last.
+    cluster.wipe("meta-1");
+    cluster.launch("meta-1");
+    eventually("it waits", || cluster.log("meta-1").contains("for meta-0 to answer"));
+    cluster.launch("meta-0");
+    cluster.await_ready("meta-1");
+
+    let mut printed = String::new();
+    eventually("a term is vouched for", || {
+        printed = cluster.operate("cluster skip-absent").1;
+        printed.contains("storage nodes")
+    });
+    assert_mentions(&printed, &["have not compared their disks"]);
 }
 
 #[test]

@@ -105,7 +105,8 @@ impl RollCall {
 pub fn advice(absent: &[NodeName]) -> String {
     format!(
         "etcd has restarted, and no shard can be opened or change hands until more storage nodes have compared \
-         their disks with it. These have not: {}; start them, or see `ledgerline cluster skip-absent`",
+         their disks with it. These have not: {}; start them, or if they are gone or have empty disks, see \
+         `ledgerline cluster skip-absent`",
         absent.join(", ")
     )
 }
@@ -149,6 +150,16 @@ impl Roll {
     /// Whether so many are absent that they could have the only copies of a generation.
     pub fn may_miss_a_restore(&self) -> bool {
         self.absent().len() >= self.ack_quorum
+    }
+
+    /// Whether no node has signed although some disk could. That is how a copy of the store looks.
+    pub fn is_unanswered(&self) -> bool {
+        let could_sign = |node: &StorageRecord| {
+            node.standing.signed != RollCallId::NONE && node.state != StorageState::Lost
+        };
+        let absent = self.absent();
+        absent.len() == self.call.awaited.len()
+            && absent.iter().filter_map(|name| self.nodes.get(name)).any(could_sign)
     }
 
     /// The nodes that have signed, and get no seats until more members have noted them.

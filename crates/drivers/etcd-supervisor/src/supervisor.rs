@@ -244,7 +244,14 @@ async fn monitor(
             Err(_) => {}
         }
         let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
-        state.facts().waiting_for = vouched.is_err().then(|| "a quorum".into());
+        state.facts().waiting_for = match vouched {
+            Ok(true) => None,
+            // etcd has a quorum, but no shard can change hands, and nothing else would raise an alert.
+            Ok(false) => {
+                Some("a majority of the `ledgerline meta` processes to vouch for etcd's new leader".into())
+            }
+            Err(_) => Some("a quorum".into()),
+        };
         sleep(VOUCH_EVERY).await;
     }
 }

@@ -83,6 +83,13 @@ impl Node {
         get(&self.ready_url).is_ok()
     }
 
+    /// What the node says that it waits for, if it answers that it is not ready.
+    pub fn obstacle(&self) -> Option<String> {
+        let asked = call::send(call::Request::get(&self.ready_url), String::new(), HTTP_PATIENCE, usize::MAX);
+        let answer = call::wait(asked).ok().filter(|answer| !answer.status().is_success())?;
+        Some(String::from_utf8_lossy(answer.body()).trim().to_owned())
+    }
+
     /// The node's metrics, in Prometheus's text format.
     pub fn metrics(&self) -> Result<String> {
         get(&self.metrics_url)

@@ -77,24 +77,25 @@ pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: 
     }
 }
 
-/// Says that the member `name`, one of so many `members`, has run without a break into the present term.
-pub async fn vouch(store: &impl Store, name: &str, members: usize) -> Result<(), Error> {
+/// Says that the member `name`, one of so many `members`, has run without a break into the present term. Returns
+/// whether a majority have now said so.
+pub async fn vouch(store: &impl Store, name: &str, members: usize) -> Result<bool, Error> {
     loop {
         let read = store.transact(Txn::of([Op::Get(key::TERM.into())])).await?;
-        let Some(found) = read.record::<Term>(0)? else { return Ok(()) };
+        let Some(found) = read.record::<Term>(0)? else { return Ok(false) };
         let mut term = found.value;
         if term.proposed != read.term {
             term = Term { vouched: term.vouched, proposed: read.term, vouchers: BTreeSet::new() };
         }
         if term.vouched == read.term || !term.vouchers.insert(name.into()) {
-            return Ok(());
+            return Ok(term.vouched == read.term);
         }
         if 2 * term.vouchers.len() > members {
             term = Term { vouched: read.term, ..Term::default() };
         }
         let txn = Txn::of([Op::put(key::TERM.into(), &term)]).guarded(key::TERM.into(), found.revision);
         if store.transact(txn).await?.guards_held {
-            return Ok(());
+            return Ok(term.vouched == read.term);
         }
     }
 }

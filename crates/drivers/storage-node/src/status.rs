@@ -71,7 +71,9 @@ impl Status for NodeStatus {
             || format!("waiting for {}", self.waiting_for.lock().expect("a panic ends the process"));
         let (.., reconciling) = self.serving.get().ok_or_else(waiting_for)?;
         if reconciling.progress().is_joining {
-            return Err("waiting for the other storage nodes to note this new one".into());
+            return Err("waiting for the other storage nodes to note this new one; if too few of them are \
+                        running, see `ledgerline cluster skip-absent`"
+                .into());
         }
         Ok(())
     }

@@ -144,7 +144,7 @@ fn rolled_in_a_new_term() -> Cluster {
 fn after_an_election_a_roll_waits_only_for_a_majority_of_the_members_to_vouch() {
     let mut cluster = rolled_in_a_new_term();
     for (member, confirmed) in [("one", 0), ("one", 0), ("two", 1)] {
-        at_once(roll_call::vouch(&cluster.meta, member, 3));
+        assert_eq!(at_once(roll_call::vouch(&cluster.meta, member, 3)), confirmed == 1);
         cluster.wait(100);
         assert_eq!(cluster.confirmed("old").len(), confirmed);
     }

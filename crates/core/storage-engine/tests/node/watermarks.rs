@@ -135,6 +135,7 @@ fn a_node_stops_reading_when_too_many_answers_wait_for_a_slow_disk() {
     assert_eq!(read.count(), 65_535);
     rig.settle();
     assert!(rig.node.accepts_appends());
+    assert_eq!(answered(&mut rig).len(), 65_536);
 }
 
 #[test]

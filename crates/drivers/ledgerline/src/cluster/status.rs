@@ -20,6 +20,9 @@ pub fn run(selection: &Selection) -> Result<()> {
         };
         let pid = pid.map_or_else(|| "-".to_owned(), |pid| pid.to_string());
         println!("{:<12} {state:<10} {pid:<8} {}", node.name, node.metrics_url);
+        if let Some(obstacle) = (!ready).then(|| node.obstacle()).flatten() {
+            println!("  {obstacle}");
+        }
         unready += usize::from(!ready);
     }
     println!("Service URL: {}", manifest.service_url);

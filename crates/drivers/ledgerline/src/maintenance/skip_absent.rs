@@ -24,9 +24,10 @@ pub fn run(args: &Args) -> Result<()> {
         };
         println!("{risk}");
         ensure!(
-            roll.call.is_over || roll.absent().len() < roll.call.awaited.len(),
-            "nothing was changed, since no storage node has answered. Start some first. If they are running, they \
-             use another etcd, and this one is a copy, which must never share their cluster"
+            !roll.is_unanswered(),
+            "nothing was changed, since no storage node has answered. Start some first, or if all are gone for \
+             good, see `ledgerline storage forget`. If they are running on their own disks, they use another etcd, \
+             and this one is a copy, which must never share their cluster"
         );
         if !args.yes {
             bail!("nothing was changed; if those nodes cannot be brought back, run this again with --yes");
@@ -51,24 +52,39 @@ fn risk(roll: &Roll) -> Option<String> {
             )
         });
     }
-    let joiners: Vec<_> = roll.joiners().map(|(name, _)| name).collect();
-    (!joiners.is_empty()).then(|| {
+    joiners(roll).map(|joiners| {
         format!(
-            "These new storage nodes get no seats, because too few of the others are running to note them: {}.\n\
+            "These {joiners}.\n\
              Going on is harmless, unless etcd is later restored from a backup that is older than this moment. A \
              roll call might then not wait for them, and topics might be served WITHOUT SOME ACKNOWLEDGED MESSAGES. \
-             So take a new backup afterwards.",
-            listed(joiners)
+             So take a new backup afterwards."
         )
     })
 }
 
-/// What `cluster status` says of a roll call that is waiting, if one is.
+/// Names the new nodes that wait for witnesses, if any do.
+fn joiners(roll: &Roll) -> Option<String> {
+    let names: Vec<_> = roll.joiners().map(|(name, _)| name).collect();
+    (!names.is_empty()).then(|| {
+        let names = listed(names);
+        format!(
+            "new storage nodes get no seats, because too few of the others are running to note them: {names}"
+        )
+    })
+}
+
+/// What `cluster status` says of a roll call or a join that is waiting, if one is.
 pub fn waiting(access: &Access) -> Result<Option<String>> {
-    let mut absent = Vec::new();
+    let mut advice = None;
     access.run(async |etcd| {
-        absent = roll_call::read(&etcd).await?.absent();
+        let roll = roll_call::read(&etcd).await?;
+        advice = match roll.absent()[..] {
+            [] => joiners(&roll).map(|joiners| {
+                format!("{joiners}; start the others, or see `ledgerline cluster skip-absent`")
+            }),
+            ref absent => Some(ledger::roll_call::advice(absent)),
+        };
         Ok(())
     })?;
-    Ok((!absent.is_empty()).then(|| ledger::roll_call::advice(&absent)))
+    Ok(advice)
 }

@@ -78,6 +78,8 @@ async fn an_old_disk_that_is_wrongly_trusted_loses_writes() {
     let client = members.client().await;
     let read = || seats::open_generation(&client, ShardId(150));
     assert_eq!(eventually_some("a read", async || read().await.ok()).await, None);
+    let roll = eventually_some("a roll call", async || metadata::roll_call::read(&client).await.ok()).await;
+    assert!(!roll.call.is_over, "the storage nodes would not be asked about the loss");
 }
 
 /// Afterwards the quorum must need its vote.
