@@ -83,7 +83,7 @@ at most 12 steps: a majority that signs, joins without witnesses, a signature th
 
 ## What it does not cover
 
-- A snapshot or a clone of a *running* member's memory is no cold start. Admission did catch the clone. Now the nodes find its generations only at their next sweep or start.
+- A snapshot or a clone of a *running* member's memory is no cold start. Admission did catch the clone. [Two cheap checks](bugs/resumed-etcd-had-no-roll-call.md) now catch most of that, and the nodes find the rest at their next sweep or start.
 - A node whose disk goes back in time, or loses its watermarks' newer file, signs without knowing what it once knew.
 - A backup from before Qa storage nodes had joined names too few nodes to wait for.
 - A new node gets no seats while fewer than Qa members run, unless an operator says so. Without that, no roll call could know to wait for it.

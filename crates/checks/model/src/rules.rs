@@ -150,6 +150,7 @@ fn weigh(shape: &Shape, answer: Answer) -> Testimony {
         confirmed_ends: Vec::new(),
         entries: answer.held.iter().map(|index| entry(shape, index)).collect(),
         damaged: answer.damaged,
+        watermark: ledger::Key { shard: ShardId(0), generation: GenerationId(1), tenure: Tenure(1) },
     };
     Testimony::new(&seat(0), &witness, reply)
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::record::Fork;
 use crate::roll_call::RollCall;
 use crate::{
     ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, ShardId, ShardRecord,
@@ -24,6 +25,9 @@ pub enum MetaRequest {
     /// Answered with [`MetaReply::Swapped`], or with [`MetaReply::Shard`] if the revision differs or a node
     /// has [changed](Swap::can_count_on), or with [`MetaReply::Restarted`].
     Swap(Swap),
+    /// Stops the shard if the generation that a seat has reported is not in its lineage. Answered with
+    /// [`MetaReply::Shard`].
+    ReportFork(Fork),
     /// Answered with [`MetaReply::Closed`].
     ReadClosed(ShardId),
     /// Answered with [`MetaReply::Done`], or with [`MetaReply::Shard`] if the epoch differs.

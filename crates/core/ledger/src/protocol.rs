@@ -231,6 +231,8 @@ pub struct Fenced {
     pub entries: Vec<Entry>,
     /// The node could not read some such entry, so an entry that it does not list may still have been here.
     pub damaged: bool,
+    /// The newest generation of the shard that the node has heard of, which is usually the fenced one.
+    pub watermark: Key,
 }
 
 /// Entries that a recovery found on too few seats. The node stores them even if the generation is fenced or it has

@@ -82,11 +82,12 @@ impl Replica {
         first_served.is_some_and(|first| first <= generation)
     }
 
-    /// Refuses appends to this generation and the earlier ones.
-    pub fn fence(&mut self, key: Key) {
+    /// Refuses appends to this generation and the earlier ones. Returns the shard's watermark.
+    pub fn fence(&mut self, key: Key) -> Key {
         let generations = self.shards.entry(key.shard).or_default();
         generations.fenced = generations.fenced.max(key.generation);
         generations.raise(key, &mut self.changes);
+        generations.watermark.unwrap_or(key)
     }
 
     /// Notes that a generation has been opened.

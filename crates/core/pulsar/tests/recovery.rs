@@ -138,7 +138,8 @@ fn is_closed_when_the_first_node_runs_as(incarnation: Incarnation) -> bool {
 
     let fence = port.fence.expect("the seats are fenced");
     for node in &NODES[..2] {
-        let fenced = Fenced { fence, confirmed_ends: vec![], entries: vec![], damaged: false };
+        let fenced =
+            Fenced { fence, confirmed_ends: vec![], entries: vec![], damaged: false, watermark: fence.key() };
         feed(port, from(port, node, Reply::Fenced(fenced)));
     }
     !port.swaps.is_empty()

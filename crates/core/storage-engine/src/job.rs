@@ -11,7 +11,7 @@ use crate::flush::{Checkpoint, Flush};
 use crate::journal::{Commit, Preparation};
 use crate::maintenance::Buffered;
 use crate::watermarks::Save;
-use crate::{Access, ConnectionId, Disk, Maintenance, MaintenanceId, MaintenanceResult, Result};
+use crate::{Access, ConnectionId, Disk, Key, Maintenance, MaintenanceId, MaintenanceResult, Result};
 
 /// Something that a [`Node`](crate::Node) needs its driver to do.
 #[derive(Debug)]
@@ -58,7 +58,7 @@ pub(crate) enum Work {
     Checkpoint(Checkpoint),
     Measure,
     SaveWatermarks(Save),
-    Fence { to: ConnectionId, fence: Fence, tail: Tail },
+    Fence { to: ConnectionId, fence: Fence, watermark: Key, tail: Tail },
     Read { to: ConnectionId, class: Class, reads: Vec<Read> },
     Maintenance { id: MaintenanceId, task: Maintenance, buffered: Buffered },
 }
@@ -117,9 +117,9 @@ impl Job {
             Work::Measure => {
                 (Ok(()), Outcome::Measured { free_bytes: disk.free_bytes().or_fatal(DIRECTORY)? })
             }
-            Work::Fence { to, fence, mut tail } => {
+            Work::Fence { to, fence, watermark, mut tail } => {
                 archive.complete_tail(disk, fence.key(), &mut tail)?;
-                answer(Output::Reply(to, Reply::Fenced(tail.into_reply(fence))))
+                answer(Output::Reply(to, Reply::Fenced(tail.into_reply(fence, watermark))))
             }
             Work::Read { to, class, reads } => {
                 let access = if class == Class::Backlog { Access::Background } else { Access::Prompt };

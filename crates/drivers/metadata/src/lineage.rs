@@ -37,8 +37,11 @@ pub(crate) fn judge(
     Ok((shard, provenance))
 }
 
-/// Stops the shard if the evidence is of a foreign generation.
-async fn report(store: &impl Store, evidence: Fork) -> Result<(), Error> {
+/// Stops the shard if the evidence is of a foreign generation. Returns the shard's record as it then stands.
+pub(crate) async fn report(
+    store: &impl Store,
+    evidence: Fork,
+) -> Result<Option<Versioned<ShardRecord>>, Error> {
     let generation = evidence.newest;
     let shard_key = key::shard(generation.shard);
     loop {
@@ -46,7 +49,7 @@ async fn report(store: &impl Store, evidence: Fork) -> Result<(), Error> {
         if provenance != Provenance::Foreign
             || Fork::covers(shard.as_ref().map(|shard| &shard.value), generation)
         {
-            return Ok(());
+            return Ok(shard);
         }
         let expected = revision_of(&shard);
         let stopped = evidence.clone().stop(shard.map(|shard| shard.value));

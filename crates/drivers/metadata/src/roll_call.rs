@@ -77,6 +77,17 @@ pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: 
     }
 }
 
+/// Begins a roll call in a store that was seen to go backwards. One that is resumed from a snapshot of its memory does
+/// that without a cold start. The term stays as it is, so this vouches for nothing.
+pub(crate) async fn demand(store: &impl Store, random: u32) -> Result<(), Error> {
+    loop {
+        let reading = Reading::of(store).await?;
+        if !reading.roll.call.is_over || reading.edit(store, Edit::Begin(RollCallId::NONE), random).await? {
+            return Ok(());
+        }
+    }
+}
+
 /// Says that the member `name`, one of so many `members`, has run without a break into the present term. Returns
 /// whether a majority have now said so.
 pub async fn vouch(store: &impl Store, name: &str, members: usize) -> Result<bool, Error> {

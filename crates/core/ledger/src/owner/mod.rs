@@ -4,6 +4,7 @@
 //! rolls and reads until the shard is lost. Both act only through an [`Env`], which all the shards of
 //! one thread share, so that their requests leave in common frames.
 
+mod challenge;
 mod consent;
 mod copies;
 mod copyset;

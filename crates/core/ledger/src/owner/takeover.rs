@@ -6,6 +6,7 @@
 
 use probe::Bug;
 
+use super::challenge::Challenge;
 use super::consent::ConsentRequest;
 use super::recovery::Recovery;
 use super::swap::{Outcome, PendingSwap};
@@ -39,6 +40,7 @@ struct Recovering {
     /// `None` for a shard that has never had a generation.
     recovery: Option<Box<Recovery>>,
     earlier: Earlier,
+    challenge: Challenge,
     /// `Some` while the shard's record holds a fork and no operator has accepted the loss.
     consent: Option<ConsentRequest>,
 }
@@ -89,6 +91,7 @@ impl Takeover {
             recovering.earlier =
                 Earlier::Reading(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
         }
+        recovering.challenge.flush(env);
         let has_consent = recovering.has_consent(self.shard, env);
         match &mut recovering.recovery {
             Some(recovery) if has_consent => recovery.flush(env, &mut self.report),
@@ -122,14 +125,14 @@ impl Takeover {
     pub fn deadline(&self) -> Time {
         match &self.phase {
             Phase::Claiming(swap) | Phase::Opening { swap, .. } => swap.deadline(),
-            Phase::Recovering(Recovering { recovery, earlier, consent, .. }) => {
+            Phase::Recovering(Recovering { recovery, earlier, challenge, consent, .. }) => {
                 let awaits_operator = self.fork().is_some_and(|fork| !fork.is_importing);
                 let deadlines = [
                     if let Earlier::Due(time) = earlier { Some(*time) } else { None },
                     recovery.as_ref().map(|recovery| recovery.deadline()),
                     consent.as_ref().filter(|_| awaits_operator).map(ConsentRequest::deadline),
                 ];
-                deadlines.into_iter().flatten().fold(Time::NEVER, Time::min)
+                deadlines.into_iter().flatten().fold(challenge.deadline(), Time::min)
             }
         }
     }
@@ -147,6 +150,9 @@ impl Takeover {
                 // By the time the store is back, the reason for the claim may be gone.
                 Outcome::Unknown => Err(Loss::ClaimUnknown),
             },
+            Phase::Recovering(Recovering { challenge, .. }) if challenge.awaits(id) => {
+                challenge.on_reply(reply).map(|()| Progress::Pending)
+            }
             Phase::Recovering(recovering) => {
                 recovering.on_meta(id, reply, env);
                 Ok(Progress::Pending)
@@ -170,10 +176,15 @@ impl Takeover {
 
     /// Takes a storage node's answer to the fence. Answers to other fences are ignored.
     pub fn on_fenced(&mut self, responder: &Seat, reply: Fenced) {
-        if let Phase::Recovering(Recovering { recovery: Some(recovery), .. }) = &mut self.phase
+        if let Phase::Recovering(Recovering { claim, recovery: Some(recovery), challenge, .. }) =
+            &mut self.phase
             && reply.fence == recovery.fence()
         {
-            recovery.on_fenced(responder, reply);
+            if reply.watermark == reply.fence.key() || Fork::covers(Some(&claim.value), reply.watermark) {
+                recovery.on_fenced(responder, reply);
+            } else {
+                challenge.raise(&responder.node, reply.watermark);
+            }
         }
     }
 
@@ -237,7 +248,7 @@ impl Recovering {
         let earlier = if recovery.is_some() { Earlier::Due(env.now.time) } else { Earlier::Read(Vec::new()) };
         let needs_consent = claim.value.fork.is_some() && !probe::planted(Bug::ServeDespiteFork);
         let consent = needs_consent.then(ConsentRequest::default);
-        Self { claim, recovery, earlier, consent }
+        Self { claim, recovery, earlier, challenge: Challenge::default(), consent }
     }
 
     /// Whether the shard has no fork, or an operator has given the other history up.

@@ -17,6 +17,7 @@ fn reply(confirmed_end: u64, entries: &[u64]) -> Fenced {
         confirmed_ends: vec![(TOPIC, Extent { entries: confirmed_end, bytes: confirmed_end })],
         entries: entries.iter().map(|&id| Entry { ledger: TOPIC, id, payload: Payload::new("x") }).collect(),
         damaged: false,
+        watermark: ledger::Key { shard: ShardId(0), generation: GenerationId(1), tenure: Tenure(1) },
     }
 }
 

@@ -264,6 +264,19 @@ fn a_close_whose_reply_was_lost_is_recognised() {
 }
 
 #[test]
+fn metadata_that_has_gone_backwards_without_a_cold_start_is_left_unclosed() {
+    let mut cluster = Cluster::serving();
+    let backup = cluster.meta.clone();
+    cluster.roll("old");
+    cluster.append("old", "x");
+
+    cluster.meta = backup;
+    cluster.claim("new");
+    assert!(matches!(cluster.loss("new"), Some(Loss::Superseded(Some(found))) if found.value.fork.is_some()));
+    assert_eq!(cluster.open_generation(), 1);
+}
+
+#[test]
 fn a_claim_that_finds_a_rivals_record_does_not_take_it_for_its_own() {
     let mut cluster = Cluster::serving();
     cluster.hold_only(SWAPS, "new", &[META]);

@@ -69,13 +69,14 @@ impl Tail {
         self.entries.extend(entries.map(|entry| ((entry.ledger, entry.id), entry)));
     }
 
-    pub fn into_reply(mut self, fence: Fence) -> Fenced {
+    pub fn into_reply(mut self, fence: Fence, watermark: Key) -> Fenced {
         let entries = std::mem::take(&mut self.entries).into_values();
         Fenced {
             fence,
             entries: entries.filter(|entry| entry.id >= self.confirmed_end(entry.ledger).entries).collect(),
             confirmed_ends: self.confirmed_ends.into_iter().collect(),
             damaged: self.is_damaged && !probe::planted(Bug::DamageIsAbsence),
+            watermark,
         }
     }
 

@@ -119,18 +119,18 @@ impl Node {
     fn fence(&mut self, from: ConnectionId, fence: Fence) {
         self.stats.fences += 1;
         self.witness.heard(from, fence.shard, fence.epoch);
-        self.replica.fence(fence.key());
         let key = fence.key();
+        let watermark = self.replica.fence(key);
         let buffer = self.buffers.get(key);
         let mut tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
         // A gap in the journal may have held entries of any generation from before this start.
         tail.is_damaged =
             self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
-            Output::Reply(from, Reply::Fenced(tail.into_reply(fence)))
+            Output::Reply(from, Reply::Fenced(tail.into_reply(fence, watermark)))
         } else {
             probe::reached("store: fence reads the disk");
-            self.job(Work::Fence { to: from, fence, tail })
+            self.job(Work::Fence { to: from, fence, watermark, tail })
         };
         self.once_generation_is_synced(key, output);
     }

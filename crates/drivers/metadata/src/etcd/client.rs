@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use super::batch::Batch;
 use super::endpoints::{Endpoints, Size};
 use crate::kv::{Op, Outcome, Store, Txn};
-use crate::{Embedded, Error, Fatal, cluster, key, seats};
+use crate::{Embedded, Error, Fatal, cluster, key, roll_call, seats};
 
 /// The length of each queue: for reads, for long lists and for writes. When one is full, its callers wait.
 const QUEUE_MAX: usize = 4096;
@@ -97,11 +97,18 @@ impl Client {
         Ok(status.raft_used_db_size() as u64)
     }
 
-    /// Waits until the metadata proves untrustworthy. From then on every request fails.
+    /// Waits until the metadata proves untrustworthy. From then on every request fails. If it has gone
+    /// backwards, a roll call has begun by the time that this returns.
     pub async fn fatal(&self) -> Fatal {
         let mut fatal = self.shared.fatal.subscribe();
-        let found = fatal.wait_for(Option::is_some).await.expect("the sender lives in `self`");
-        found.clone().expect("waited for")
+        let found = fatal.wait_for(Option::is_some).await.expect("the sender lives in `self`").clone();
+        let found = found.expect("waited for");
+        // This process may be the only one that can tell, and it is about to forget what it has seen.
+        if let (Fatal::Backwards { .. }, Backend::Etcd(endpoints)) = (&found, &self.shared.backend) {
+            let demand = persist("beginning a roll call", || roll_call::demand(endpoints, rand::random()));
+            _ = demand.await;
+        }
+        found
     }
 
     /// Keeps trying until it has [registered](cluster::register_storage) the node.
