@@ -105,7 +105,9 @@ impl Checker {
         let may_be_forgotten =
             !self.is_by_number || topic.patience.runs_out(numbers.used_millis, self.wall_millis);
         if success.last_sequence_id == -1 && may_be_forgotten {
-            numbers.forgotten_at = self.now;
+            // Without Pulsar's rule a name can go at any moment, even while this request waits.
+            let forgotten_at = if self.is_by_number { asked_at } else { self.now };
+            numbers.forgotten_at = numbers.forgotten_at.max(forgotten_at);
         }
         numbers.used_millis = numbers.used_millis.max(millis);
         let last_known = numbers.highest_in(&topic.log[..length]).map_or(-1, u64::cast_signed);
