@@ -22,6 +22,10 @@ impl Challenge {
         self.evidence.get_or_insert_with(|| Fork::new(newest, reported_by.clone()));
     }
 
+    pub fn is_raised(&self) -> bool {
+        self.evidence.is_some()
+    }
+
     pub fn flush(&mut self, env: &mut Env) {
         if let Some(evidence) = &self.evidence
             && self.deadline() <= env.now.time
@@ -33,7 +37,7 @@ impl Challenge {
     }
 
     pub fn deadline(&self) -> Time {
-        if self.evidence.is_some() && self.asking.is_none() { self.ask_at } else { Time::NEVER }
+        if self.is_raised() && self.asking.is_none() { self.ask_at } else { Time::NEVER }
     }
 
     pub fn awaits(&self, id: MetaId) -> bool {

@@ -99,6 +99,7 @@ impl Takeover {
             None => {}
         }
         if has_consent
+            && !recovering.challenge.is_raised()
             && let Earlier::Read(earlier) = &mut recovering.earlier
             && let Some(closed) =
                 recovering.recovery.as_ref().map_or(Some(None), |recovery| recovery.outcome(env))

@@ -46,6 +46,7 @@ pub const READS: Kind = |message| matches!(message, Message::Request(Request::Re
 pub const INQUIRIES: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReadStorage(_)));
 pub const IMPASSES: Kind =
     |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportImpasse(..)));
+pub const REPORTS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReportFork(_)));
 pub const SWAPS: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::Swap(_)));
 pub const SWAP_REPLIES: Kind = |message| matches!(message, Message::MetaReply(_, MetaReply::Swapped(_)));
 

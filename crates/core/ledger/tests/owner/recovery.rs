@@ -4,7 +4,7 @@ use ledger::StorageState;
 use ledger::owner::Loss;
 use storage_engine::MemoryDisk;
 
-use crate::cluster::{COPIES, Cluster, META, Name, SWAP_REPLIES, SWAPS};
+use crate::cluster::{COPIES, Cluster, META, Name, REPORTS, SWAP_REPLIES, SWAPS};
 
 /// The old owner has sent "x", and it has reached only these seats.
 fn with_x_on(seats: &[Name]) -> Cluster {
@@ -274,6 +274,23 @@ fn metadata_that_has_gone_backwards_without_a_cold_start_is_left_unclosed() {
     cluster.claim("new");
     assert!(matches!(cluster.loss("new"), Some(Loss::Superseded(Some(found))) if found.value.fork.is_some()));
     assert_eq!(cluster.open_generation(), 1);
+}
+
+#[test]
+fn one_seat_that_knows_a_later_generation_holds_the_takeover_back() {
+    let mut cluster = Cluster::serving();
+    let backup = cluster.meta.clone();
+    cluster.hold("old", &["b", "c"]);
+    cluster.roll("old");
+    cluster.append("old", "x");
+    cluster.hold("old", &["a", META]);
+
+    cluster.meta = backup;
+    cluster.hold_only(REPORTS, "new", &[META]);
+    cluster.claim("new");
+    assert_eq!(cluster.open_generation(), 1);
+    cluster.release("new", &[META]);
+    assert!(cluster.record().is_some_and(|record| record.value.fork.is_some()));
 }
 
 #[test]
