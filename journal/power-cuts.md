@@ -188,3 +188,55 @@ Promises 1 to 5 and 7, and old, empty and corrupt disks, were checked as in the 
 
 **Not checked here:** restored or copied metadata on separate machines, two live copies of etcd behind one list of addresses, another build's data
 (read, and left to its own tests), times to live, full disks, hostile tenants, TLS under faults, and clients other than Java and Python.
+
+## The third review: the roll call, and one rule for memory
+
+Written by a reviewer who wrote none of the code. Thirteen virtual machines ran 3 etcd members, 5 storage nodes, 3 brokers and the clients. Each followed one seeded schedule of
+kills, pauses and bad disks, which often overlapped. Power cuts and partitions came on top. A cut of every machine took the three roles one after another. One storage node and one member had bad disks.
+
+Five recorders ran at about 26,000 messages a second: two auditors, Namesakes, `ledgerline bench`, and a Go program. That one has short-lived producers, Pulsar's deduplication,
+acks with receipts inside batches, consumers that fall behind, seeks, chunks and messages of up to 4 MB. Its judge caught all 15 faults that were planted in its record.
+The Go program and the schedule are not in the repository.
+
+| Round | Commit | What is special | Kills, pauses, bad disks | Power cuts, partitions | Messages | Ack receipts | Longest stall | Lost, doubled or out of order |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| K | `60132dd` | Power cuts of every machine | 12 | 19 | 8,600,585 | 611,342 | 20.1 s | 0 |
+| L | `60132dd` | Least memory, every service behind | 31 | 5 | 8,599,814 | 580,599 | 23.1 s | 0 |
+| M | `c03f7c3` |  | 28 | 10 | 7,729,013 | 514,819 | 21.6 s | 0 |
+| N | `c03f7c3` | As L | 19 | 5 | 6,255,687 | 417,245 | 16.8 s | 0 |
+| O | `8925439` | As L | 24 | 6 | 6,128,868 | 371,315 | 52.7 s | **1**, see below |
+| P | `8925439` | Power cuts of every machine | 20 | 11 | 6,386,127 | 398,661 | 28.5 s | 0 |
+| **All** | | | **134** | **56** | **43,700,094** | **2,893,981** | | **1** |
+
+Ack receipts are the Go program's. Stalls are of publishes, and include the time for which nodes were down. After M, `cluster verify` found three intact copies of all 8,348,946 entries.
+No process ended by itself. Four attempts were spoilt by the reviewer's own set-up, and were run again with the same seeds. No round was repeated to make it pass.
+
+**The message of round O** is the stated exception for chunks under a shared name, as in round I. Its three chunks were each stored once, and a namesake's message with the same sequence ID lay between them.
+
+### What it found
+
+- **A storage node that dies in a cut of the whole cluster stops the shards that had a seat on it**: 598 of about 1,000, with five nodes. The roll call ends, but restarted seats cannot
+  outvote an absent one. `storage forget` let them go on, and nothing was lost. With two such nodes, `skip-absent` alone left 952 or more of 1,024 shards waiting. The documents now say so.
+- **Healthy consumers can fall minutes behind when their namespace is short of memory.** With the least `memory_bytes`, beside 360 subscriptions that left every other message unacked, some deliveries were up to 155 s late.
+  All arrived. The likely cause is that a takeover overdraws the namespace, which shrinks every consumer's window. That was not proven.
+- **Go's client can lock itself out of a producer name.** In 3 of 25 runs of one schedule a topic stalled for good. In the two whose records were kept, a named producer was closed just as its broker was killed,
+  and each later one got `ProducerBusy` until the program exited. By our reading of version 0.21, it sends the close on the dead connection while its reconnect attaches on a new one. We did not try Pulsar.
+- In rounds with partitions, Go's lookups often failed for too many redirects. Later attempts worked.
+
+### The promises, and how each was checked
+
+| Promise | Check | Result |
+|---|---|---|
+| 1, 3, 5 | Every receipt against the final log, under its ID | Kept |
+| 2 | Order by ID, producer, key and real time; every delivery and seek against the final log | Kept |
+| 4 | What is left unacked returns, also inside a batch. Nothing reaches a consumer that attached after its ack's receipt. No delayed message is early. | Kept |
+| 6 | No message has two IDs, with generated, shared and short-lived names, any sequence IDs, and Pulsar's rule | Kept, with the stated exception |
+| 7. Old and empty disks | Every node became ready and caught up by itself | Kept |
+| 7. One storage node is absent when etcd alone restarts | One machine: a broker is then killed, and 6,000 new topics must serve | Kept |
+| 7. Two were absent before a cold start | One machine: the command and the gauge name exactly those; after `skip-absent`, the same probe | Kept |
+| 7. A running etcd asks nobody extra | One machine: two storage nodes down, members restarted and paused in turn, brokers killed | Kept |
+| 7. A restored etcd serves no shortened history and reuses no ID | One machine, Python: 12 seeds, with brokers killed, paused or running, and then `skip-absent`, `accept-loss` or the newer etcd | Kept. On `247f765`, before the roll call, it finds reused IDs. |
+| 7. Only new demand is refused | L, N and O: no recorded send failed, and new producers were told to try again | Kept, but see the late deliveries |
+
+**Not checked here:** a member resumed with its memory, a copied etcd, times to live, retention, full disks, TLS, slow uploads, a bystander namespace's latency, and Harbormesh's full load.
+No control without syncs was run this time.
