@@ -196,7 +196,7 @@ kills, pauses and bad disks, which often overlapped. Power cuts and partitions c
 
 Five recorders ran at about 26,000 messages a second: two auditors, Namesakes, `ledgerline bench`, and a Go program. That one has short-lived producers, Pulsar's deduplication,
 acks with receipts inside batches, consumers that fall behind, seeks, chunks and messages of up to 4 MB. Its judge caught all 15 faults that were planted in its record.
-The Go program and the schedule are not in the repository.
+[The Go program](../tools/go-recorder) is in the repository, and the schedule is not.
 
 | Round | Commit | What is special | Kills, pauses, bad disks | Power cuts, partitions | Messages | Ack receipts | Longest stall | Lost, doubled or out of order |
 |---|---|---|--:|--:|--:|--:|--:|--:|
@@ -240,3 +240,15 @@ No process ended by itself. Four attempts were spoilt by the reviewer's own set-
 
 **Not checked here:** a member resumed with its memory, a copied etcd, times to live, retention, full disks, TLS, slow uploads, a bystander namespace's latency, and Harbormesh's full load.
 No control without syncs was run this time.
+
+### The repeat on the last build
+
+Two rounds on one busy machine, at `fc0b5f3`, with kills, pauses and bad disks. The auditors, Namesakes and `bench` passed both. **The Go program failed the first, and that is open.**
+Of its 324,877 receipts, two consecutive messages of one producer were stored twice, as entries 2 and 3 and again as entries 4 and 5 of one ledger.
+That producer had a generated name, no batching, no send timeout, at most four pending sends of up to 4 MB, and a keep-alive of 2 s. It happened a few seconds after the
+cluster had come back from a kill of every process, when all four sends were probably pending. One ledger means one owner, so no takeover lay between the copies.
+Either the client wrote them twice on one attachment, or the broker had dropped their fingerprints when it attached again. The next round overwrote the record.
+
+The restore test was then made stricter, on a second reviewer's advice. One seed failed with a reader that was never created, and a shorter schedule repeated that in 5 of 30 runs, and in 1 of
+15 at `7f87cef`. The broker refuses a subscribe with a retryable error, because the shard has just moved. The C++ client, which Python wraps, has already noted the connection, and logs "Ignoring
+reconnection request since we're already connected" until its timeout. It forgets the connection on `CloseConsumer`, so sending that after the refusal may mend it. That has not been tried.
