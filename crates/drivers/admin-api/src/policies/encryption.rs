@@ -53,8 +53,12 @@ pub async fn await_enforcement(api: &Api, names: &Names) -> Result<(), Failure> 
     loop {
         let mut brokers = metadata::cluster::brokers(&api.store).await?;
         brokers.retain(|name, _| !confirmed.contains(name));
-        let Some(late) = brokers.keys().next() else { return Ok(()) };
+        if brokers.is_empty() {
+            return Ok(());
+        }
         if Instant::now() > deadline {
+            // One that is frozen can use up the time in which the others would have been asked again.
+            let late = brokers.keys().map(ToString::to_string).collect::<Vec<_>>().join(" or ");
             return Err(Failure::unavailable(format!(
                 "the policy is stored, but the broker {late} has not confirmed it, and may still take plain \
                  text; set `encryptionRequired` again to find out"
