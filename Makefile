@@ -1,7 +1,7 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
 .PHONY: build bench test golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
-.PHONY: help audit client-suites pulsar peers yardstick first-model plots advisories
+.PHONY: help audit promises client-suites pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
 build: tools
@@ -75,6 +75,11 @@ audit: build
 	rm -rf target/audit
 	tools/audit/audit run tools/audit/workloads/$(WORKLOAD).json --out target/audit \
 		--init '$(CURDIR)/target/release/ledgerline cluster init'
+
+## Break a real cluster under three stock clients, and judge every promise: make promises SEED=7 SCENARIOS='storm mixed'.
+MINUTES ?= 2
+promises: $(if $(BINARY),,build)
+	tools/promises/check $(or $(BINARY),target/release/ledgerline) $(if $(SEED),--seed $(SEED)) --minutes $(MINUTES) --jobs $(JOBS) $(SCENARIOS)
 
 ## Run five clients' own test suites against standalone: make client-suites SUITES='go node'. See tools/client-suites.
 client-suites: build

@@ -1,0 +1,115 @@
+# What the promise check found at `e6206ed`
+
+These were the first runs of [the promise check](../tools/promises), and the numbers are those of [its list](../tools/promises/LIST.md), which then ended at D63.
+This page describes that commit alone, its line numbers and documents too. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has the later runs.
+
+There were 43 runs: all eight scenarios with the seeds 2, 4, 5, 6 and 10, `known-restarts` with 11, and `last-copy-pauses` with 6 and 7.
+They had 1,219 faults, 3,397,451 acknowledged messages and 14,334,976 deliveries. Some faults and actors were added along the way, so the
+same seeds now give other runs. Trial runs with mistakes in the workload are not counted. The machine was overloaded most of the time.
+
+**Outside finding 1, no acknowledged message was lost or stored twice, no durably acked one came again, and no node crashed.**
+
+| Verdict | Promises |
+|---|---|
+| **BROKEN** (12) | B1, B2 (finding 1); B4 (2); D16 (3); B3, B7, B10, D3 (4); B5 (5); B11 (6); D24 (7); D10 (8) |
+| Client bug (8) | B12, D1, D5, D17, D18, D22, D35, D36. The cluster did its part; see below. |
+| Held (36) | B6, B8, B9, B13, B14, B18, D2, D4, D6–D9, D11–D15, D19–D21, D26, D28–D34, D37–D40, D49–D52 |
+| Not checked here (26) | B15–B17, B19, D23, D25, D27, D41–D48, D53–D63 |
+
+B15 and B16 held in one run each of the auditor with 3,600 topics, at a tenth of its rate. Topics stalled for 2.5 s and 0.18 s.
+Outside the `known-` scenarios the longest waits were 0.5 s after a broker's kill, 0.14 s under one storage fault, and 21 s under anything else.
+No broker ever sent a send error, so D14 rests on `producer-order` alone.
+
+## Broken promises, worst first
+
+Paths are under `crates/core/`. Each of these was reproduced.
+
+**1. A late receipt acknowledges another message** (`late-receipt`; loses data; a stated exception). A send times out in the client, and the next
+has the same sequence ID. In 6 of 11 `known-` runs, with all three clients, messages got another's ID or were acknowledged before two disks had them.
+In a trial run, one was acknowledged and never stored. It needs IDs that repeat, and a stall longer than the send timeout. A receipt
+names only the sequence ID, so a broker can narrow this but not end it, by holding a receipt while a later send with that ID is unconfirmed.
+
+**2. A reader that opens at `Latest` skips messages if its topic moves before its first one** (`reader-from-latest`; new). It attaches at
+`Latest` again, and silently misses what was published meanwhile. That happened 9 times in 6 runs, with all three clients. To repeat it, open a
+reader at `Latest`, unload the topic and publish at once: Python missed all three messages in 3 of 3 tries, and none without the unload. A quiet
+topic and any failover or move suffice. The client does not know its place, so only keeping that durably, under the reader's subscription name,
+would cure it. That is a fix of middling size. At the least, the documents must say so.
+
+**3. A reader that has sought a time loses its place in the same way, and Python's skips messages** (`seek-reader`; 22 times in 9 of 11 runs).
+The documents admit only that Java's starts again, and the journal says that nothing is skipped. Go's goes back too. But Python's attaches
+without any start ID, which `pulsar/src/requests.rs:238` takes for `Latest`. It skipped up to 18 acknowledged messages, and failed 3 of 3 tries with an
+unload. The cure is that of finding 2. Starting such a reader at the earliest message would turn the gap into repeats, in a few lines.
+
+**4. After an unload, Go's producer is given other messages' IDs** (`receipt-id`, `id-unique`; new). `evict` (`topics/src/operations/detach.rs:55`)
+sends its close at once, and the receipts of sends under way follow it (`publish.rs:138`). Go ignores them until it has begun to attach again, and then
+credits the rest to its oldest pending sends. Once, 17 messages got IDs that were 18 too high. Nothing was lost. It needs sequence IDs that
+repeat, and is a race: 2 runs showed it, one of them the only counted run with the topic `often-unloaded`, which the `known-` scenarios now have.
+`standalone` showed it in 1 of 3 tries. Send the close after those receipts, as a client's own close is answered, or send none after it: about ten lines.
+
+**5. A resend's receipt has the ID -1:-1** (`receipt-has-id`; new; 9,756 times in 41 of 43 runs). Any failover under load causes it, with default
+settings. The producer sees its IDs fall, and one that keeps the ID has nothing to seek to. Pulsar's deduplication does the same, but here the policy
+is off and no document says so. The cause is `topics/src/operations/publish.rs:115`. A trial fix of three lines gave the stored ID. With it a
+`storm` run had no such receipt among 37,935, and every ID was right. The unit tests were not run on it.
+
+**6. Topics stop for as long as a fault lasts, though enough nodes work** (`stall`, `stall-any-client`; known issues).
+
+| Fault, for 45 s | Runs that stalled | Longest wait |
+|---|---|---|
+| One storage node does not return from a kill of everything | 6 of 6 | 46 s |
+| Clients cannot reach one broker | 5 of 5 | 49 s, and 118 s with other clients' backoff |
+| Two storage nodes are absent after a cold start of etcd | 5 of 6 | 46 s |
+| One broker is cut off; only clients without a short keep-alive | 5 of 5 | 55 s |
+| Every sync takes 1.2 s | 3 of 5 | 38 s |
+
+**7. Errors that clients do not retry** (`no-fatal-error`; known issues). In 34 runs, `has_message_available`, a request for the last ID or **a seek**
+failed with `ConsumerNotFound`, because it crossed a move or the attach was still waiting (`topics/src/api/request.rs:87`). All three clients met it, and it
+also came before any fault. In 2 runs lookups were redirected in a circle, which failed Java's and Python's clients as well as Go's.
+
+**8. Messages outlive their time to live after a takeover** (`ttl-not-late`; a stated exception; 11 times in 7 runs). With a limit of 6 s, one was
+delivered at an age of 47 s.
+
+## The clients' own bugs
+
+The wire shows that the broker answered rightly. It can still avoid some, such as the first, and Java's form of the third.
+`docs/compatibility.md` names none of them, and its "no loss or reordering when a broker dies" is not true of the first.
+
+| Client | What happens | Seen |
+|---|---|---|
+| Go | **A reader that is behind skips an entry when it reconnects.** The dispatcher drops the entry in its hand, and resumes after it. | 8 runs; 3 of 3 tries with 50 unread messages and an unload |
+| Java, Python | **If one subscribe times out, a pattern consumer never reads that topic.** Java's may never read any new topic again. | 11 runs |
+| Go, Java | An ordered consumer gets later messages first after it reconnects. A cumulative ack would then pass the others. | 1 run each |
+| Go | After a broker's close it may forget its new attach, and hears nothing for good. | 1 run |
+| Go | If it cannot subscribe to a new partition, it closes its consumers of the old ones. | 2 runs |
+| Go | After a seek to a time, a reader drops what lies before the ID that it last sought or read. | 10 runs |
+| Python | `has_message_available` says no if the connection closes just then. | 13 runs |
+
+The workload avoids two more. Python sends a sequence ID of 0 as if none were given, so Pulsar's deduplication then drops a later message. Go, with
+receipts and a small queue, grants too many permits for half-acked batches and blocks its own connection.
+
+## That the check can fail
+
+The self-test spoils a record in 61 ways, and all 70 expected findings appear. Ten of `probe`'s planted bugs were also built into real nodes, and
+given a minute of faults each. Nine were caught: `ack-before-fsync`, `no-dsync`, `receipt-before-durable`, `deliver-before-confirmed`,
+`forget-deduplication`, `always-by-number`, `trim-unacked`, `doubtful-is-sure` and `timeout-is-absent`. The last two were caught only by
+`last-copy-pauses`, whose final form ran in seeds 7 and 10. `no-barrier` was missed in two runs, so this check is weak on a deposed owner's stale answers.
+
+## A later run
+
+All eight scenarios with the seed 918273 had 250 faults and 648,663 acknowledged messages. They showed findings 1 to 8 again, and two more, each once.
+Neither cause is known, and no stored message was lost in either.
+
+**9. Go's `Subscribe` on a partitioned topic never returned** (`recovers`, in `known-restarts`; breaks B12). Two consumers subscribed to three partitions while
+two shards were stuck. One partition succeeded, and its broker was then killed while another partition's subscribe was held there. The third was refused
+with `ServiceNotReady` for one consumer, and succeeded and was closed for the other. Neither sent anything again in 200 s, of which the last 100 had no fault.
+
+**10. A Go reader subscribed twice on one connection after a partition** (`wire-order` and `reader-gap-free`, in `mixed`; breaks B4). Its second subscribe came
+56 ms after the first had succeeded, in the middle of deliveries. The application was then given entry 51 where 35 was due. The broker began again at 36, and
+passed over 411 entries from 51 on, perhaps rightly, since acks for earlier deliveries had arrived meanwhile.
+
+## A third run
+
+All eight scenarios with the seed 828661 had 245 faults and 637,310 acknowledged messages. They showed findings 1, 2 and 4 to 8 again, and a worse form of finding 10.
+
+**11. A Go consumer subscribed twice on one connection, and never got one message** (`at-least-once` and `subscription-order`, in `known-network`; a client's bug that
+breaks B8 and D8). It was Exclusive, with cumulative acks. As it reconnected, its second subscribe came 4 ms after the first had succeeded. The broker sent entry 11,
+but the application was given 12 without it. Its cumulative ack then passed 11, so the subscription lost that message for good. The topic still had it.

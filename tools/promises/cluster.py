@@ -1,0 +1,240 @@
+"""A real cluster that can be broken: its processes, disks and network. It runs inside namespaces of its own."""
+
+import collections
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+DISK_BYTES, RESERVE_BYTES = 2 << 30, 32 << 20
+USUAL_SYNC_MILLIS = 2  # The disks are in memory. Without this, a fault would seldom find a write under way.
+
+
+def now():
+    return time.time_ns() // 1000
+
+
+def wait_until(condition, seconds, every=0.2):
+    """The condition's first true value, or its last false one."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(every)
+    return value
+
+
+def http(url):
+    """The status and the text of the answer. The status is 0 if there was none."""
+    try:
+        with HTTP.open(url, timeout=3) as answer:
+            return answer.status, answer.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+    except Exception as error:
+        return 0, str(error)
+
+
+def shell(*command, **options):
+    subprocess.run(list(map(str, command)), check=True, **options)
+
+
+class Diary:
+    """One file of the record, with a JSON object on each line."""
+
+    def __init__(self, path):
+        self.file, self.lock = open(path, "a", buffering=1), threading.Lock()
+
+    def note(self, event, **fields):
+        with self.lock:
+            self.file.write(json.dumps({"t": now(), "e": event, **fields}) + "\n")
+
+
+class Cluster:
+    """A node that exits unasked is noted, and started again as under the systemd unit."""
+
+    def __init__(self, binary, record, shape, settings):
+        self.binary, self.record, self.folder = binary, record, record / "cluster"
+        self.diary = Diary(record / "events.jsonl")
+        self.folder.mkdir()
+        shell("mount", "-t", "tmpfs", "none", self.folder)
+        flags = [word for key, value in shape.items() for word in (f"--{key}", value)]
+        flags += [word for setting in settings for word in ("--set", setting)]
+        shell(binary, "cluster", "init", "--dir", self.folder, *flags, stdout=subprocess.DEVNULL)
+        manifest = json.loads((self.folder / "cluster.json").read_text())
+        self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
+        self.meta, self.storage, self.brokers = ([n for n in self.nodes if n.startswith(role)] for role in ("meta", "storage", "broker"))
+        self.running, self.lock, self.cuts = {}, threading.RLock(), []
+        for name in self.storage + self.meta:
+            self.data(name).mkdir(exist_ok=True)
+            shell("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "none", self.data(name))
+            self.delay_syncs(name)
+
+        # Each party has a group ID of its own, which marks the connections that it opens.
+        self.group = {name: 3_000_000 + number for number, name in enumerate([*self.nodes, "clients"])}
+        self.nft(
+            "add table inet check",
+            "add chain inet check stamp { type filter hook output priority 0; }",
+            "add chain inet check cut { type filter hook input priority 0; }",
+            *(f"add rule inet check stamp ct state new meta skgid {group} ct mark set {group}" for group in self.group.values()),
+        )
+        threading.Thread(target=self.supervise, daemon=True).start()
+
+    # Processes
+
+    def start(self, *names):
+        with self.lock:
+            for name in set(names) - set(self.running):
+                environment = dict(os.environ, NO_COLOR="1")
+                if name in self.storage:
+                    environment.update(LD_PRELOAD=os.environ["DISK_SHIMS"], DISK_FAULT=str(self.folder / f"{name}.fault"))
+                    environment.update(DISK_HITS="/dev/null", SYNC_RECORD=str(self.record / f"{name}.syncs"))
+                with open(self.record / "logs" / f"{name}.log", "a") as log:
+                    self.running[name] = subprocess.Popen(
+                        self.nodes[name]["command"], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                        env=environment, start_new_session=True, group=self.group[name],
+                    )
+
+    def signal(self, number, *names):
+        with self.lock:
+            for name in set(names) & set(self.running):
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(self.running[name].pid, number)
+
+    def kill(self, *names):
+        """All stop at one moment, so that none hears of another's death."""
+        with self.lock:
+            self.signal(signal.SIGSTOP, *names)
+            self.signal(signal.SIGKILL, *names)
+            for name in set(names) & set(self.running):
+                self.running.pop(name).wait()
+        time.sleep(0.2)  # A member's etcd is a grandchild, and cannot be waited for.
+
+    def stop(self, name, seconds):
+        """Asks a node to stop. Returns its exit status, or None if it had to be killed."""
+        with self.lock:
+            process = self.running.pop(name)
+        process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(seconds)
+        status = process.returncode
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+        return status
+
+    def supervise(self):
+        while True:
+            time.sleep(1)
+            with self.lock:
+                for name, process in list(self.running.items()):
+                    if process.poll() is not None:
+                        lines = (self.record / "logs" / f"{name}.log").read_text(errors="replace").splitlines()
+                        self.diary.note("exit", node=name, status=process.returncode, said="".join(lines[-1:])[-400:])
+                        self.kill(name)
+                        self.start(name)
+
+    def page(self, name, path):
+        return http(self.nodes[name]["ready_url"].replace("/ready", path))
+
+    def wait_for(self, path, names, seconds):
+        """What the nodes say that do not answer 200 in time."""
+        complaints = lambda: {name: text.strip()[:300] for name in names for status, text in [self.page(name, path)] if status != 200}
+        return {} if wait_until(lambda: not complaints(), seconds) else complaints()
+
+    def metric(self, name, metric):
+        lines = self.page(name, "/metrics")[1].splitlines()
+        return next((float(line.split()[1]) for line in lines if line.startswith(f"ledgerline_{metric} ")), None)
+
+    def command(self, *words, seconds=60):
+        """Runs an operator's command. Returns whether it succeeded in time, and what it printed."""
+        try:
+            done = subprocess.run([self.binary, *words, "--dir", self.folder], timeout=seconds, text=True, capture_output=True)
+            return done.returncode == 0, (done.stdout + done.stderr).strip()[-1500:]
+        except subprocess.TimeoutExpired:
+            return False, f"no end after {seconds} s"
+
+    # Disks
+
+    def data(self, name):
+        return Path(self.nodes[name]["data_dir"])
+
+    def busy_seats(self):
+        """The three nodes that have lately synced the most messages together."""
+        holders = collections.defaultdict(list)
+        for name in self.storage:
+            for label in set(re.findall(rb"P-\S+", (self.record / f"{name}.syncs").read_bytes()[-30_000:])):
+                holders[label].append(name)
+        counts = collections.Counter(tuple(names) for names in holders.values() if len(names) == 3)
+        return list(max(counts, key=counts.get, default=self.storage))
+
+    def delay_syncs(self, name, milliseconds=USUAL_SYNC_MILLIS):
+        """-1 hangs the disk."""
+        (self.folder / f"{name}.next").write_text(str(milliseconds))
+        (self.folder / f"{name}.next").rename(self.folder / f"{name}.fault")
+
+    def leave_room(self, name, room=None):
+        """Shrinks a disk until it has only this many bytes free, or gives it back its size."""
+        for _ in range(100):
+            size = DISK_BYTES if room is None else shutil.disk_usage(self.data(name)).used + room
+            if subprocess.run(["mount", "-o", f"remount,size={size}", self.data(name)], capture_output=True).returncode == 0:
+                return
+        raise RuntimeError(f"cannot resize the disk of {name}")
+
+    def copy_disk(self, name):
+        copy = self.folder / f"{name}.old"
+        shutil.rmtree(copy, ignore_errors=True)
+        self.signal(signal.SIGSTOP, name)
+        time.sleep(0.1)
+        shell("cp", "-a", self.data(name), copy)
+        self.signal(signal.SIGCONT, name)
+
+    def replace_disk(self, name, old):
+        shell("find", self.data(name), "-mindepth", "1", "-delete")
+        if old:
+            shell("cp", "-a", f"{self.folder / name}.old/.", self.data(name))
+
+    def corrupt_disk(self, name, random, cut=True):
+        """Flips bytes in some files, and cuts one short. Returns their names. The node is stopped or paused."""
+        files = sorted(path for path in self.data(name).iterdir() if path.is_file() and path.stat().st_size)
+        chosen = random.sample(files, min(len(files), 10)) + sorted(files, key=lambda path: path.stat().st_mtime)[-2:]
+        for path in chosen:
+            content = bytearray(path.read_bytes())
+            used = len(content.rstrip(b"\0"))
+            for _ in range(min(used, random.randint(1, 8))):
+                content[random.randrange(used)] ^= 0xFF
+            path.write_bytes(content)
+        if cut:
+            os.truncate(chosen[0], chosen[0].stat().st_size // 2)
+        return [path.name for path in chosen]
+
+    # Network
+
+    def nft(self, *lines):
+        shell("nft", "-f", "-", input="\n".join(lines), text=True)
+
+    @contextlib.contextmanager
+    def dropping(self, pairs, action="drop"):
+        """Silently drops every packet from the first of each pair to the second, or applies another action of nft's."""
+        rules = [
+            f"add rule inet check cut meta l4proto tcp ct mark {self.group[caller]} ct direction {direction} "
+            f"ct original proto-dst {{ {', '.join(map(str, self.nodes[called]['ports']))} }} {action}"
+            for source, target in pairs
+            for caller, called, direction in ((source, target, "original"), (target, source, "reply"))
+            if called != "clients" and caller != called
+        ]
+        self.change_cuts(self.cuts.append, rules)
+        yield
+        self.change_cuts(self.cuts.remove, rules)
+
+    def change_cuts(self, change, rules):
+        with self.lock:
+            change(rules)
+            self.nft("flush chain inet check cut", *(rule for cut in self.cuts for rule in cut))
