@@ -88,7 +88,7 @@ pub fn state_ledger(choices: &mut Choices) {
 }
 
 /// Limits so small that a few commands reach them.
-fn tuning(choices: &mut Choices) -> Tuning {
+pub fn tuning(choices: &mut Choices) -> Tuning {
     let mut tuning = Tuning::default();
     tuning.log.roll_bytes = choices.pick(&[1 << 30, 2000]);
     let topics = &mut tuning.topics;
@@ -149,7 +149,7 @@ fn harass(rig: &mut Rig, choices: &mut Choices) {
     }
 }
 
-fn serve_a_bystander(rig: &mut Rig) {
+pub fn serve_a_bystander(rig: &mut Rig) {
     let client = rig.connect(PROTOCOL_VERSION);
     rig.port.listener = Some(client);
     let topic = format!("persistent://quiet/place/{}", client.0);

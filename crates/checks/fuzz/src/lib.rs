@@ -14,6 +14,8 @@ mod disk;
 mod lane;
 mod node;
 mod rig;
+#[cfg(test)]
+mod tenants;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};

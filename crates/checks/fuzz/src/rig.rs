@@ -47,6 +47,8 @@ pub struct Port {
     /// The client whose commands are kept, and those commands.
     pub listener: Option<ClientId>,
     pub heard: Vec<Command>,
+    /// All that was sent to any client, if somebody wants it.
+    pub sent: Option<Vec<(ClientId, Command, Option<Body>)>>,
     clients_opened: u64,
     requests: VecDeque<(LinkId, Request)>,
     meta_requests: VecDeque<(MetaId, MetaRequest)>,
@@ -55,8 +57,12 @@ pub struct Port {
 
 impl Rig {
     pub fn new(tuning: Tuning) -> Self {
+        Self::with_shards(tuning, 1)
+    }
+
+    pub fn with_shards(tuning: Tuning, shards: u32) -> Self {
         let replication = Replication::new(1, 1, 1).expect("the quorums are in order");
-        let settings = ClusterSettings { id: CLUSTER, shards: 1, replication };
+        let settings = ClusterSettings { id: CLUSTER, shards, replication };
         let me = Owner { name: BROKER.into(), incarnation: Incarnation(0) };
         let config = LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] };
         let (meta, mut storage, now) = (MemoryStore::new(settings), Storage::welcoming(), Now::default());
@@ -84,6 +90,7 @@ impl Rig {
     pub fn restart_broker(&mut self) {
         self.config.me.incarnation.0 += 1;
         self.config.seed += 1;
+        self.config.secret[0] = self.config.secret[0].wrapping_add(1);
         let incarnation = self.config.me.incarnation;
         let record = BrokerRecord {
             incarnation,
@@ -106,11 +113,45 @@ impl Rig {
     }
 
     pub fn connect(&mut self, protocol_version: i32) -> ClientId {
+        self.connect_as("", protocol_version)
+    }
+
+    /// Answers only some of what the lane has asked, so that commands meet work that is half done.
+    #[cfg(test)]
+    pub fn answer_some(&mut self, choices: &mut Choices) {
+        self.flush();
+        if choices.one_in(2)
+            && let Some((id, request)) = self.port.meta_requests.pop_front()
+        {
+            self.input(Input::Cluster(lane::Input::Meta(id, self.meta.request(BROKER, request))));
+        }
+        if choices.one_in(2)
+            && let Some((id, question)) = self.port.questions.pop_front()
+        {
+            let mut answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
+            if let records::catalogue::Answer::Admitted { watchers, .. } = &mut answer {
+                *watchers = choices.pick(&[0, 0, 1, 2]);
+            }
+            self.input(Input::Cluster(lane::Input::Catalogue(
+                id,
+                Some(answer).filter(|_| !choices.one_in(8)),
+            )));
+        }
+        for _ in 0..choices.below(3) {
+            let Some((link, request)) = self.port.requests.pop_front() else { break };
+            self.storage.node.handle(self.now.time, ConnectionId(link.0), request);
+        }
+        for (to, reply) in self.storage.settle() {
+            self.input(Input::Cluster(lane::Input::Storage(LinkId(to.0), reply)));
+        }
+    }
+
+    pub fn connect_as(&mut self, version: &str, protocol_version: i32) -> ClientId {
         self.port.clients_opened += 1;
         let client = ClientId(self.port.clients_opened);
         self.port.open.insert(client);
         self.input(Input::ClientOpened(client));
-        self.send(client, Connect { protocol_version, ..Default::default() });
+        self.send(client, Connect { client_version: version.into(), protocol_version, ..Default::default() });
         client
     }
 
@@ -186,6 +227,9 @@ impl Rig {
 impl Clients for Port {
     fn send(&mut self, client: ClientId, command: &Command, body: Option<&Body>) {
         pulsar_wire::encode(command, body, &mut Vec::new());
+        if let Some(sent) = &mut self.sent {
+            sent.push((client, command.clone(), body.cloned()));
+        }
         if self.listener == Some(client) {
             self.heard.push(command.clone());
         }

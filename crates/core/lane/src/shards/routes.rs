@@ -2,7 +2,8 @@
 //!
 //! A request names its connection and an id that its client chose. The connection is an index into a table. Clients
 //! may choose any ids, so the id takes one probe of that connection's own small hash table. What it finds there leads
-//! to the shard and to the topic by index.
+//! to the shard and to the topic by index. In another shard that index names a stranger's topic, so an id leads to one
+//! shard for as long as anything is attached or waits under it, and a route takes only its own shard's handles.
 
 use ledger::ShardId;
 use rustc_hash::FxHashMap;
@@ -44,10 +45,12 @@ impl Routes {
         self.0.get(address.client)?.get(&address.attachment).copied()
     }
 
-    /// The route of an attach, which is added if it is new. `None` if the client has gone.
+    /// The route of an attach, which is added if it is new. `None` if the client has gone, or its id leads to
+    /// another shard.
     pub fn add(&mut self, address: Address, shard: ShardId) -> Option<&mut Route> {
         let routes = self.0.get_mut(address.client)?;
-        Some(routes.entry(address.attachment).or_insert(Route { shard, handle: Handle::default() }))
+        let route = routes.entry(address.attachment).or_insert(Route { shard, handle: Handle::default() });
+        (route.shard == shard).then_some(route)
     }
 
     /// Drops a route, unless its id has meanwhile been used for another shard.

@@ -14,7 +14,10 @@ use crate::topic::Topic;
 /// Ends the attachment at this address, if there is one, without a word to its client. Returns whether the client
 /// had been told that it was attached.
 pub fn detach(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) -> bool {
-    cx.shared.attachments.vacate(address);
+    // An attach that waits keeps the address, or its client could take the same id to another shard meanwhile.
+    if !cx.waitlist.addresses().contains(&address) {
+        cx.shared.attachments.vacate(address);
+    }
     if !cx.waitlist.standbys().is_empty() {
         shard.agenda.retry_standbys_by(Time::default());
     }

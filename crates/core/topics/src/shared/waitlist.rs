@@ -5,6 +5,8 @@
 //! client closes or repeats it, or when the shard is lost. Attaches arrive before a takeover has opened the
 //! topics, so the lane keeps the list and lends it to them.
 
+use std::collections::BTreeSet;
+
 use budget::Charge;
 use ledger::Time;
 
@@ -59,11 +61,14 @@ pub struct Waitlist {
     arriving: Vec<WaitingAttach>,
     /// Those that wait for a rival. They lie apart because they are tried again whenever anything detaches.
     standbys: Vec<WaitingAttach>,
+    /// Of both lists. Only one attach waits at an address, because a repeat overtakes it.
+    addresses: BTreeSet<Address>,
 }
 
 impl Waitlist {
     /// Makes an attach wait.
     pub fn push(&mut self, waiting: WaitingAttach, wait: Wait) {
+        self.addresses.insert(waiting.attach.address);
         let list = if wait == Wait::Rival { &mut self.standbys } else { &mut self.arriving };
         list.push(WaitingAttach { wait, ..waiting });
     }
@@ -80,20 +85,34 @@ impl Waitlist {
 
     /// Takes out the chosen ones among those that have not reached their topics.
     pub fn take_arriving(&mut self, is_chosen: impl Fn(&WaitingAttach) -> bool) -> Vec<WaitingAttach> {
-        self.arriving.extract_if(.., |waiting| is_chosen(waiting)).collect()
+        take(&mut self.arriving, &mut self.addresses, is_chosen)
+    }
+
+    /// The addresses at which attaches wait.
+    pub fn addresses(&self) -> &BTreeSet<Address> {
+        &self.addresses
+    }
+
+    /// Panics if the addresses are not those of the attaches.
+    pub fn check_invariants(&self) {
+        let mut addresses: Vec<_> =
+            self.arriving.iter().chain(&self.standbys).map(|it| it.attach.address).collect();
+        addresses.sort_unstable();
+        assert!(self.addresses.iter().eq(&addresses), "one attach waits at each address that is listed");
     }
 
     /// Refuses the attach that waits at this address, because its client has closed or repeated it. Returns whether
     /// there was one.
     pub fn overtake(&mut self, address: Address, events: &mut impl Events) -> bool {
-        let mut found = false;
+        if !self.addresses.remove(&address) {
+            return false;
+        }
         for list in [&mut self.arriving, &mut self.standbys] {
             for waiting in list.extract_if(.., |waiting| waiting.attach.address == address) {
                 waiting.refuse(Refusal::overtaken(), events);
-                found = true;
             }
         }
-        found
+        true
     }
 
     /// All of them, when the shard is lost.
@@ -108,6 +127,7 @@ impl Waitlist {
     }
 
     pub(crate) fn put_first(&mut self, standbys: Vec<WaitingAttach>) {
+        self.addresses.extend(standbys.iter().map(|waiting| waiting.attach.address));
         self.standbys.splice(..0, standbys);
     }
 
@@ -116,6 +136,18 @@ impl Waitlist {
     }
 
     pub(crate) fn take_standbys(&mut self, is_chosen: impl Fn(&Attach) -> bool) -> Vec<WaitingAttach> {
-        self.standbys.extract_if(.., |waiting| is_chosen(&waiting.attach)).collect()
+        take(&mut self.standbys, &mut self.addresses, |waiting| is_chosen(&waiting.attach))
     }
+}
+
+fn take(
+    list: &mut Vec<WaitingAttach>,
+    addresses: &mut BTreeSet<Address>,
+    is_chosen: impl Fn(&WaitingAttach) -> bool,
+) -> Vec<WaitingAttach> {
+    let taken: Vec<_> = list.extract_if(.., |waiting| is_chosen(waiting)).collect();
+    for waiting in &taken {
+        addresses.remove(&waiting.attach.address);
+    }
+    taken
 }
