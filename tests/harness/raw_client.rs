@@ -5,7 +5,8 @@ use std::net::{SocketAddr, TcpStream};
 
 use message::{Body, Metadata};
 use pulsar_wire::{
-    Command, Connect, DEFAULT_MAX_FRAME, Frame, PROTOCOL_VERSION, Producer, SendMessage, decode, encode,
+    Command, Connect, DEFAULT_MAX_FRAME, Frame, MessageId, PROTOCOL_VERSION, Producer, SendMessage,
+    SendReceipt, decode, encode,
 };
 
 use super::PATIENCE;
@@ -79,15 +80,17 @@ impl RawClient {
         );
     }
 
-    /// Publishes a message, which must get a receipt. False if that calls it a duplicate.
+    /// Publishes a message, which must get a receipt that names an entry. Returns that id's ledger and entry.
     #[track_caller]
-    pub fn is_stored(&mut self, metadata: &Metadata, payload: &[u8]) -> bool {
+    pub fn store(&mut self, metadata: &Metadata, payload: &[u8]) -> (i64, i64) {
         let send = SendMessage { sequence_id: metadata.sequence_id, ..Default::default() };
         let mut frame = Vec::new();
         encode(&send.into(), Some(&Body::compose(metadata, payload)), &mut frame);
         self.write(&frame);
         match self.next() {
-            Some(Command::SendReceipt(receipt)) => receipt.message_id != pulsar_wire::MessageId::NONE,
+            Some(Command::SendReceipt(SendReceipt { message_id: id, .. })) if id != MessageId::NONE => {
+                (id.ledger, id.entry)
+            }
             other => panic!("{other:?}"),
         }
     }

@@ -44,7 +44,7 @@ fn a_replicator_has_three_origins_messages_stored_once_through_a_kill() {
     let forward = |numbers: std::ops::Range<u64>| {
         let mut replicator = RawClient::connect(RawClient::connect(port).owner_port(TOPIC));
         replicator.attach_producer(TOPIC);
-        let is_stored = |number: &u64| {
+        let store = |number: u64| {
             let producer_name = &format!("origin-{}", number % 3);
             let metadata = Metadata {
                 producer_name,
@@ -52,13 +52,15 @@ fn a_replicator_has_three_origins_messages_stored_once_through_a_kill() {
                 is_replicated: true,
                 ..Default::default()
             };
-            replicator.is_stored(&metadata, b"scan")
+            replicator.store(&metadata, b"scan")
         };
-        numbers.filter(is_stored).collect::<Vec<_>>()
+        numbers.map(store).collect::<Vec<_>>()
     };
-    assert_eq!(forward(0..300), Vec::from_iter(0..300));
+    let before = forward(0..300);
     cluster.restart("standalone");
-    assert_eq!(forward(200..400), Vec::from_iter(300..400));
+    let after = forward(200..400);
+    assert_eq!(after[..100], before[200..], "the resends are given the ids of their originals");
+    assert!([&before[..200], &after].concat().is_sorted_by(|one, next| one < next), "the others are stored");
 }
 
 /// Kills the broker while sends are with paused storage nodes, which then store them, until the broker has

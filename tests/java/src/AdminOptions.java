@@ -149,13 +149,9 @@ final class AdminOptions extends Administered {
 
     void aSubscriptionCanBePutInsideABatch() throws Exception {
         String topic = freshTopic();
-        try (var producer = batchingProducer(topic, 4).create()) {
-            publish(producer, range(0, 8));
-        }
-        // The receipt for a resend has no id, and the balancer may cause one. So the ids come from a reader.
         List<MessageId> ids;
-        try (var reader = reader(topic, MessageId.earliest).create()) {
-            ids = expect(reader, range(0, 8)).stream().map(Message::getMessageId).toList();
+        try (var producer = batchingProducer(topic, 4).create()) {
+            ids = publish(producer, range(0, 8));
         }
         admin.topics().createSubscription(topic, "billing", ids.get(1));
         expectFrom(topic, 1);

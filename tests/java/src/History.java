@@ -56,10 +56,8 @@ final class History {
 
     synchronized void published(Event event, MessageId id) {
         published++;
-        // The receipt for a resend carries no ID.
-        if (Position.of(id).ledger() >= 0) {
-            locate(event, id);
-        }
+        Check.that(Position.of(id).ledger() >= 0, "the receipt of " + event + " names no message");
+        locate(event, id);
     }
 
     synchronized int published() {

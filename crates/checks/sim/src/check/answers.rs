@@ -5,6 +5,7 @@ use message::Body;
 use pulsar_wire::{Command, Message, MessageId, ProducerSuccess, SendReceipt, SubType};
 
 use super::attachment::unacked_in;
+use super::duplicates::is_same;
 use super::{Asked, Checker, Publisher, Step, ensure, position_of, violated};
 use crate::network::Socket;
 
@@ -142,9 +143,14 @@ impl Checker {
         let topic = &mut self.topics[index];
         let ordinal = (receipt.message_id != MessageId::NONE)
             .then(|| topic.expose(self.now, &mut self.ledgers, receipt.message_id));
-        let is_there = |body| ordinal.is_none_or(|ordinal| topic.log[ordinal].payload.bytes == body);
-        let Some(place) =
-            publisher.unanswered.iter().position(|(sent, body, _)| *sent == sequence_id && is_there(body))
+        // An entry that was written before a send arrived cannot have been written for that send.
+        let is_resend = |sent_at| ordinal.is_none_or(|ordinal| topic.log[ordinal].written_at < sent_at);
+        let is_there = |body, sent_at| {
+            let stored = ordinal.map(|ordinal| &topic.log[ordinal].payload.bytes);
+            stored.is_none_or(|stored| stored == body || (is_resend(sent_at) && is_same(stored, body)))
+        };
+        let mut unanswered = publisher.unanswered.iter();
+        let Some(place) = unanswered.position(|(sent, body, at)| *sent == sequence_id && is_there(body, *at))
         else {
             violated!(
                 OneWriter,
@@ -153,8 +159,8 @@ impl Checker {
             )
         };
         let (_, body, sent_at) = publisher.unanswered.remove(place).expect("it was just found");
-        if ordinal.is_none() {
-            return self.check_duplicate(line.socket, receipt.producer_id, &body);
+        if is_resend(sent_at) {
+            return self.check_duplicate(line.socket, receipt.producer_id, &body, ordinal);
         }
         publisher.has_stored = true;
         self.check_fresh(line, index, sent_at, "a send");

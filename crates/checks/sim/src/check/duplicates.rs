@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use message::{Body, Metadata};
 
+use super::topic::Ordinal;
 use super::{Checker, Label, SenderId, Serial, ensure};
 use crate::clock::Clock;
 use crate::network::Socket;
@@ -63,8 +64,14 @@ impl Checker {
         self.topics.iter_mut().for_each(|topic| topic.patience.leaps.push((self.wall_millis, millis)));
     }
 
-    /// A send with this body is answered as a duplicate.
-    pub(super) fn check_duplicate(&mut self, socket: Socket, producer_id: u64, body: &Bytes) {
+    /// A send with this body is answered as a duplicate, of the entry that its receipt has `named`.
+    pub(super) fn check_duplicate(
+        &mut self,
+        socket: Socket,
+        producer_id: u64,
+        body: &Bytes,
+        named: Option<Ordinal>,
+    ) {
         probe::reached("client: a resend is answered as a duplicate");
         let publisher = self.publishers.get_mut(&(socket, producer_id)).expect("it has attached");
         let topic = &mut self.topics[publisher.topic];
@@ -80,9 +87,15 @@ impl Checker {
             (from..topic.log.len()).find(|&ordinal| is_same(&topic.log[ordinal].payload.bytes, body))
         };
         topic.expose_until(self.now, &mut self.ledgers, &publisher.name, |topic| original(topic).is_some());
-        let original = original(topic).expect("it has just been exposed");
+        let original = named.or(original(topic)).expect("it has just been exposed");
+        // Pulsar's rule outlasts a fingerprint, and knows no id.
         ensure!(
-            topic.log[original].written_at < publisher.attached_at,
+            named.is_some() || self.is_by_number || self.retention.is_some(),
+            RightAnswer,
+            "{send}, but its receipt names no message"
+        );
+        ensure!(
+            original >= from && topic.log[original].written_at < publisher.attached_at,
             NeverLost,
             "{send}, but nothing stored before the attach is left to excuse it"
         );

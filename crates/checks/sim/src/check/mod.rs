@@ -93,8 +93,8 @@ pub struct Checker {
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
     rivals: Rivals,
-    /// The checksum of the message that each id has named, in any topic.
-    named: FxHashMap<(i64, i64), u32>,
+    /// The message that each id has named, in any topic.
+    named: FxHashMap<(i64, i64), Bytes>,
     /// The latest epoch in which each generation was fenced.
     fences: BTreeMap<(ShardId, GenerationId), Epoch>,
     /// Each producer name, with the id of the one producer that may have it.
@@ -270,8 +270,8 @@ impl Checker {
     /// Clients keep the ids of many topics in one set, and keep them beyond a deletion or an accepted loss. A consumer
     /// that has acked cumulatively discards whatever comes with a lower id.
     fn check_id(&mut self, topic: usize, id: MessageId, body: &Body) {
-        let first = *self.named.entry((id.ledger, id.entry)).or_insert(body.crc);
-        ensure!(first == body.crc, Order, "{id:?} names two messages");
+        let first = self.named.entry((id.ledger, id.entry)).or_insert_with(|| body.bytes.clone());
+        ensure!(duplicates::is_same(first, &body.bytes), Order, "{id:?} names two messages");
         self.topics[topic].check_rising(id.ledger);
     }
 

@@ -28,9 +28,10 @@ impl Rig {
     }
 
     pub fn send_frames(&mut self, client: ClientId, frames: impl IntoIterator<Item = Frame>) -> Vec<bool> {
+        let before = self.inspect().last.map_or((-1, -1), |(id, _)| (id.ledger, id.entry));
         frames.into_iter().for_each(|frame| self.tell(client, frame));
         self.settle();
-        self.receipts(client).iter().map(|&id| id != MessageId::NONE).collect()
+        self.receipts(client).iter().map(|id| (id.ledger, id.entry) > before).collect()
     }
 
     /// Takes over once the state ledger has everything.
@@ -84,6 +85,38 @@ fn identical_entries_excuse_as_many_resends_and_no_more() {
     rig.produce(A, again("p"));
     assert_eq!(rig.send_all(A, [5, 5, 5]), [false, false, true]);
     assert_eq!(rig.shared.stats().duplicates, 2);
+}
+
+#[test]
+fn the_receipt_of_a_resend_names_its_original_under_either_rule() {
+    for mut rig in [Rig::new(), by_number()] {
+        let receipts = |rig: &mut Rig, numbers: std::ops::Range<u64>| {
+            numbers.for_each(|number| rig.tell(A, send("p", number)));
+            rig.settle();
+            rig.receipts(A)
+        };
+        rig.produce(A, producer("p"));
+        let mut ids = receipts(&mut rig, 0..2);
+        rig.roll();
+        ids.extend(receipts(&mut rig, 2..4));
+        rig.crash();
+        rig.produce(A, again("p"));
+        assert_eq!(receipts(&mut rig, 1..4), ids[1..]);
+        assert_eq!(rig.ask(A, send("p", 4)).len(), 1);
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn a_send_that_is_dropped_for_its_number_is_given_no_other_message_s_id() {
+    let mut rig = by_number();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [0, 1]);
+    rig.produce(A, again("p"));
+    rig.tell(A, send_with(&metadata("p", 0), 7));
+    rig.tell(A, send("p", 1));
+    rig.settle();
+    assert_eq!(rig.receipts(A), [MessageId::NONE, id_of(1, 1)]);
 }
 
 #[test]

@@ -30,7 +30,7 @@ fn resends_are_stored_once_whether_the_fingerprints_come_from_a_checkpoint_or_a_
         assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 2);
         (0..4).for_each(|sequence| rig.tell(A, send("p", sequence)));
         rig.settle();
-        assert_eq!(rig.receipts(A), [MessageId::NONE, MessageId::NONE, MessageId::NONE, id_of(2, 0)]);
+        assert_eq!(rig.receipts(A), [id_of(1, 0), id_of(1, 1), id_of(1, 2), id_of(2, 0)]);
         assert_eq!(rig.stored(), [0, 1, 2, 3]);
     }
 }

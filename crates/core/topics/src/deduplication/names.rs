@@ -28,6 +28,8 @@ const STRAYS: &str = "";
 const ROOM_PER_UNREAD_RECEIPT: usize = 4 * size_of::<Entry>();
 /// How many more fingerprints a name may gather by coming back to an overdrawn namespace again and again.
 const FINGERPRINTS_OWED: u32 = 64;
+/// A send that Pulsar's rule drops does not end the comparing, so only this many may search the history in vain.
+const USED_NUMBERS_SOUGHT: u8 = 16;
 
 /// What has to be remembered of a send once it is confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -236,14 +238,16 @@ impl Names {
         };
         let session = name.session.as_ref().expect("only a producer that was welcomed sends");
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
+        let is_used = is_by_number && stamp.sequence.is_some_and(|it| session.accepted.covers(it));
         let verdict = if session.stage == Stage::Paused {
             Verdict::Ignored
-        } else if is_by_number && stamp.sequence.is_some_and(|it| session.accepted.covers(it)) {
-            Verdict::UsedNumber
         } else {
-            let original = session.resends_from.and_then(|from| self.original(name, stamp, from));
-            match original {
+            // The bytes come first even if the number is used, because only they lead to the stored entry's id.
+            let from =
+                session.resends_from.filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT);
+            match from.and_then(|from| self.original(name, stamp, from)) {
                 Some(offset) => Verdict::Resend(offset),
+                None if is_used => Verdict::UsedNumber,
                 None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
                     Verdict::New(stamp)
                 }
@@ -266,11 +270,8 @@ impl Names {
             }
             Verdict::Resend(offset) => session.resends_from = Some(offset + 1),
             Verdict::Pause => session.stage = Stage::Paused,
-            Verdict::Copy
-            | Verdict::HangUp
-            | Verdict::UsedNumber
-            | Verdict::Impersonation
-            | Verdict::Ignored => {}
+            Verdict::UsedNumber => session.used_numbers = session.used_numbers.saturating_add(1),
+            Verdict::Copy | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
         }
         verdict
     }

@@ -40,6 +40,8 @@ pub struct Session {
     pub accepted: Numbers,
     /// Whether anything has been sent on this attachment.
     pub has_sent: bool,
+    /// How many of its sends were dropped for their numbers alone.
+    pub used_numbers: u8,
     /// The entries for which it was sent receipts. Others' entries lie between these stretches, never in them.
     receipted: Stretches,
     /// How many receipts it has been sent.
@@ -64,6 +66,7 @@ impl Session {
             doubt: None,
             accepted: Numbers::default(),
             has_sent: false,
+            used_numbers: 0,
             receipted: Stretches::new(),
             receipts: 0,
             pinged: 0,

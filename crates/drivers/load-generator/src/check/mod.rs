@@ -79,7 +79,7 @@ pub struct TopicCheck {
     producers: Vec<Receipted>,
     /// Delivered, and still waiting for their receipts.
     early: BTreeMap<Entry, Id>,
-    /// Receipted as duplicates, which gives no id, and not delivered yet.
+    /// Receipted without an id, as Pulsar does for a duplicate, and not delivered yet.
     unplaced: BTreeSet<Entry>,
     subscriptions: Vec<Seen>,
 }
