@@ -3,9 +3,10 @@
 use pulsar_wire::Connect;
 use topics::Habits;
 
-/// How the official clients but Go's begin their versions. Those for Python and Node.js are built on the one for C++.
-/// Older releases announce themselves otherwise, and not all of those count their reconnections.
-const OFFICIAL: [&str; 2] = ["Pulsar-Java-", "Pulsar-CPP-"];
+// How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
+// count their reconnections.
+const JAVA: &str = "Pulsar-Java-";
+const CPP: &str = "Pulsar-CPP-";
 const GO: &str = "Pulsar-Go-";
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
@@ -15,8 +16,10 @@ const FIRST_CPP_THAT_IGNORES_TRY_AGAIN: [u32; 2] = [4, 1];
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Dialect {
-    /// It counts its reconnections, and a producer that it closes after sending never comes back.
-    Official,
+    /// The official client for Java.
+    Java,
+    /// The official client for C++, and those for Python and Node.js, which are built on it.
+    Cpp,
     /// An official client that writes its requests and its sends from two queues, in no fixed order.
     Go,
     /// A recent pulsar-rs. It obeys `CloseProducer` and then resends, with a new publish time.
@@ -38,8 +41,10 @@ impl Dialect {
             Self::Plain
         } else if connect.client_version.starts_with(GO) {
             Self::Go
-        } else if OFFICIAL.iter().any(|prefix| connect.client_version.starts_with(prefix)) {
-            Self::Official
+        } else if connect.client_version.starts_with(JAVA) {
+            Self::Java
+        } else if connect.client_version.starts_with(CPP) {
+            Self::Cpp
         } else {
             Self::Unknown
         }
@@ -48,9 +53,11 @@ impl Dialect {
     /// What the topics may assume of it.
     pub fn habits(self) -> Habits {
         let none = Habits::default();
+        let official = Habits { counts_reconnections: true, closes_for_good: true, ..none };
         match self {
-            Self::Official => Habits { counts_reconnections: true, closes_for_good: true, ..none },
-            Self::Go => Habits { overtakes_sends: true, ..Self::Official.habits() },
+            Self::Java => official,
+            Self::Cpp => official,
+            Self::Go => Habits { overtakes_sends: true, ..official },
             Self::PulsarRs => Habits { restamps_resends: true, ..none },
             Self::Plain => Habits { ignores_eviction: true, ..none },
             Self::Unknown => none,
@@ -75,10 +82,10 @@ mod tests {
     #[test]
     fn clients_are_known_by_their_names_and_releases() {
         for (version, protocol_version, dialect) in [
-            ("Pulsar-Java-v4.2.4", 21, Dialect::Official),
+            ("Pulsar-Java-v4.2.4", 21, Dialect::Java),
             ("Pulsar-Go-v0.21.0", 20, Dialect::Go),
             ("Pulsar Go 0.1", 13, Dialect::Unknown),
-            ("Pulsar-CPP-v3.7.2", 20, Dialect::Official),
+            ("Pulsar-CPP-v3.7.2", 20, Dialect::Cpp),
             ("Another client 1.0", 13, Dialect::Unknown),
             ("2.0.1-incubating", 12, Dialect::Plain),
             ("pulsar-rs-v6.9.0", 12, Dialect::Plain),
