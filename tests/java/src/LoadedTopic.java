@@ -1,4 +1,5 @@
 import java.util.*;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -80,12 +81,32 @@ final class LoadedTopic extends Scenarios {
         int sequence = sent.getAndAdd(producers.size()) / producers.size();
         for (int producer = 0; producer < producers.size(); producer++) {
             var event = new Event(index, producer, sequence);
-            var receipt = producers.get(producer).newMessage().key("ship-" + producer).value(event.payload()).sendAsync();
-            receipt.whenComplete((id, failure) -> load.watch(() -> {
+            send(event).whenComplete((id, failure) -> load.watch(() -> {
                 Check.that(failure == null, event + " was refused: " + failure);
                 history.published(event, id);
             }));
         }
+    }
+
+    /**
+     * The client reads its connection twice to choose a checksum, and fails the send if the connection closes in between.
+     * It does so before it has queued anything, and before {@code sendAsync} returns. So the event is sent again ahead of any later one.
+     */
+    private CompletableFuture<MessageId> send(Event event) {
+        while (true) {
+            var receipt = producers.get(event.producer()).newMessage().key("ship-" + event.producer()).value(event.payload()).sendAsync();
+            if (!receipt.handle((id, failure) -> isTheChecksumRace(failure)).getNow(false)) {
+                return receipt;
+            }
+        }
+    }
+
+    private static boolean isTheChecksumRace(Throwable failure) {
+        if (failure instanceof NullPointerException) {
+            var frames = failure.getStackTrace();
+            return frames.length > 0 && frames[0].getClassName().endsWith(".ProducerImpl") && frames[0].getMethodName().equals("getChecksumType");
+        }
+        return failure != null && isTheChecksumRace(failure.getCause());
     }
 
     int sent() {
