@@ -64,7 +64,7 @@ impl Cluster {
         Role::START_ORDER.into_iter().try_for_each(|role| self.start_role(role, spares))
     }
 
-    fn start_role(&mut self, role: Role, spares: &[&str]) -> Result<()> {
+    pub fn start_role(&mut self, role: Role, spares: &[&str]) -> Result<()> {
         let mut names = self.names(role);
         names.retain(|name| !spares.contains(&name.as_str()));
         names.iter().try_for_each(|name| self.start(name))?;

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// A control group that limits its processes' memory, page cache included.
 pub struct MemoryLimit {
@@ -44,4 +45,14 @@ impl Drop for MemoryLimit {
             eprintln!("cannot remove {}: {error}", self.dir.display());
         }
     }
+}
+
+/// The processes that `spawn` starts get only the last of this thread's cores.
+pub fn on_one_core<T>(spawn: impl FnOnce() -> Result<T>) -> Result<T> {
+    let (all, mut one) = (sched_getaffinity(None)?, CpuSet::new());
+    one.set((0..CpuSet::MAX_CPU).rfind(|&core| all.is_set(core)).expect("this thread runs on a core"));
+    sched_setaffinity(None, &one)?;
+    let spawned = spawn();
+    sched_setaffinity(None, &all)?;
+    spawned
 }

@@ -5,6 +5,7 @@ use ledgerline::manifest::Role;
 use load_generator::Report;
 
 use crate::cluster::Cluster;
+use crate::confine::on_one_core;
 use crate::limits::{SHARDS_LOST, broker_memory, with_basics};
 use crate::load::{Load, Traffic};
 use crate::score::Figure;
@@ -13,17 +14,28 @@ use crate::stage::Stage;
 /// Latency is looked at for five seconds, this long after the trouble has ended.
 const RECOVERY_SECONDS: u64 = 10;
 
-/// Clients hold 500,000 messages, which is twice the Java client's 64 MiB, and drop what falls due beyond that.
 pub fn overload(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    overwhelm(stage, Cluster::up(stage)?, 1_200_000, "messages/s taken, of 1,200,000 offered")
+}
+
+pub fn overload_on_one_core(stage: &Stage<'_>) -> Result<Vec<Figure>> {
+    let mut cluster = Cluster::lay_out(stage, 3, 5)?;
+    cluster.start_role(Role::Meta, &[])?;
+    cluster.start_role(Role::Storage, &[])?;
+    on_one_core(|| cluster.start_role(Role::Broker, &[]))?;
+    overwhelm(stage, cluster, 800_000, "messages/s taken, of 800,000 offered")
+}
+
+/// Clients hold 500,000 messages, which is twice the Java client's 64 MiB, and drop what falls due beyond that.
+fn overwhelm(stage: &Stage<'_>, cluster: Cluster, rate: u64, label: &'static str) -> Result<Vec<Figure>> {
     const SECONDS: u64 = 30;
-    const RATE: u64 = 1_200_000;
     let options = |event| {
         let (end, usual) = (event + SECONDS, stage.args.rate);
-        format!("--step {event}:{RATE} --step {end}:{usual} --max-pending 500000 --shed")
+        format!("--step {event}:{rate} --step {end}:{usual} --max-pending 500000 --shed")
     };
-    let (mut figures, report, traffic) = endure(stage, Cluster::up(stage)?, SECONDS, options)?;
+    let (mut figures, report, traffic) = endure(stage, cluster, SECONDS, options)?;
     let taken = report.receipts_per_second(traffic.after(0..SECONDS));
-    figures.push(Figure::at_most("messages/s taken, of 1,200,000 offered", taken, RATE as f64 / 2.0));
+    figures.push(Figure::at_most(label, taken, rate as f64 / 2.0));
     figures.push(Figure::shown("worst stall, s", report.worst_stall_seconds()));
     Ok(figures)
 }

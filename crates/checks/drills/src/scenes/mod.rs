@@ -36,6 +36,8 @@ pub enum Scene {
     Repair,
     /// For 30 s the load is over twice what the cluster can take
     Overload,
+    /// The same, with all three brokers on one core
+    OverloadOnOneCore,
     /// A subscription's consumers stop reading for 20 s
     StuckConsumer,
     /// Every client reconnects at once
@@ -57,6 +59,7 @@ impl Scene {
             Self::SlowBacklog => storage::slow_backlog(stage),
             Self::Repair => storage::repair(stage),
             Self::Overload => clients::overload(stage),
+            Self::OverloadOnOneCore => clients::overload_on_one_core(stage),
             Self::StuckConsumer => clients::stuck_consumer(stage),
             Self::ReconnectStorm => clients::reconnect_storm(stage),
         }
