@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build bench test golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
+.PHONY: build bench test cases known-issues golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
 .PHONY: help audit promises client-suites pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
@@ -11,6 +11,14 @@ build: tools
 test: tools
 	scripts/provide java python go chromium promtool strace
 	scripts/total cargo test --workspace --locked --no-fail-fast
+
+## Run the black-box cases, each of which once showed a bug: make cases CASES='topics admin/late-skip'.
+cases: build
+	tests/cases/run target/release/ledgerline $(CASES)
+
+## Run the cases of the open bugs, each of which must fail as tests/cases/expected-failures.txt says.
+known-issues: build
+	tests/cases/run target/release/ledgerline --open
 
 ## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See docs/formats.md.
 golden:

@@ -1,0 +1,314 @@
+"""Cases about what stock consumers do with chunks, batches and small queues."""
+
+import contextlib
+import json
+import queue
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pulsar
+
+import wire
+from harness import CONTROL, PROGRAMS
+from subscribers import TOPIC, Cluster, drain, drive, numbers, on_a_site, path_of
+
+SECONDS = 240
+CASES = {}
+case = on_a_site(CASES)
+LARGE = 12_000_000
+EARLIEST = {"initial_position": pulsar.InitialPosition.Earliest}
+
+
+def java(cluster, method, **actions):
+    return drive(["java", "-Xmx1500m", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "ClientCases", method, cluster.url], actions)
+
+
+def go(cluster, name, **actions):
+    return drive([PROGRAMS / "go-clients", name, cluster.url], actions)
+
+
+def rust(cluster, name, **actions):
+    return drive([PROGRAMS / "rust-clients", name, f"pulsar://127.0.0.1:{cluster.ports[0]}"], actions)
+
+
+def backlog(cluster):
+    subscriptions = json.loads(cluster.admin("GET", f"{path_of(TOPIC)}/stats"))["subscriptions"]
+    return sum(subscription["msgBacklog"] for subscription in subscriptions.values())
+
+
+def with_backlog(cluster, outcome):
+    return outcome[0], f"{outcome[1]}; the backlog was {backlog(cluster)}"
+
+
+def received(consumer, seconds):
+    with contextlib.suppress(pulsar.Timeout):
+        while True:
+            yield consumer.receive(seconds * 1000)
+
+
+def with_large_message(site):
+    """The thousandth entry, which takes a default consumer's last permit, is the first chunk of three."""
+    cluster = Cluster(site)
+    cluster.publish(numbers(999))
+    client = cluster.python_client()
+    client.create_producer(TOPIC, chunking_enabled=True).send(bytes(LARGE))
+    cluster.publish(["last"])
+    return cluster, client
+
+
+@case
+def java_slow_consumer_of_chunks(site):
+    cluster, _ = with_large_message(site)
+    return with_backlog(cluster, java(cluster, "slowConsumer"))
+
+
+@case
+def python_slow_consumer_of_chunks(site):
+    """It takes 260 ms over each of its first 500 messages. Control: it takes no time."""
+    cluster, client = with_large_message(site)
+    sizes = []
+    for _ in range(2):
+        consumer = client.subscribe(TOPIC, "billing", **EARLIEST)
+        for message in received(consumer, 5):
+            sizes.append(len(message.data()))
+            time.sleep(0 if CONTROL or len(sizes) > 500 else 0.26)
+            consumer.acknowledge(message)
+        consumer.close()
+    large = sizes.count(LARGE)
+    return with_backlog(cluster, (large > 0, f"it and its successor got {len(sizes) - large} small messages and {large} of 1 large"))
+
+
+@case
+def go_slow_consumer_of_chunks(site):
+    cluster, _ = with_large_message(site)
+    return with_backlog(cluster, go(cluster, "slow-consumer"))
+
+
+@case
+def key_shared_join_behind(site):
+    """The first consumer's permits end inside the message."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC, chunking_enabled=True)
+
+    def begin():
+        for payload in [b"small"] * 999 + [bytes(LARGE), b"last"]:
+            producer.send(payload, partition_key="parcel")
+        time.sleep(1)
+
+    return with_backlog(cluster, java(cluster, "keySharedJoin", begin=begin, finish=lambda: None))
+
+
+@case
+def key_shared_join_during_upload(site):
+    """The consumers keep up, and a scripted producer takes two seconds between two chunks."""
+    cluster = Cluster(site)
+    connection, answer = cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC))
+    key, now = (6, "parcel"), time.time()  # Stock clients give all the chunks of a message one publish time.
+    chunk = lambda index: wire.message(answer[2], 0, bytes(1000), key, (9, 2000), (26, "upload-0"), (27, 2), (28, 2000), (29, index), now=now)
+    begin = lambda: (connection.publish([chunk(0)]), time.sleep(2))
+    finish = lambda: connection.publish([chunk(1), wire.message(answer[2], 1, b"last", key)])
+    return with_backlog(cluster, java(cluster, "keySharedJoin", begin=begin, finish=finish))
+
+
+@case
+def table_view(site):
+    cluster = Cluster(site)
+
+    def unload():
+        port = cluster.http_port_of(cluster.owner())
+        cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+        cluster.begin_unload(port)
+        time.sleep(0.05)
+        cluster.tell(cluster.named("storage"), signal.SIGCONT)
+
+    return java(cluster, "tableView", unload=unload)
+
+
+def with_batch(site):
+    """Control: the hundred messages are not batched."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC, batching_enabled=not CONTROL, batching_max_publish_delay_ms=1000)
+    for text in numbers(100):
+        producer.send_async(text.encode(), lambda *_: None)
+    producer.flush()
+    return cluster
+
+
+@case
+def rust_acks_one_of_a_batch(site):
+    return rust(with_batch(site), "acks-one")
+
+
+@case
+def rust_nacks_one_of_a_batch(site):
+    return rust(with_batch(site), "nacks-one")
+
+
+@case
+def rust_reader_at_latest(site):
+    cluster = Cluster(site)
+    return rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=cluster.unload)
+
+
+@case
+def rust_reader_at_earliest(site):
+    cluster = Cluster(site)
+    return rust(cluster, "reader-at-earliest", publish=lambda: cluster.publish(numbers(3000)), unload=cluster.unload)
+
+
+@case
+def java_reader_of_chunks(site):
+    cluster = Cluster(site)
+    return java(cluster, "readerOfChunks", unload=cluster.unload)
+
+
+@case
+def python_reader_of_chunks(site):
+    """It has read one of four large messages when its broker is killed. Control: it has read all."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC, chunking_enabled=True)
+    for text in numbers(4):
+        producer.send(text.encode() * LARGE)
+    reader = client.create_reader(TOPIC, pulsar.MessageId.earliest)
+    read = [reader.read_next(10_000).data().decode() for _ in range(4 if CONTROL else 1)]
+    time.sleep(2)
+    cluster.end(cluster.owner())
+    time.sleep(5)
+    read = [text[0] for text in read + drain(reader, 8)]
+    return read == numbers(4), f"it read {read}"
+
+
+@case
+def cumulative_ack_over_chunks(site):
+    """One program sends large messages while another sends small ones. Control: they take turns."""
+    cluster = Cluster(site)
+    clients = [cluster.python_client() for _ in range(2)]
+    large, small = (client.create_producer(TOPIC, chunking_enabled=True) for client in clients)
+    with ThreadPoolExecutor(1) as pool:
+        for text in numbers(4):
+            upload = pool.submit(large.send, text.encode() * LARGE)
+            CONTROL and upload.result()
+            for _ in range(50):
+                small.send_async(b"small", lambda *_: None)
+                time.sleep(0.002)
+            upload.result()
+    small.flush()
+    return with_backlog(cluster, java(cluster, "cumulativeAckOverChunks"))
+
+
+@case
+def python_holds_a_first_chunk(site):
+    """Its topic is unloaded while it has only the first chunk, and it acks cumulatively. Control: no unload."""
+    cluster, client = with_large_message(site)
+    consumer, sizes = client.subscribe(TOPIC, "billing", **EARLIEST), []
+    time.sleep(2)
+    CONTROL or cluster.unload()
+    time.sleep(2)
+    for message in received(consumer, 8):
+        sizes.append(len(message.data()))
+        consumer.acknowledge_cumulative(message)
+    return with_backlog(cluster, (LARGE in sizes, f"it got {sizes.count(LARGE)} of 1 large message"))
+
+
+@case
+def python_nacks_chunks(site):
+    """A Shared consumer nacks a large message. Control: a small one."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    consumer = client.subscribe(TOPIC, "billing", pulsar.ConsumerType.Shared, negative_ack_redelivery_delay_ms=100)
+    client.create_producer(TOPIC, chunking_enabled=True).send(bytes(10 if CONTROL else LARGE))
+    consumer.negative_acknowledge(consumer.receive(10_000))
+    came = next(received(consumer, 20), None) is not None
+    return came, "it came again" if came else "it did not come again in 20 s"
+
+
+@case
+def java_ack_timeout_of_chunks(site):
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 2)
+    return java(cluster, "ackTimeoutOfChunks")
+
+
+@case
+def python_zero_queue(site):
+    """A consumer without a queue calls receive while storage holds its subscribe up. Control: it calls afterwards."""
+    cluster = Cluster(site)
+    client, got, wanted = cluster.python_client(), [], queue.Queue()
+    consumer = client.subscribe(TOPIC, "billing", receiver_queue_size=0)
+    cluster.publish(numbers(5))
+
+    def work():
+        while wanted.get():
+            message = consumer.receive()
+            got.append(message.data().decode())
+            time.sleep(0.2)
+            consumer.acknowledge_cumulative(message)
+
+    threading.Thread(target=work, daemon=True).start()
+    port = cluster.http_port_of(cluster.owner())
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    cluster.begin_unload(port)
+    time.sleep(0.7)
+    CONTROL or wanted.put(True)
+    time.sleep(0.3)
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    time.sleep(3)
+    for _ in range(5):
+        wanted.put(True)
+    time.sleep(8)
+    return with_backlog(cluster, (got == numbers(5), f"of 5 messages it got {got}"))
+
+
+@case
+def subscribe_while_partitions_grow(site):
+    """A consumer subscribes while 1 partition becomes 1,000. Control: it subscribes before."""
+    cluster = Cluster(site)
+    client, path = cluster.python_client(), f"{path_of(TOPIC)}/partitions"
+    cluster.admin("PUT", path, 1)
+    for name in numbers(10):
+        client.subscribe(TOPIC, name).close()
+    with ThreadPoolExecutor(1) as pool:
+        growth = pool.submit(lambda: time.sleep(CONTROL) or cluster.http("POST", f"/admin/v2/{path}", 1000, seconds=100))
+        time.sleep(0.2)
+        client.subscribe(TOPIC, "billing").close()
+        assert growth.result()[0] == 204, growth.result()
+    last = f"{TOPIC}-partition-999"
+    cluster.publish(numbers(10), last)
+    got = list(received(client.subscribe(last, "billing"), 5))
+    return len(got) == 10, f"the subscription got {len(got)} of 10 messages that were published after both had succeeded"
+
+
+@case
+def new_topic_after_timeout(site):
+    cluster = Cluster(site)
+    return java(cluster, "newTopicAfterTimeout", unload=lambda: cluster.admin("PUT", f"{path_of(TOPIC)}-new/unload"))
+
+
+@case
+def rewind_under_cumulative_acks(site):
+    """An operator rewinds a subscription whose consumer acks cumulatively. Control: it acks one by one."""
+    cluster = Cluster(site)
+    cluster.publish(numbers(10))
+    consumer = cluster.python_client().subscribe(TOPIC, "billing", **EARLIEST)
+    for message in received(consumer, 2):
+        (consumer.acknowledge if CONTROL else consumer.acknowledge_cumulative)(message)
+    cluster.admin("POST", f"{path_of(TOPIC)}/subscription/billing/resetcursor/0")
+    again = len(list(received(consumer, 10)))
+    return again == 10, f"{again} of 10 messages came again"
+
+
+@case
+def java_zero_queue_async(site):
+    cluster = Cluster(site)
+    return java(cluster, "zeroQueueAsync", unload=cluster.unload)
+
+
+@case
+def java_cumulative_receipt(site):
+    cluster = Cluster(site)
+    return java(cluster, "cumulativeReceipt", hold=lambda: cluster.tell(cluster.named("storage"), signal.SIGSTOP))

@@ -1,0 +1,94 @@
+//! The cases that need pulsar-rs: CASE SERVICE_URL. cases.py runs it, and causes the faults.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt};
+use pulsar::consumer::{InitialPosition, Message};
+use pulsar::{Consumer, ConsumerOptions, Pulsar, SubType, TokioExecutor};
+
+const TOPIC: &str = "persistent://public/default/scans";
+type Client = Pulsar<TokioExecutor>;
+
+fn is_control() -> bool {
+    std::env::var("CONTROL").is_ok_and(|it| it == "1")
+}
+
+fn cause(action: &str) {
+    println!("DO {action}");
+    std::io::stdin().read_line(&mut String::new()).unwrap();
+}
+
+async fn next(
+    stream: &mut (impl Stream<Item = Result<Message<String>, pulsar::Error>> + Unpin),
+) -> Option<(u32, Message<String>)> {
+    let message = tokio::time::timeout(Duration::from_secs(8), stream.next()).await.ok()??.unwrap();
+    Some((message.deserialize().unwrap().parse().unwrap(), message))
+}
+
+async fn subscribe(client: &Client) -> Consumer<String, TokioExecutor> {
+    let options = ConsumerOptions::default().with_initial_position(InitialPosition::Earliest);
+    let builder = client.consumer().with_topic(TOPIC).with_subscription("billing").with_options(options);
+    builder.with_subscription_type(SubType::Shared).build().await.unwrap()
+}
+
+/// It acks one message of 100 and stops, and its successor takes the rest.
+async fn acks_one(client: &Client) -> (bool, String) {
+    let mut consumer = subscribe(client).await;
+    let (number, first) = next(&mut consumer).await.unwrap();
+    consumer.ack(&first).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    consumer.close().await.unwrap();
+    let (mut successor, mut got) = (subscribe(client).await, BTreeSet::new());
+    while let Some((other, _)) = next(&mut successor).await {
+        got.extend((other != number).then_some(other));
+    }
+    (got.len() == 99, format!("{} of 99 unacked messages came again", got.len()))
+}
+
+/// It acks all but message 50, which it nacks.
+async fn nacks_one(client: &Client) -> (bool, String) {
+    let (mut consumer, mut times) = (subscribe(client).await, 0);
+    while let Some((number, message)) = next(&mut consumer).await {
+        times += u32::from(number == 50);
+        if number == 50 && times == 1 {
+            consumer.nack(&message).await.unwrap();
+        } else {
+            consumer.ack(&message).await.unwrap();
+        }
+    }
+    (times > 1, format!("the nacked message came {times} times"))
+}
+
+/// It has read 10 of 3,000 messages when its topic is unloaded. Control: nothing is unloaded.
+async fn reader(client: &Client, start: InitialPosition) -> (bool, String) {
+    let options = ConsumerOptions::default().with_initial_position(start);
+    let mut reader = client.reader().with_topic(TOPIC).with_options(options).into_reader::<String>().await.unwrap();
+    cause("publish");
+    let mut read = Vec::new();
+    while let Some((number, _)) = next(&mut reader).await {
+        read.push(number);
+        if read.len() == 10 && !is_control() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cause("unload");
+        }
+    }
+    let distinct = read.iter().collect::<BTreeSet<_>>().len();
+    // What was in its queue may come twice, since the broker cannot know of it. The first ten were acked.
+    let first = read.iter().filter(|&&number| number == 0).count();
+    (distinct == 3000 && first == 1, format!("it read {distinct} of 3000 messages, and the first {first} times"))
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() {
+    let arguments: Vec<String> = std::env::args().collect();
+    let client = Pulsar::builder(&arguments[2], TokioExecutor).build().await.unwrap();
+    let (is_correct, figure) = match arguments[1].as_str() {
+        "acks-one" => acks_one(&client).await,
+        "nacks-one" => nacks_one(&client).await,
+        "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
+        _ => reader(&client, InitialPosition::Earliest).await,
+    };
+    println!("{} {figure}", if is_correct { "ok" } else { "BROKEN" });
+    std::process::exit(0);
+}

@@ -1,0 +1,175 @@
+"""Brokers that are silent, unreachable or overloaded. The cases about disks are in ../storage."""
+
+import contextlib
+import json
+import os
+import time
+
+import wire
+from harness import CONTROL, PROCESSES, PROGRAMS, require, wait_until
+from stalls import LIMIT, stalls
+from stage import CLIENTS, Stage, Traffic, topics
+
+
+def busiest(stage):
+    return max(stage.names("broker"), key=stage.shards)
+
+
+def silent_broker(folder):
+    """A broker's machine loses power. Three stock clients have default settings."""
+    with Stage(folder, storage=3, brokers=3) as stage:
+        stage.up()
+        clients = [Traffic(stage, client) for client in CLIENTS]
+        for traffic in clients * 2:
+            traffic.await_flow()
+        if not CONTROL:
+            stage.cut(["broker-0"], stage.names())
+            stage.bar_clients("broker-0")
+        stage.kill("broker-0")
+        deadline = time.monotonic() + 100
+        readings = [traffic.watch(deadline - time.monotonic(), least=4) for traffic in clients]
+        figure = ", ".join(f"{it.client} stalled for {got.seconds:.0f} s and failed {got.failed} sends" for it, got in zip(clients, readings))
+        return all(reading.seconds < 20 for reading in readings), figure
+
+
+def judge_the_unreachable(stage, traffic):
+    """A short stall is allowed at any time, since a cure may try the broker again now and then."""
+    reading = traffic.watch(60, least=60)
+    return reading.seconds < LIMIT, f"{stalls(traffic, reading)[1]}; that broker has {stage.shards('broker-2')} of 64 shards"
+
+
+def mistyped_address(folder):
+    """A third broker starts with an `advertise` at which nothing listens."""
+    with Stage(folder, storage=3, brokers=3, shards=64) as stage:
+        stage.up("meta", "storage", "broker-0", "broker-1")
+        traffic = Traffic(stage, topics=96, url=stage.url_of("broker-0", "broker-1")).await_flow()
+        stage.start("broker-2", flags=["--advertise", "127.0.0.1" if CONTROL else "127.0.0.77"])
+        return judge_the_unreachable(stage, traffic)
+
+
+def firewalled_broker(folder):
+    """A firewall begins to reject the clients of one broker of three. Its links to the cluster are well."""
+    with Stage(folder, storage=3, brokers=3, shards=64) as stage:
+        stage.up()
+        traffic = Traffic(stage, topics=96, url=stage.url_of("broker-0", "broker-1")).await_flow()
+        time.sleep(12)
+        stage.kill("broker-2") if CONTROL else stage.bar_clients("broker-2", "reject with tcp reset")
+        return judge_the_unreachable(stage, traffic)
+
+
+def acknowledged_per_second(stage, seconds):
+    count = lambda: sum(stage.metric("broker_published_messages_total", name) or 0 for name in stage.names("broker"))
+    before, began = count(), time.monotonic()
+    time.sleep(seconds)
+    return (count() - before) / (time.monotonic() - began)
+
+
+def early_broker(folder):
+    """All six brokers lose power, and one is back 30 s before the others. Each may run for a tenth of the time."""
+    rate = 10_000
+    with Stage(folder, storage=3, brokers=6, shards=120) as stage:
+        stage.up()
+        stage.slow_down("broker", 0.1)
+        sockets = ["--producer-sockets", 192, "--shed", "--max-pending", 200_000, "--keep-alive-ms", 30_000]
+        stage.load("--rate", rate, "--topics", 15_000, "--no-subscriptions", "--duration", 200, "--patience", 200, *sockets)
+        require(wait_until(lambda: acknowledged_per_second(stage, 5) > 0.9 * rate, 40), "the healthy cluster is too slow")
+        stage.kill("broker")
+        stage.start("broker" if CONTROL else "broker-0")
+        time.sleep(30)
+        stage.up("broker")
+        taken, began = stage.shards("broker-0"), time.monotonic()
+        is_back = wait_until(lambda: acknowledged_per_second(stage, 4) > 0.9 * rate and stage.shards("broker-0") <= 60, 120)
+        took = time.monotonic() - began
+        return is_back and took < 30, (
+            f"the early broker took {taken} of 120 shards; the load was {'' if is_back else 'not '}carried again "
+            f"{took:.0f} s after the others had started"
+        )
+
+
+def lone_broker(folder):
+    """All six brokers die, and only one returns. A cure for `early-broker` must not break this."""
+    with Stage(folder, storage=3, brokers=6, shards=60) as stage:
+        stage.up()
+        stage.fill(names := topics("scans", 120))
+        stage.kill("broker")
+        stage.up("broker-0")
+        unserved = stage.visit("publish", names, LIMIT, stage.url_of("broker-0"))
+        return not unserved, f"{len(unserved)} of {len(names)} topics are unserved {LIMIT} s after its start"
+
+
+def healed_partition(folder):
+    """The storage nodes are cut off from the brokers for 16 s, up to four times. No broker fails, then or later.
+
+    The kernel sends what the abandoned connections still held, and their close, some 26 s after the cut.
+    """
+    with Stage(folder, "broker:balance=false", storage=3, brokers=3) as stage:
+        stage.up()
+        traffic = Traffic(stage).await_flow()
+        for attempt in range(1, 5):
+            stage.cut(["broker"], ["storage-0"] if CONTROL else ["storage"])
+            time.sleep(16)
+            stage.heal()
+            time.sleep(6)
+            before, _ = stage.takeovers(), traffic.ask()
+            reading = traffic.watch(10, least=10)
+            if late := stage.takeovers() - before:
+                break
+        return not late, (
+            f"after healing number {attempt}, {late} takeovers came more than 6 s late, and the longest stall then was "
+            f"{reading.seconds:.1f} s"
+        )
+
+
+def lookup_circle(folder):
+    """Two brokers of three lose etcd, and the owner among them loses storage too. The third takes its shards."""
+    with Stage(folder, storage=3, brokers=3) as stage:
+        stage.up()
+        stage.fill(names := topics("scans", 40))
+        stage.cut(["broker-0"] if CONTROL else ["broker-0", "broker-1"], ["meta"])
+        stage.cut(["broker-0"], ["storage"])
+        time.sleep(6)
+
+        def is_circular(topic):
+            port, is_authoritative = stage.port("broker-0"), 0
+            for _ in range(20):
+                with contextlib.suppress(wire.Refused, OSError), wire.Connection(port) as connection:
+                    fields = connection.expect(wire.LOOKUP + 1, wire.frame(wire.LOOKUP, (1, topic), (2, 1), (3, is_authoritative)))
+                    if fields.get(3, 0) == 0 and fields.get(1):
+                        port, is_authoritative = int(fields[1].rsplit(b":", 1)[1]), fields.get(5, 0)
+                        continue
+                return False
+            return True
+
+        circles = sum(map(is_circular, names))
+        return not circles, f"the lookups of {circles} of {len(names)} topics are still redirected after 20 hops"
+
+
+def many_topics(folder):
+    """One of two brokers is killed under 50,000 topics and 129,000 producers. It needs four idle cores."""
+    count, rate = 50_000, 25_000 if CONTROL else 50_000
+    with Stage(folder, storage=3, brokers=2, shards=1024) as stage:
+        stage.up()
+        report = folder / "bench.json"
+        bench = stage.load("--topics", count, "--rate", rate, "--duration", 50, "--patience", 120, "--json", report)
+        is_running = lambda: (stage.metric("broker_published_messages_total", "broker") or 0) > 8 * rate
+        require(wait_until(is_running, 150), "the load did not start")
+        stage.kill("broker-0")
+        require(wait_until(lambda: bench.poll() is not None, 200) and report.exists(), "bench gave no report")
+        result = json.loads(report.read_text())
+        longest = result["overall"]["publish"]["max_ms"] / 1000
+        return result["verified"] and longest < 15, f"the slowest publish took {longest:.0f} s; verified: {result['verified']}"
+
+
+def overload_on_one_core(folder):
+    """The drill of that name: three brokers that share a core are offered 800,000 messages a second for 30 s."""
+    drill = [PROGRAMS / "drills", "--program", os.environ["LEDGERLINE"], "--runs", 1, "--out", folder]
+    has_passed, output = PROCESSES.run([*drill, "stuck-consumer" if CONTROL else "overload-on-one-core"], 400)
+    misses = [line for line in output.splitlines() if line.endswith("MISSED")]
+    require(has_passed or misses, output[-500:])
+    return has_passed, "; ".join(misses) or "every limit held"
+
+
+CASES = [
+    healed_partition, silent_broker, mistyped_address, firewalled_broker, lookup_circle, early_broker, lone_broker, many_topics,
+    overload_on_one_core,
+]

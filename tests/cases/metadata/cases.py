@@ -1,0 +1,13 @@
+"""Cases about etcd, restores, the catalogue and policies."""
+
+import os
+
+import catalogue
+import store
+from harness import by_name
+
+# Some cases call etcd's JSON API.
+os.environ["ETCD_ENABLE_GRPC_GATEWAY"] = "true"
+
+SECONDS = 280
+CASES = by_name(*store.CASES, *catalogue.CASES)

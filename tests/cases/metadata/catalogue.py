@@ -1,0 +1,229 @@
+"""Cases about topics, partitions and policies. Except where they say so, every node is healthy."""
+
+import contextlib
+import threading
+import time
+
+import pulsar
+
+import wire
+from firewall import Firewall
+from harness import CONTROL, require, wait_until
+from members import EARLIEST, drain, make_namespace, small_cluster, stock_client, try_to_send
+
+PARTITIONS = 21
+
+
+def partitions_of(port, topic):
+    """What a client is told, or None if it is refused."""
+    with wire.Connection(port) as connection:
+        fields = connection.expect(PARTITIONS + 1, wire.frame(PARTITIONS, (1, topic), (2, 1)))
+    return None if fields.get(3) else fields.get(1, 0)
+
+
+def partitions_return(folder):
+    """A partitioned topic is deleted by force, and made anew with fewer partitions, while a producer runs."""
+    topic, path = "persistent://t/n/orders", "persistent/t/n/orders"
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        cluster.must("PUT", f"{path}/partitions", 4)
+        client = stock_client(cluster.url)
+        attach = lambda: client.create_producer(topic, batching_enabled=False, send_timeout_millis=1500)
+        producer = attach()
+        require(len(try_to_send(producer, "abcd")) == 4, "the healthy cluster acknowledged nothing")
+        if CONTROL:
+            producer.close()
+        cluster.must("DELETE", f"{path}/partitions?force=true")
+        time.sleep(3)
+        returned = cluster.must("GET", "persistent/t/n")
+        status, _ = cluster.admin("PUT", f"{path}/partitions", 2)
+        consumer = stock_client(cluster.url).subscribe(topic, "all", **EARLIEST)
+        acknowledged = try_to_send(attach() if CONTROL else producer, [f"m{i}" for i in range(20)])
+        missing = set(acknowledged) - set(drain(consumer))
+        return not missing, (
+            f"after the deletion {len(returned)} topics are listed, and making it anew answers {status}; its consumer "
+            f"never gets {len(missing)} of the {len(acknowledged)} messages that are acknowledged afterwards"
+        )
+
+
+def deletion_interrupted(folder):
+    """A broker is killed eight times while it deletes a namespace by force. The caller repeats that until it succeeds."""
+    topics = [f"persistent://t/n/topic-{i}" for i in range(1000)]
+    with small_cluster(folder, brokers=2) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        require(len(cluster.publish([(topic, "secret") for topic in topics], 90)) == len(topics), "not all were stored")
+        listed = lambda: len(cluster.admin("GET", "persistent/t/n", broker="broker-1")[1].split(","))
+        for turn in range(0 if CONTROL else 8):
+            before = listed()
+            threading.Thread(target=cluster.admin, args=("DELETE", "namespaces/t/n?force=true"), daemon=True).start()
+            wait_until(lambda: listed() < before, 5, every=0)
+            time.sleep(0.002 * turn)
+            cluster.kill("broker-0")
+            cluster.up("broker-0")
+            time.sleep(2)
+        is_gone = lambda: cluster.admin("DELETE", "namespaces/t/n?force=true")[0] in (204, 404)
+        require(wait_until(is_gone, 60, every=1), "the namespace cannot be deleted")
+        make_namespace(cluster)
+        require(cluster.must("GET", "persistent/t/n") == [], "the new namespace lists topics")
+        client, survivors = stock_client(cluster.url), []
+        for topic in topics:
+            reader = client.create_reader(topic, pulsar.MessageId.earliest)
+            survivors += [topic] * reader.has_message_available()
+            reader.close()
+        unlisted = set(topics) - set(cluster.must("GET", "persistent/t/n"))
+        return not survivors and not unlisted, (
+            f"the namespace was deleted and made anew; {len(survivors)} of its {len(topics)} topics still have their "
+            f"messages, and {len(unlisted)} are not listed even after a client has used them"
+        )
+
+
+def deletion_takes_successor(folder):
+    """A partitioned topic is made anew as soon as that is allowed, while its deletion has yet to answer."""
+    count, path = 2000, "persistent/t/n/wide"
+    last = f"persistent://t/n/wide-partition-{count - 1}"
+    with small_cluster(folder, brokers=2) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        cluster.must("PUT", f"{path}/partitions", count)
+        cluster.must("PUT", f"{path}/subscription/s")
+        client = stock_client(cluster.url)
+        deletion = threading.Thread(target=cluster.admin, args=("DELETE", f"{path}/partitions"), daemon=True)
+        deletion.start()
+        if CONTROL:
+            deletion.join()
+        is_made = lambda: cluster.admin("PUT", f"{path}/partitions", count, broker="broker-1")[0] == 204
+        require(wait_until(is_made, 60, every=0.005), "the topic cannot be made anew")
+        client.create_producer(last, batching_enabled=False).send(b"new")
+        deletion.join()
+        got = cluster.payloads(last)
+        return got == ["new"], f"the new topic was created with 204, and acknowledged ['new']; a reader gets {got}"
+
+
+def policy_outlives_namespace(folder):
+    """A namespace that got its limits from `retention set` is deleted by force, and made anew without any."""
+    topic = "persistent://t/n/topic"
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        if CONTROL:
+            make_namespace(cluster)
+        require(*cluster.command("retention", "set", "t/n", "--ttl", "2s"))
+        require(cluster.publish([(topic, "old")]), "the healthy cluster acknowledged nothing")
+        cluster.must("DELETE", "namespaces/t/n?force=true")
+        make_namespace(cluster)
+        return is_kept(cluster, topic, f"the new namespace's TTL reads {cluster.must('GET', 'namespaces/t/n/messageTTL')}")
+
+
+def is_kept(cluster, topic, remark):
+    """Publishes to a subscription that nobody reads for a while."""
+    client = stock_client(cluster.url)
+    client.subscribe(topic, "late", **EARLIEST).close()
+    require(len(cluster.publish((topic, word) for word in "abc")) == 3, "the healthy cluster acknowledged nothing")
+    time.sleep(8)
+    got = drain(client.subscribe(topic, "late"))
+    return got == list("abc"), f"{remark}; of 3 acknowledged messages its subscription gets {len(got)}"
+
+
+def policy_of_a_namesake(folder):
+    """The plain topic `log` has a TTL. Another plain topic, `log-partition-1`, has none."""
+    name = "log-part-1" if CONTROL else "log-partition-1"
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        cluster.must("PUT", "persistent/t/n/log")
+        cluster.must("POST", "persistent/t/n/log/messageTTL?messageTTL=2")
+        try:
+            stock_client(cluster.url, operation_timeout_seconds=5).create_producer(f"persistent://t/n/{name}").close()
+        except pulsar.PulsarException:
+            return True, "such a topic is refused"
+        return is_kept(cluster, f"persistent://t/n/{name}", f"nobody set a TTL for {name}")
+
+
+def policy_not_heard(folder):
+    """A TTL is lifted while a topic's owner reaches storage and clients, but not etcd."""
+    topic = "persistent://t/n/topic"
+    with small_cluster(folder, brokers=2, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        make_namespace(cluster, {"message_ttl_in_seconds": 4})
+        client = stock_client(cluster.url)
+        client.subscribe(topic, "late").close()
+        producer = client.create_producer(topic, batching_enabled=False)
+        require(wait_until(lambda: cluster.metric("broker_shards", "broker") == 1, 10), "no broker reports the shard")
+        owner, other = sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
+        if not CONTROL:
+            firewall.cut([owner], ["meta"])
+        is_lifted = lambda: cluster.admin("DELETE", "namespaces/t/n/messageTTL", broker=other)[0] == 204
+        require(wait_until(is_lifted, 60), "the TTL cannot be lifted")
+        acknowledged = []
+        for second in range(20):
+            acknowledged += try_to_send(producer, [f"m{second}"])
+            time.sleep(1)
+        firewall.heal()
+        time.sleep(5)
+        missing = [each for got in [drain(client.subscribe(topic, "late"))] for each in acknowledged if each not in got]
+        return not missing, (
+            f"of {len(acknowledged)} messages that were published after the TTL was lifted with 204, "
+            f"{len(missing)} expired: {' '.join(missing)}"
+        )
+
+
+def partitions_at_start(folder):
+    """Clients ask a broker for the partitions of a topic while it restarts."""
+    topic, restarts = "persistent://t/n/orders", 10
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        cluster.must("PUT", "persistent/t/n/orders/partitions", 4)
+        port, wrong = cluster.nodes["broker-0"]["ports"][0], 0
+        for _ in range(restarts):
+            cluster.kill("broker")
+            cluster.up("broker") if CONTROL else cluster.start("broker")
+            answers, deadline = [], time.monotonic() + 20
+            while 4 not in answers and time.monotonic() < deadline:
+                with contextlib.suppress(OSError):
+                    answers.append(partitions_of(port, topic))
+                time.sleep(0.001)
+            require(4 in answers, "the broker never gave the right answer")
+            wrong += 0 in answers
+        return not wrong, f"in {wrong} of {restarts} restarts a topic with 4 partitions was called plain"
+
+
+def plain_without_etcd(folder):
+    """A new topic is first used while etcd is away, in a namespace that creates partitioned ones."""
+    topic = "persistent://t/n/new"
+    rule = {"allowAutoTopicCreation": True, "topicType": "partitioned", "defaultNumPartitions": 4}
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        make_namespace(cluster, {"autoTopicCreationOverride": rule})
+        if not CONTROL:
+            cluster.pause("meta-0")
+            threading.Timer(8, cluster.resume, ["meta-0"]).start()
+        time.sleep(4)
+        require(wait_until(lambda: cluster.publish([(topic, "a")], 40), 60), "the topic cannot be used")
+        count = cluster.must("GET", "persistent/t/n/new/partitions")["partitions"]
+        return count == 4, f"the topic has {count} partitions, and its namespace asks for 4"
+
+
+def misspelt_policy(folder):
+    """A namespace is created with a policy whose name lacks a letter."""
+    name = "encryption_required" if CONTROL else "encryption_requred"
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        cluster.must("PUT", "tenants/t", {})
+        status, _ = cluster.admin("PUT", "namespaces/t/n", {name: True})
+        stored = status == 204 and cluster.publish([("persistent://t/n/topic", "plain")])
+        return not stored, f"`{name}` answers {status}, and plain text is {'' if stored else 'not '}stored"
+
+
+CASES = (
+    policy_not_heard,
+    partitions_return,
+    deletion_interrupted,
+    deletion_takes_successor,
+    policy_outlives_namespace,
+    policy_of_a_namesake,
+    partitions_at_start,
+    plain_without_etcd,
+    misspelt_policy,
+)

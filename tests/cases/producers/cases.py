@@ -1,0 +1,385 @@
+"""Cases about receipts and deduplication."""
+
+import os
+import threading
+import time
+
+import wire
+from harness import CONTROL, Cluster, require, wait_until
+from stage import TOPIC, Stage
+
+SECONDS = 300
+CASES = {}
+
+
+class Broken(Exception):
+    """The broker has broken a promise."""
+
+
+def case(function):
+    """Such a case is given a stage. It returns what it saw, or raises Broken."""
+
+    def on_a_stage(folder):
+        try:
+            with Stage(folder, 20_000) as stage:
+                return True, function(stage)
+        except Broken as breach:
+            return False, str(breach)
+
+    CASES[function.__name__.replace("_", "-")] = on_a_stage
+    return function
+
+
+def expect(condition, complaint):
+    if not condition:
+        raise Broken(complaint)
+
+
+def expect_all_read(acked, read):
+    lost = sorted(set(acked) - set(read))
+    expect(not lost, f"{len(lost)} of {len(acked)} acknowledged messages cannot be read, such as {lost[:3]}")
+    return f"all {len(acked)} acknowledged messages were read"
+
+
+def expect_once_and_in_order(acked, read):
+    expect_all_read(acked, read)
+    firsts = [int(label.split(":")[1]) for label in dict.fromkeys(read)]
+    falls = sum(later < earlier for earlier, later in zip(firsts, firsts[1:]))
+    summary = f"{len(set(read))} messages were stored in {len(read)} entries, and {len(acked)} were acknowledged"
+    expect(len(set(read)) == len(read), summary)
+    expect(not falls, f"their order is broken {falls} times; {summary}")
+    return summary
+
+
+# Chunks
+
+
+def outage_beyond_the_send_timeout(stage, kind, timeout, count, size, **options):
+    """The broker is down for a little longer than the send timeout, while chunked messages wait."""
+    stage.start()
+    client = stage.client(kind)
+    client.do("create", "p", topic=TOPIC, timeout=timeout * 1000, **options)
+    client.do("send", "p", size=size)
+    client.await_outcomes(1)
+    stage.kill()
+    client.tell("send", "p", first=1, count=count, size=size)
+    time.sleep(1 if CONTROL else timeout + 0.3)
+    stage.start()
+    client.await_outcomes(1 + count, 3 * timeout + 30)
+    # Whatever a fix does with the remains of a message, the producer must get on.
+    for index in range(1 + count, 4 + count):
+        client.tell("send", "p", first=index, size=size)
+        client.await_outcomes(index + 1, 3 * timeout + 30)
+    expect(f"p:{3 + count}" in client.acked, "the producer cannot publish any more")
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def go_chunk_times_out(stage):
+    return outage_beyond_the_send_timeout(stage, "go", int(os.environ.get("SEND_TIMEOUT", 8)), 1, 12_000_000, chunk=0)
+
+
+@case
+def java_chunk_times_out(stage):
+    # Each message has three chunks, so the 334th fills the queue with its first.
+    return outage_beyond_the_send_timeout(stage, "java", 8, 334, 2_500, chunk=1_000, pending=1_000)
+
+
+@case
+def go_chunk_takes_a_late_receipt(stage):
+    """The receipts are held up until the first of three chunks has timed out, and the connection breaks before the third."""
+    network = stage.start(behind_network=True)
+    client = stage.client("go")
+    client.do("create", "p", topic=TOPIC, chunk=0, timeout=4_000)
+    may_arrive, sends = threading.Event(), []
+
+    def passes(kind, fields):
+        return may_arrive.wait() if kind == wire.SEND_RECEIPT else kind != wire.SEND or sends.append(1) or len(sends) < 3
+
+    network.passes = passes
+    client.do("send", "p", size=15_000_000)
+    time.sleep(1 if CONTROL else 4.5)
+    may_arrive.set()
+    time.sleep(0.5)
+    network.cut()
+    client.await_outcomes(1)
+    return expect_all_read(client.acked, stage.read())
+
+
+def take_turns_in_a_chunked_message(stage, cut_both):
+    """Two programs use one name in turn. Each is cut off after the first of two chunks, whose receipt it has read."""
+    network = stage.start(behind_network=True)
+    one, other = stage.client("java"), stage.client("java")
+    state = {"may_attach": None, "sends": 10**9}
+
+    def passes(kind, fields):
+        if kind == wire.PRODUCER and fields[2] != state["may_attach"]:
+            network.cut(passes)
+            return False
+        state["sends"] -= kind == wire.SEND
+        return kind != wire.SEND or state["sends"] >= 0
+
+    def turn(producer_id, sends):
+        state.update(may_attach=producer_id, sends=sends)
+        network.cut(passes)
+
+    # A producer that is made first and closed gives the second program's own another ID than the first one's.
+    other.do("create", "spare", topic=TOPIC + "-spare")
+    other.do("close", "spare")
+    turn(0, 0)
+    one.do("create", "a", topic=TOPIC, name="camera", chunk=1_000)
+    turn(1, 0)
+    other.do("create", "b", topic=TOPIC, name="lens" if CONTROL else "camera", chunk=1_000)
+    other.do("send", "b", size=2_000)
+    one.do("send", "a", size=2_000)
+    for producer_id, sends in [(0, 1), (1, 1 if cut_both else 99), (0, 99), (1, 99)]:
+        turn(producer_id, sends)
+        wait_until(lambda: state["sends"] < sends, 6)
+        time.sleep(1)
+    network.cut()
+    wait_until(lambda: one.outcomes() + other.outcomes() == 2, 10)
+    read = stage.read(kind="java")
+    mixed = [labels for labels in read if "+" in labels]
+    expect(not mixed, f"a reader got one message made of two: {mixed}, and {len(one.acked) + len(other.acked)} were acknowledged")
+    return expect_all_read({**one.acked, **other.acked}, read)
+
+
+@case
+def namesake_breaks_a_chunked_message(stage):
+    return take_turns_in_a_chunked_message(stage, cut_both=False)
+
+
+@case
+def namesakes_mix_their_chunks(stage):
+    return take_turns_in_a_chunked_message(stage, cut_both=True)
+
+
+@case
+def python_reads_a_chunked_message_after_a_crash(stage):
+    """A program dies after the first of two chunks. It is started again, and counts on from what it is told."""
+    network = stage.start(behind_network=True)
+    if not CONTROL:
+        stage.turn_on_deduplication()
+    first, second, sends = stage.client("java"), stage.client("java"), []
+    first.do("create", "a", topic=TOPIC, name="camera", chunk=1_000)
+    network.passes = lambda kind, fields: kind != wire.SEND or sends.append(1) or len(sends) == 1
+    first.do("send", "a", size=2_000)
+    time.sleep(1)
+    first.stop()
+    network.cut()
+    second.do("create", "b", topic=TOPIC, name="camera", chunk=1_000, timeout=10_000)
+    second.do("send", "b", count=2, size=2_000)
+    second.await_outcomes(2)
+    return expect_all_read(second.acked, stage.read())
+
+
+# Pulsar's rule, with sequence IDs that the client chooses
+
+
+@case
+def python_counts_again(stage, **options):
+    """The broker restarts before a new producer has had its first receipt."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("python")
+    client.do("create", "p", topic=TOPIC, **options)
+    client.do("send", "p", count=int(CONTROL))
+    client.await_outcomes(int(CONTROL))
+    stage.kill()
+    client.do("send", "p", first=1, count=100)
+    stage.start()
+    client.await_outcomes(100 + CONTROL)
+    client.do("send", "p", first=101, count=200)
+    client.await_outcomes(300 + CONTROL)
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def named_python_counts_again(stage):
+    return python_counts_again(stage, name="billing")
+
+
+@case
+def go_sends_from_many_goroutines(stage, **options):
+    """There is no fault."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("go")
+    client.do("create", "p", topic=TOPIC, **options)
+    client.do("send", "p", count=20_000, goroutines=1 if CONTROL else 8)
+    client.await_outcomes(20_000)
+    return expect_all_read(client.acked, stage.read())
+
+
+# Resends
+
+
+def slowly(kind, fields):
+    """Each send takes half a millisecond."""
+    return kind != wire.SEND or not time.sleep(0.0005)
+
+
+def resend(stage, kind, count, **options):
+    """The connection breaks once, when all is stored and no receipt has arrived."""
+    network = stage.start(behind_network=True)
+    client = stage.client(kind)
+    client.do("create", "p", topic=TOPIC, **options)
+    receipts = []
+    network.passes = lambda kind, fields: CONTROL or kind not in (wire.SEND_RECEIPT, wire.PING) or receipts.append(kind)
+    client.do("send", "p", count=count, size=options.get("size", 0))
+    require(wait_until(lambda: CONTROL or receipts.count(wire.SEND_RECEIPT) == count, 30), "the sends were not stored")
+    client.await_outcomes(count * CONTROL)
+    network.cut(slowly)
+    client.await_outcomes(count, 120)
+    return client
+
+
+@case
+def receipt_of_a_resend_names_its_message(stage):
+    client = resend(stage, "java", 10)
+    ids = [tuple(map(int, client.acked[f"p:{index}"].split(":"))) for index in range(10)]
+    expect(min(ids) >= (0, 0) and sorted(set(ids)) == ids, f"ten acknowledged messages were given the IDs {sorted(set(ids))}")
+    return "ten receipts have ten rising IDs"
+
+
+for version in "0.15.1", "0.16.0":
+
+    def old_go(stage, version=version):
+        """The sends may time out, since the client can drop its connection again and again. That is not judged."""
+        client = resend(stage, f"go-{version}", 1_000, size=20_000, timeout=12_000)
+        return expect_once_and_in_order(client.acked, stage.read())
+
+    old_go.__name__ = f"go_{version.replace('.', '_')}_resends"
+    case(old_go)
+
+
+# Go producers that never work again
+
+
+@case
+def go_survives_a_refused_send(stage):
+    """Encryption is required for a moment, during which one message is sent in the clear."""
+    stage.start()
+    client = stage.client("go")
+    client.do("create", "p", topic=TOPIC, timeout=3_000)
+    stage.admin("POST", "namespaces/public/default/encryptionRequired", b"true")
+    client.do("send", "p", count=int(not CONTROL))
+    time.sleep(1)
+    stage.admin("POST", "namespaces/public/default/encryptionRequired", b"false")
+    client.do("send", "p", first=1, count=20, gap=1_000)
+    client.await_outcomes(20 + (not CONTROL))
+    expect("p:20" in client.acked, f"for 20 s after the policy was lifted, {len(client.acked)} of 20 sends succeeded")
+    return "the producer publishes again"
+
+
+@case
+def go_frees_its_name(stage):
+    """A producer is closed while it waits for a lookup, as during any takeover."""
+    network = stage.start(behind_network=True)
+    client = stage.client("go")
+    client.do("create", "p", topic=TOPIC, name="billing")
+    is_asked, may_answer = threading.Event(), threading.Event()
+    network.cut(lambda kind, fields: kind != wire.LOOKUP or is_asked.set() or may_answer.wait())
+    require(is_asked.wait(20), "the producer did not reconnect")
+    if CONTROL:
+        may_answer.set()
+        time.sleep(1)
+    client.do("close", "p")
+    may_answer.set()
+    time.sleep(1)
+    is_free = wait_until(lambda: client.attempt("create", "q", topic=TOPIC, name="billing")[0], 30, 2)
+    expect(is_free, f"30 s after its close the name is still busy: {client.answers['q'][-1][1]}")
+    return "the name is free"
+
+
+# Overload
+
+
+@case
+def eighty_photos_on_stalled_disks(stage):
+    """The disks stall for over two seconds, the broker asks for some photos again, and a stock client obeys."""
+    cluster = stage.enter_context(Cluster(stage.folder / "cluster", stage.port, meta=1, brokers=1, threads=1, shards=4))
+    cluster.shim_disks()
+    cluster.up()
+    client = stage.client("python", cluster.url)
+    for number in range(80):
+        client.do("create", f"p{number}", topic=f"{TOPIC}-{number % 4}")
+    cluster.delay_syncs("storage", 0 if CONTROL else -1)
+    for number in range(80):
+        client.tell("send", f"p{number}", size=2_000_000)
+        time.sleep(0.03)
+    cluster.delay_syncs("storage", 0)
+    client.await_outcomes(80, 120)
+    read = [label for number in range(4) for label in stage.read(f"{TOPIC}-{number}", url=cluster.url)]
+    expect(sorted(read) == sorted(client.acked) and len(read) == 80, f"{len(client.acked)} photos were acknowledged, and {len(read)} read")
+    return "80 photos are stored once each"
+
+
+# What no broker can tell apart
+
+
+@case
+def twins(stage):
+    """Of twenty messages with one ID and content, ten are stored and acknowledged, and then the connection breaks."""
+    network = stage.start(behind_network=True)
+    client = stage.client("java")
+    client.do("create", "warm", topic=TOPIC + "-warm")
+    client.do("send", "warm", count=50_000, same=1, sequence=7)
+    client.await_outcomes(50_000)
+    client.do("create", "p", topic=TOPIC)
+    sends = []
+    network.passes = lambda kind, fields: kind != wire.SEND or sends.append(1) or len(sends) <= 10
+    client.do("send", "p", count=20, same=1, **({} if CONTROL else {"sequence": 7}))
+    client.await_outcomes(50_010)
+    network.cut()
+    client.await_outcomes(50_020)
+    stored = len(stage.read())
+    expect(stored >= 20, f"{stored} of 20 acknowledged messages are stored")
+    return "all 20 are stored"
+
+
+@case
+def late_receipt(stage):
+    """A receipt is held up on its way until its send has timed out. The next send has the same ID, and never arrives."""
+    network = stage.start(behind_network=True)
+    client = stage.client("java")
+    client.do("create", "p", topic=TOPIC, timeout=2_000)
+    may_arrive, sends = threading.Event(), []
+
+    def passes(kind, fields):
+        return may_arrive.wait() if kind == wire.SEND_RECEIPT else kind != wire.SEND or sends.append(1) or len(sends) == 1
+
+    network.passes = passes
+    client.do("send", "p", sequence=7)
+    client.await_outcomes(1)
+    client.do("send", "p", first=1, sequence=7 + CONTROL)
+    may_arrive.set()
+    time.sleep(0.5)
+    network.cut()
+    client.await_outcomes(2)
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def go_0_16_0_with_one_id(stage):
+    """While it resends, the client takes one send's receipt for that of a later one, which it then never writes."""
+    network = stage.start(behind_network=True)
+    client = stage.client("go-0.16.0")
+    client.do("create", "p", topic=TOPIC)
+    network.lose(*([] if CONTROL else [wire.SEND]))
+    client.do("send", "p", count=1_000, size=20_000, sequence=7)
+    time.sleep(2)
+    network.cut(slowly)
+    wait_until(lambda: client.outcomes() == 1_000, 15)
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def named_go_sends_from_many_goroutines(stage):
+    return go_sends_from_many_goroutines(stage, name="billing")
+
+
+@case
+def named_pulsar_rs_resends(stage):
+    client = resend(stage, "rust", 20, name="billing")
+    return expect_once_and_in_order(client.acked, stage.read())

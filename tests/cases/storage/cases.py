@@ -1,0 +1,281 @@
+"""Cases about storage nodes: seats, scrubs, and disks that are full, hung or slow."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import CONTROL, PROCESSES, Cluster, by_name, ledgerline, require, wait_until
+
+SECONDS = 600
+PORT = 21000
+MIB = 1 << 20
+
+# An eighth of each default, so that small disks behave as large ones do.
+EIGHTH = (
+    f"storage:reserve_bytes={32 * MIB}",
+    f"storage:journal_bytes={32 * MIB}",
+    f"storage:memory_bytes={64 * MIB}",
+)
+
+
+@contextlib.contextmanager
+def on_small_disks(folder, options, *settings, **shape):
+    """A running cluster in which each storage node has a file system of its own."""
+    cluster = Cluster(folder, PORT, *settings, brokers=2, **shape)
+    disks = [cluster.data(name) for name in cluster.names("storage")]
+    try:
+        for disk in disks:
+            disk.mkdir(parents=True, exist_ok=True)
+            require(*PROCESSES.run(["mount", "-t", "tmpfs", "-o", options, "none", disk], 10))
+        with cluster:
+            cluster.up()
+            require(cluster.publish([("kept", "first")]), "the first publish failed")
+            yield cluster
+    finally:
+        for disk in disks:
+            subprocess.run(["umount", "--lazy", disk], stderr=subprocess.DEVNULL)
+
+
+def fill(cluster, *loads):
+    """Publishes until the nodes say that they are full."""
+    common = "--duration", 100, "--no-subscriptions", "--quiet", "--producer-sockets", 4
+    started = [cluster.load(*common, "--shed", "--max-pending", 200, *flags) for flags in loads]
+    require(wait_until(lambda: (cluster.metric("storage_full", "storage") or 0) >= 2, 100), "never full")
+    time.sleep(2)
+    for load in started:
+        PROCESSES.kill(load)
+
+
+def shorten_retention(cluster, namespace):
+    require(*ledgerline("retention", "set", namespace, "--age", "1s", "--dir", cluster.folder))
+
+
+def publishing_resumes(cluster):
+    return bool(wait_until(lambda: cluster.publish([("kept", "again")], 10), 60))
+
+
+def free_mib(cluster):
+    return [shutil.disk_usage(cluster.data(name)).free // MIB for name in cluster.names("storage")]
+
+
+def dead_seat(folder):
+    """One storage node has been dead for 90 s. Then another restarts, together with the brokers."""
+    topics = [f"topic-{number}" for number in range(8)]
+    with Cluster(folder, PORT, shards=64) as cluster:
+        cluster.up()
+        require(len(cluster.publish([(topic, "before") for topic in topics])) == 8, "no publishes")
+        cluster.kill("storage-2")
+        time.sleep(90)
+        require(len(cluster.publish([(topic, "between") for topic in topics])) == 8, "two nodes do not do")
+        restarted = ["broker"] if CONTROL else ["storage-0", "broker"]
+        cluster.kill(*restarted)
+        cluster.start(*restarted)
+
+        def is_served(topic):
+            if not wait_until(lambda: cluster.publish([(topic, "after")], 15), 60):
+                return False
+            return [payload for _, payload in cluster.read(topic)[0]][:3] == ["before", "between", "after"]
+
+        with ThreadPoolExecutor(len(topics)) as pool:
+            served = sum(pool.map(is_served, topics))
+        return served == len(topics), f"{served} of {len(topics)} topics served within 60 s of the restart"
+
+
+def full_restart(folder):
+    """Full nodes are restarted in turn, three times. Reading must go on, and retention must make room."""
+    with on_small_disks(folder, "size=160m", *EIGHTH, shards=128) as cluster:
+        fill(cluster, ("--rate", 1000, "--message-bytes", 10_000, "--topics", 100))
+        before = free_mib(cluster)
+        for name in cluster.names("broker" if CONTROL else "storage") * 3:
+            cluster.kill(name)
+            cluster.start(name)
+            wait_until(lambda: cluster.ready(name), 10)
+            time.sleep(2)
+        after = free_mib(cluster)
+        is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 30))
+        shorten_retention(cluster, "public/default")
+        resumes = publishing_resumes(cluster)
+        figure = f"free MiB {before}, after the restarts {after}; reads: {is_read}; retention made room: {resumes}"
+        return is_read and resumes, figure
+
+
+def full_inodes(folder):
+    """Many small generations use up the file system's inodes before its bytes."""
+    options = "size=160m" if CONTROL else "size=2g,nr_inodes=12000"
+    settings = *EIGHTH, "broker:tuning.log.roll_bytes=2000"
+    with on_small_disks(folder, options, *settings, shards=64) as cluster:
+        size = 30_000 if CONTROL else 3000
+        fill(cluster, ("--rate", 300, "--message-bytes", size, "--topics", 200))
+        inodes = [os.statvfs(cluster.data(name)).f_favail for name in cluster.names("storage")]
+        figure = f"free inodes {inodes}, free MiB {free_mib(cluster)}"
+        is_read = bool(wait_until(lambda: cluster.read("kept", 10)[0], 30))
+        shorten_retention(cluster, "public/default")
+        resumes = publishing_resumes(cluster)
+        return is_read and resumes, f"{figure}; reads: {is_read}; retention made room: {resumes}"
+
+
+def full_rewrite(folder):
+    """Two topics share a generation that fills the disks, and retention lets one of them go."""
+    with on_small_disks(folder, "size=160m", *EIGHTH, shards=1) as cluster:
+        flags = "--rate", 250, "--message-bytes", 20_000, "--topics", 1, "--topic-prefix"
+        fill(cluster, (*flags, "public/short/a"), (*flags, "public/long/b"))
+        shorten_retention(cluster, "public/short")
+        if CONTROL:
+            shorten_retention(cluster, "public/long")
+        resumes = publishing_resumes(cluster)
+        if not resumes:
+            is_trimmed = cluster.read("public/short/a-0", 10) == ([], True)
+            require(is_trimmed, "retention did not let the messages go")
+        return resumes, f"free MiB {free_mib(cluster)}; retention made room: {resumes}"
+
+
+def unread_journal(folder):
+    """One running node's files are zeroed. If `cluster verify` passes, three disks must have every message."""
+    settings = "broker:tuning.log.roll_bytes=2000", "storage:scrub_every_seconds=2"
+    words = [f"word-{number:02}/" for number in range(20)]
+    with Cluster(folder, PORT, *settings, shards=2, brokers=2) as cluster:
+        cluster.up()
+        require(len(cluster.publish([("quiet", word * 100) for word in words])) == 20, "no publishes")
+
+        def fewest_copies():
+            return min(map(len, cluster.holders(words).values()))
+
+        require(wait_until(lambda: fewest_copies() == 3, 10), "the messages are not on three disks")
+        if CONTROL:
+            cluster.kill("storage-0")
+        for path in cluster.data("storage-0").glob("journal-*"):
+            with open(path, "r+b") as file:
+                file.write(bytes(path.stat().st_size))
+                file.flush()
+                os.fsync(file.fileno())
+        cluster.start("storage-0")
+        wait_until(lambda: fewest_copies() == 3, 75, every=2)
+        passes, _ = ledgerline("cluster", "verify", "--dir", cluster.folder)
+        copies = fewest_copies()
+        scrubs = cluster.metric("storage_scrub_passes_total", "storage-0")
+        figure = f"verify {'passes' if passes else 'fails'}; some message is on {copies} disks; {scrubs} scrubs"
+        return copies == 3 or not passes, figure
+
+
+def old_and_empty(folder):
+    """Two nodes take some messages alone. One returns on an earlier run's disk, and the other on an empty one."""
+    with Cluster(folder, PORT, shards=2, brokers=2) as cluster:
+        cluster.up()
+        require(cluster.publish([("history", "first")]), "the first publish failed")
+        cluster.kill("storage-0", "storage-2")
+        shutil.copytree(cluster.data("storage-0"), folder / "backup")
+        cluster.up("storage-0")
+        require(cluster.publish([("history", "second")], 30), "two nodes do not do")
+        cluster.kill("broker", "storage")
+        cluster.replace_disk("storage-0", None if CONTROL else folder / "backup")
+        cluster.replace_disk("storage-1")
+        cluster.up("storage")
+        cluster.start("broker")
+        messages, is_whole = cluster.read("history", 30)
+        payloads = [payload for _, payload in messages]
+        if not is_whole:
+            return True, "the topic waits"
+        passes, _ = ledgerline("cluster", "verify", "--dir", cluster.folder)
+        figure = f"the topic is served as {payloads}, and verify {'passes' if passes else 'fails'}"
+        return payloads == ["first", "second"], figure
+
+
+def payload_for(name):
+    """Repeats itself, so that it can be found in a file even if a block's boundary cuts through it."""
+    return f"{name}-payload/" * 3
+
+
+def holders(cluster, names):
+    found = cluster.holders([f"{name}-payload/" for name in names])
+    return dict(zip(names, found.values()))
+
+
+def hung_disk(folder):
+    """One storage node's syncs never return."""
+    limit = 180
+    with Cluster(folder / "cluster", PORT, meta=1, storage=5, brokers=2, shards=32) as cluster:
+        cluster.shim_disks()
+        cluster.up()
+        names = [f"M{i:02}" for i in range(40)]
+        receipts = cluster.publish([(f"topic-{name}", payload_for(name)) for name in names], 60)
+        require(len(receipts) == len(names), "the healthy cluster did not acknowledge everything")
+        is_stored = lambda: all(len(nodes) >= 3 for nodes in holders(cluster, names).values())
+        require(wait_until(is_stored, 20, every=2), "the payloads were not found on three disks each")
+        held = holders(cluster, names)
+        victim = max(cluster.names("storage"), key=lambda node: sum(node in held[name] for name in names))
+        at_risk = [name for name in names if victim in held[name]]
+        cluster.load("--rate", 200, "--topics", 100, "--no-subscriptions", "--duration", limit + 30)
+        time.sleep(5)
+
+        began = time.monotonic()
+        if CONTROL:
+            cluster.kill(victim)
+        else:
+            cluster.delay_syncs(victim, -1)
+            cluster.require_delayed(victim)
+        while True:
+            seconds = time.monotonic() - began
+            is_ready = cluster.ready(victim)
+            safe = sum(len(nodes - {victim}) >= 3 for nodes in holders(cluster, at_risk).values())
+            is_correct = not is_ready and safe == len(at_risk)
+            if is_correct or seconds >= limit:
+                return is_correct, (
+                    f"after {seconds:.0f} s the node is {'still' if is_ready else 'not'} ready, "
+                    f"and {safe} of its {len(at_risk)} marked messages have three copies elsewhere"
+                )
+            time.sleep(max(0, min(10, began + limit - time.monotonic())))
+
+
+def all_disks_slow(folder):
+    """Every sync on every storage node takes about a second, which is too slow for the load."""
+    sync_ms, rate, healthy, slow = 200 if CONTROL else 1200, 10_000, 15, 90
+    with Cluster(folder / "cluster", PORT, meta=1, storage=6, brokers=3) as cluster:
+        cluster.shim_disks()
+        cluster.up()
+
+        def counts():
+            found = [cluster.metric(f"broker_{name}_total", "broker") for name in ("takeovers", "rolls")]
+            require(None not in found, "a broker does not report its takeovers and rolls")
+            return found
+
+        def is_settled():
+            earlier = counts()
+            time.sleep(5)
+            return counts() == earlier
+
+        require(wait_until(is_settled, 90), "shards keep moving in the healthy cluster")
+        report = folder / "bench.json"
+        flags = ["--rate", rate, "--topics", 300, "--duration", healthy + slow + 5, "--patience", 150]
+        bench = cluster.load(*flags, "--json", report)
+        time.sleep(healthy)
+        require(cluster.metric("broker_published_messages_total", "broker"), "the load did not start")
+
+        before, began = counts(), time.time()
+        cluster.delay_syncs("storage", sync_ms)
+        time.sleep(slow)
+        takeovers, rolls = (now - then for now, then in zip(counts(), before))
+        cluster.delay_syncs("storage", 0)
+        cluster.require_delayed("storage")
+
+        require(wait_until(lambda: bench.poll() is not None, 240) and report.exists(), "bench gave no report")
+        result = json.loads(report.read_text())
+        is_felt = result["overall"]["publish"]["p50_ms"] >= 0.7 * sync_ms
+        require(is_felt, "the shim missed the syncs that a publish waits for")
+        first = round(began - result["started_unix_ms"] / 1000)
+        by_second = [second["publish"]["count"] for second in result["timeline"]][first : first + slow]
+        require(len(by_second) == slow, "the load ended before the fault did")
+        worst = min(sum(by_second[start : start + 10]) for start in range(slow - 9)) / 10
+        figure = (
+            f"of {rate} publishes a second, {worst:.0f} are acknowledged in the worst 10 s and "
+            f"{sum(by_second) / slow:.0f} on average; {takeovers:.0f} takeovers and {rolls:.0f} rolls"
+        )
+        if not result["verified"]:
+            return False, f"{figure}; bench failed: {result['violations'] or result['gave_up']}"
+        return worst >= rate / 10 and takeovers == 0, figure
+
+
+CASES = by_name(dead_seat, full_restart, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow)

@@ -1,0 +1,347 @@
+"""Cases about subscriptions, readers and deletion."""
+
+import contextlib
+import json
+import signal
+import socket
+import threading
+import time
+import zlib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pulsar
+
+import servers
+import wire
+from harness import CONTROL, PROGRAMS
+from subscribers import TOPIC, Cluster, drain, drive, numbers, on_a_site, path_of
+
+SECONDS = 240
+CASES = {}
+case = on_a_site(CASES)
+
+
+def java(cluster, name, **actions):
+    return drive(["java", "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "TopicCases", name, cluster.url], actions)
+
+
+def go(cluster, name, **actions):
+    return drive([PROGRAMS / "go-topics", name, cluster.url], actions)
+
+
+@case
+def nack_during_subscribe(site):
+    """A Failover consumer's nack falls due while storage holds its subscribe up. Control: it falls due afterwards."""
+    cluster = Cluster(site)
+
+    def hold():
+        port = cluster.http_port_of(cluster.owner())
+        cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+        cluster.begin_unload(port)
+
+    return java(cluster, "nack-during-subscribe", hold=hold,
+                release=lambda: cluster.tell(cluster.named("storage"), signal.SIGCONT))
+
+
+@case
+def nacks_through_restarts(site):
+    """The same with no staging: 200 Failover consumers nack now and then, and brokers are killed. Control: Shared."""
+    cluster = Cluster(site)
+    brokers = iter(cluster.named("broker") * 9)
+    return java(cluster, "nacks-through-restarts", restart=lambda: cluster.restart(next(brokers), signal.SIGKILL))
+
+
+@case
+def order_through_restarts(site):
+    """Failover consumers read while brokers are stopped cleanly. Control: they are killed, and nothing else moves."""
+    cluster = Cluster(site, *(["--set", "broker:balance=false"] if CONTROL else []))
+    brokers = iter(cluster.named("broker") * 9)
+    restart = lambda: cluster.restart(next(brokers), signal.SIGKILL if CONTROL else signal.SIGTERM)
+    return java(cluster, "order-through-restarts", restart=restart)
+
+
+@case
+def reader_and_retention(site):
+    """A reader is behind on a topic that keeps nothing acked, and its broker is killed. Control: another is killed."""
+    cluster = Cluster(site)
+    cluster.admin("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": 0, "retentionSizeInMB": 0})
+    reader = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest, receiver_queue_size=10)
+    cluster.publish(numbers(1000))
+    read = [reader.read_next(10_000).data().decode() for _ in range(100)]
+    time.sleep(6)  # Retention has looked at the topic, and has left the reader its messages.
+    owner = cluster.owner()
+    cluster.end(next(name for name in cluster.named("broker") if (name == owner) != CONTROL))
+    cluster.publish(["1000"])
+    time.sleep(2)
+    read += drain(reader, 8)
+    return read == numbers(1001), f"it read {len(read)} of 1001 messages, the last three being {read[-3:]}"
+
+
+def reader_without_a_place(site, start):
+    """The reader has had no message when its broker is killed. Control: it has had one."""
+    cluster = Cluster(site)
+    client, topics = cluster.python_client(), [f"{TOPIC}-{number}" for number in range(30)]
+    for topic in topics:
+        cluster.publish(["old"], topic)
+    owner = cluster.owner(topics[0])
+    topics = [topic for topic in topics if cluster.owner(topic) == owner]
+    readers = [start(client, topic) for topic in topics]
+    if CONTROL:
+        for topic, reader in zip(topics, readers):
+            cluster.publish(["first"], topic)
+            assert reader.read_next(10_000).data() == b"first"
+    cluster.end(owner)
+    with ThreadPoolExecutor(len(topics)) as pool:
+        list(pool.map(lambda topic: cluster.publish(["one"], topic), topics))
+        time.sleep(5)
+        list(pool.map(lambda topic: cluster.publish(["two"], topic), topics))
+        read = list(pool.map(lambda reader: drain(reader, 5), readers))
+    wrong = [each for each in read if each != ["one", "two"]]
+    return not wrong, f"{len(wrong)} of {len(read)} readers did not read one and two {wrong[:1] or ''}"
+
+
+@case
+def reader_at_latest(site):
+    return reader_without_a_place(site, lambda client, topic: client.create_reader(topic, pulsar.MessageId.latest))
+
+
+@case
+def reader_after_time_seek(site):
+    def start(client, topic):
+        reader = client.create_reader(topic, pulsar.MessageId.earliest)
+        reader.seek(int(time.time() * 1000))
+        return reader
+
+    return reader_without_a_place(site, start)
+
+
+@case
+def java_reader_after_time_seek(site):
+    cluster = Cluster(site)
+    return java(cluster, "reader-after-time-seek", kill=lambda: cluster.end(cluster.owner()))
+
+
+@case
+def reader_with_queue_of_one(site):
+    """A reader starts after an ID that it has saved. Control: its queue holds two."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC)
+    ids = [producer.send(text.encode()) for text in numbers(3)]
+    read = drain(client.create_reader(TOPIC, ids[0], receiver_queue_size=1 + CONTROL), 10)
+    return read == ["1", "2"], f"it read {read}"
+
+
+@case
+def seek_to_deleted_topic(site):
+    """A consumer seeks to an ID that it saved before the topic was made anew. Control: a reader starts there."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC)
+    saved = [producer.send(b"old") for _ in range(5)][-1]
+    producer.close()
+    cluster.admin("DELETE", path_of(TOPIC))
+    cluster.publish(numbers(10))
+    reader = client.create_reader(TOPIC, saved if CONTROL else pulsar.MessageId.latest)
+    if not CONTROL:
+        reader.seek(saved)
+    read = drain(reader, 3)
+    return read == numbers(10), f"of 10 messages with higher IDs it read {len(read)}, from {read[:1]}"
+
+
+@case
+def go_slow_reader(site):
+    cluster = Cluster(site)
+    return go(cluster, "slow-reader", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)
+
+
+@case
+def go_consumer_after_seek(site):
+    cluster = Cluster(site)
+    return go(cluster, "consumer-after-seek", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)
+
+
+@case
+def go_seek_again(site):
+    cluster, backlogs = Cluster(site), []
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 5)
+    publish = lambda: [cluster.publish(numbers(220), f"{TOPIC}-partition-{index}") for index in range(5)]
+    stats = lambda: json.loads(cluster.admin("GET", f"{path_of(TOPIC)}/partitioned-stats"))
+    look = lambda: backlogs.append(stats()["subscriptions"]["billing"]["msgBacklog"])
+    is_correct, figure = go(cluster, "seek-again", publish=publish, look=look)
+    return is_correct, figure + "".join(f", and the backlog was {backlog}" for backlog in backlogs)
+
+
+@case
+def deleted_namespace_returns(site):
+    """Brokers are killed while they delete a namespace, and the deletion is repeated. Control: they are killed before."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", "tenants/freight", {"allowedClusters": ["standalone"]})
+    topics = [f"persistent://freight/eu/t{number}" for number in range(2000)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda topic: cluster.publish(["secret"], topic), topics))
+    victim = cluster.named("broker")[-1]
+    delete = lambda port: cluster.http("DELETE", "/admin/v2/namespaces/freight/eu?force=true", port=port, seconds=60)[0]
+
+    def listed():
+        status, text = cluster.http("GET", "/admin/v2/persistent/freight/eu")
+        return len(json.loads(text)) if status == 200 else 0
+
+    for _ in range(2 if CONTROL else 12):
+        with ThreadPoolExecutor(1) as pool:
+            if not CONTROL:
+                before, deletion = listed(), pool.submit(delete, cluster.http_port_of(victim))
+                while listed() == before and not deletion.done():
+                    pass
+            cluster.restart(victim, signal.SIGKILL)
+    servers.wait_until(lambda: delete(None) in (204, 404), 60, "the deletion to succeed")
+
+    def survives(topic):
+        with cluster.attach(topic, lambda it: it.expect(wire.SUCCESS, wire.subscription(topic, "new")))[0] as connection:
+            return bool(connection.consume(10, 1))
+
+    with ThreadPoolExecutor(100) as pool:
+        left = sum(pool.map(survives, topics))
+    return left == 0, f"after the deletion had succeeded, {left} of {len(topics)} topics gave out their old messages"
+
+
+@case
+def unsubscribe_crosses_move(site):
+    """An unsubscribe fails because the owner was paused and replaced, and is tried again. Control: no unsubscribe."""
+    cluster = Cluster(site)
+    owner, storage = [], cluster.named("storage")
+
+    def hold():
+        owner.append(cluster.owner())
+        cluster.tell(storage, signal.SIGSTOP)
+
+    def move():
+        cluster.tell(owner, signal.SIGSTOP)
+        cluster.stopped.update(owner)
+        cluster.tell(storage, signal.SIGCONT)
+        time.sleep(4)
+        cluster.publish(["moved"])
+        cluster.tell(owner, signal.SIGCONT)
+
+    return java(cluster, "unsubscribe-crosses-move", hold=hold, move=move)
+
+
+@case
+def question_crosses_move(site):
+    """Readers keep calling has_message_available while brokers are stopped cleanly. Control: none is stopped."""
+    cluster = Cluster(site)
+    topics = [f"{TOPIC}-{number}" for number in range(60)]
+    client = cluster.python_client()
+    readers, errors = [client.create_reader(topic, pulsar.MessageId.earliest) for topic in topics], Counter()
+    end = time.monotonic() + 20
+
+    def ask(reader):
+        while time.monotonic() < end:
+            try:
+                reader.has_message_available()
+            except pulsar.PulsarException as error:
+                errors[type(error).__name__] += 1
+            time.sleep(0.02)
+
+    with ThreadPoolExecutor(len(readers)) as pool:
+        asking = pool.map(ask, readers)
+        for broker in cluster.named("broker"):
+            time.sleep(2)
+            CONTROL or cluster.restart(broker, signal.SIGTERM)
+        list(asking)
+    return not errors, f"it raised {dict(errors)}"
+
+
+class Relay:
+    """Stands at 127.0.0.2 before a broker's port, and can delay either direction, as a network may."""
+
+    def __init__(self, port):
+        self.to_broker, self.to_client = threading.Event(), threading.Event()
+        self.to_broker.set(), self.to_client.set()
+        self.last_command = None
+        threading.Thread(target=self.serve, args=(socket.create_server(("127.0.0.2", port)), port), daemon=True).start()
+
+    def serve(self, listener, port):
+        while True:
+            client, broker = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            for ends in ((client, broker, self.to_broker), (broker, client, self.to_client)):
+                threading.Thread(target=self.copy, args=ends, daemon=True).start()
+
+    def copy(self, source, sink, gate):
+        with contextlib.suppress(OSError):
+            while size := source.recv(4, socket.MSG_WAITALL):
+                rest = source.recv(int.from_bytes(size, "big"), socket.MSG_WAITALL)
+                if gate is self.to_broker:
+                    self.last_command = rest[5]
+                    if rest[5] == wire.SUBSCRIBE:
+                        gate.wait()
+                else:
+                    gate.wait()
+                sink.sendall(size + rest)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_WR)
+
+
+@case
+def refusal_crosses_repeat(site):
+    """The network delays a refusal until Python has repeated its subscribe. Control: it delays only the repeat."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays = {port: Relay(port) for port in cluster.ports}
+    cluster.publish(["old"])
+    relay, port = relays.pop(cluster.owner_port(TOPIC)), cluster.http_port_of(cluster.owner())
+    # Lookups go to another broker, so the delay does not hold them up.
+    client = pulsar.Client(f"pulsar://127.0.0.2:{min(relays)}", operation_timeout_seconds=4)
+    consumer = client.subscribe(TOPIC, "billing")
+    # The second unload ends the subscribe that the first has caused, so the broker says to try again.
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    for _ in range(2):
+        cluster.begin_unload(port)
+        time.sleep(0.6)
+    relay.last_command = None
+    relay.to_broker.clear()
+    CONTROL or relay.to_client.clear()
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    servers.wait_until(lambda: relay.last_command == wire.SUBSCRIBE, 15, "the client to try again")
+    relay.to_client.set()
+    time.sleep(2)
+    relay.to_broker.set()
+    time.sleep(1)
+    cluster.publish(["scan"])
+    with contextlib.suppress(pulsar.Timeout):
+        return consumer.receive(20_000).data() == b"scan", "it got the message"
+    return False, "it got nothing in 20 s"
+
+
+@case
+def lying_batch(site):
+    """A compressed batch claims two messages and holds three bytes. Control: it is not compressed."""
+    cluster = Cluster(site)
+
+    def publish():
+        with cluster.connect(TOPIC) as connection:
+            name, body = connection.attach(TOPIC)[2].decode(), b"abc"
+            claims = [(11, 2)] + ([] if CONTROL else [(8, 2), (9, len(body))])
+            connection.publish([wire.message(name, 0, body if CONTROL else zlib.compress(body), *claims)])
+
+    return java(cluster, "lying-batch", publish=publish)
+
+
+@case
+def ids_fall(site):
+    """A topic is deleted and made anew until its shard's tags wrap: 2,048 times with 65,536 shards. Control: 1,024."""
+    cluster = Cluster(site, "--shards", 1024 if CONTROL else 65536)
+    last, port = (-1, -1), cluster.http_port_of(cluster.owner())
+    for life in range(1, 2101):
+        try:
+            with cluster.connect(TOPIC) as connection:
+                connection.attach(TOPIC)
+        except wire.Refused as refusal:
+            if "2: 22," in str(refusal) and life > 1000:  # NotAllowedError
+                return True, f"the topic's life number {life} was refused"
+        id = cluster.publish(["scan"])
+        if (id[1], id[2]) <= last:
+            return False, f"in the topic's life number {life}, the ID fell from {last} to {(id[1], id[2])}"
+        last = (id[1], id[2])
+        assert cluster.http("DELETE", f"/admin/v2/{path_of(TOPIC)}?force=true", port=port)[0] == 204
+    return True, "the IDs rose through 2,100 lives"
