@@ -58,6 +58,27 @@ pub fn judge(members: &[Member], me: usize) -> Verdict {
     }
 }
 
+/// Whose metadata a member's directory holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Belonging {
+    /// It is this cluster's, as far as anybody knows.
+    Own,
+    /// It names no cluster, while a majority of all the members name one. It may be any cluster's, and is not needed.
+    Unproven,
+    /// It names another cluster than most do. Its log may well be the longest, and would then replace the others.
+    Foreign,
+}
+
+/// Judges a directory that names `cluster`, by the clusters `named` by all who have reported, itself included.
+pub fn belonging(cluster: Option<&String>, named: &[String], members: usize) -> Belonging {
+    let count = |cluster: &String| named.iter().filter(|&other| other == cluster).count();
+    match cluster {
+        Some(cluster) if 2 * count(cluster) <= named.len() => Belonging::Foreign,
+        None if named.iter().any(|cluster| 2 * count(cluster) > members) => Belonging::Unproven,
+        Some(_) | None => Belonging::Own,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,6 +6,7 @@
 
 mod admission;
 mod config;
+mod damage;
 mod error;
 mod origin;
 mod peers;

@@ -4,11 +4,15 @@
 //! members and is taken for the original, which costs them their quorum and lets two Raft logs meet.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+
+use ledger::ClusterId;
 
 use crate::{Config, Error, stamp};
 
 const FILE: &str = "origin";
+/// It lies among etcd's own files, so that it goes wherever they go.
+const CLUSTER_FILE: &str = "etcd/cluster";
 /// Stands for the peer URL once the directory has been served as a copy, and has left its cluster for good.
 const COPY: &str = "copy";
 
@@ -35,6 +39,19 @@ pub(crate) fn establish(config: &Config, has_others: bool) -> Result<(), Error> 
     }
 }
 
+/// The cluster whose metadata the directory has served. To etcd, two clusters with the same addresses look alike.
+pub(crate) fn cluster(config: &Config) -> Option<String> {
+    decode(&fs::read(config.data_dir.join(CLUSTER_FILE)).ok()?)
+}
+
+pub(crate) fn note_cluster(config: &Config, id: ClusterId) -> io::Result<()> {
+    if cluster(config) == Some(id.to_string()) {
+        return Ok(());
+    }
+    stamp::replace_file(config, CLUSTER_FILE, &encode(&id.to_string()))?;
+    fs::File::open(config.etcd_dir())?.sync_all()
+}
+
 fn encode(origin: &str) -> String {
     format!("{:08x} {origin}\n", crc32c::crc32c(origin.as_bytes()))
 }
@@ -59,6 +76,7 @@ mod tests {
             assert_eq!(decode(line.replace('p', "q").as_bytes()), None);
             golden.value(format!("the file `{FILE}`"), line);
         }
+        golden.value(format!("the file `{CLUSTER_FILE}`"), encode(&ClusterId(1).to_string()));
         golden.check();
     }
 }

@@ -7,7 +7,7 @@ use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
 use crate::admission::Disk;
-use crate::{Config, wal};
+use crate::{Config, origin, wal};
 
 pub const REPORT_PATH: &str = "/member";
 
@@ -20,6 +20,9 @@ pub struct Report {
     /// The etcd process, from the moment it is admitted.
     pub pid: Option<u32>,
     pub(super) disk: Disk,
+    /// The cluster whose metadata its directory holds, once it has served it.
+    #[serde(default)]
+    pub(super) cluster: Option<String>,
     pub(super) is_unbroken: bool,
     pub(super) leader: bool,
 }
@@ -55,6 +58,7 @@ impl State {
     pub async fn report(self: Arc<Self>) -> Report {
         let dir = self.config.etcd_dir();
         let end = tokio::task::spawn_blocking(move || wal::log_end(&dir)).await;
+        let cluster = origin::cluster(&self.config);
         let (config, facts) = (&self.config, self.facts());
         Report {
             name: config.name.clone(),
@@ -63,6 +67,7 @@ impl State {
             pid: facts.pid,
             is_unbroken: facts.pid.is_some() && facts.is_unbroken,
             leader: facts.leader,
+            cluster,
             disk: match end {
                 Ok(Ok(end)) if !facts.unusable => Disk::ending_at(end),
                 _ => Disk::Unusable,

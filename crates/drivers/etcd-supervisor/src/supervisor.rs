@@ -18,12 +18,12 @@ use rustix::fs::{FlockOperation, flock};
 use tokio::process::Child;
 use tokio::time::sleep;
 
-use crate::admission::{self, Disk, Member, Verdict};
+use crate::admission::{self, Belonging, Disk, Member, Verdict};
 use crate::peers::{self, Peers};
 use crate::process::{self, Start};
 use crate::recover::Way;
-use crate::state::{Report, State};
-use crate::{Config, Error, Recover, wal};
+use crate::state::{Facts, Report, State};
+use crate::{Config, Error, Recover, damage, origin, wal};
 
 const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -45,7 +45,7 @@ impl Supervisor {
         let binary = process::find_binary(&config)?;
         let _lock = lock(&config.data_dir).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         crate::stamp::establish(&config)?;
-        crate::origin::establish(&config, !others.is_empty())?;
+        origin::establish(&config, !others.is_empty())?;
         Ok(Self { state: State::new(config), others, new_cluster, binary, etcd: None, _lock })
     }
 
@@ -57,13 +57,23 @@ impl Supervisor {
         let state = self.state.clone();
         free_ports(&state.config).await?;
         let local = Endpoints::new(&[local_url(&state.config)]).await?;
+        loop {
+            self.serve_until_damaged(&state, &local).await?;
+            tracing::error!("this member's database differs from the others'; it will rejoin as a new one");
+            self.etcd.take().expect("it has served").kill().await?;
+            let waiting_for = Some("the others to enrol it".into());
+            *state.facts() = Facts { unusable: true, waiting_for, ..Facts::default() };
+        }
+    }
+
+    async fn serve_until_damaged(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<(), Error> {
         let start = loop {
             let start = self.await_admission().await?;
             let etcd = self.etcd.insert(process::spawn(&self.binary, &state.config, &start)?);
             state.facts().pid = etcd.id();
             let status = tokio::select! {
                 status = etcd.wait() => status?,
-                () = catch_up(&state, &self.others, &local) => break start,
+                () = catch_up(state, &self.others, local) => break start,
             };
             // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
             if !matches!(start, Start::Resume) || status.code().is_none() || self.others.is_empty() {
@@ -78,7 +88,8 @@ impl Supervisor {
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
         tokio::select! {
             status = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(status?)),
-            Err(error) = monitor(&state, &local, self.new_cluster, may_share) => Err(error),
+            Err(error) = monitor(state, local, self.new_cluster, may_share) => Err(error),
+            () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(()),
         }
     }
 
@@ -113,13 +124,16 @@ impl Supervisor {
             wal::commit_all(&config.etcd_dir())?;
             return Ok(Ok(Start::Copy));
         }
-        let me = self.state.clone().report().await;
+        let mut me = self.state.clone().report().await;
         let asked = if self.others.is_empty() { &self.others } else { &config.members };
         let (namesakes, mut reports): (Vec<_>, Vec<_>) =
             peers::reports(asked).await.into_iter().partition(|report| report.name == me.name);
         // This process runs no etcd yet. So it is on a clone of the member's machine, with the same settings.
         if namesakes.iter().any(|namesake| namesake.pid.is_some()) {
             return Ok(Err(format!("the other {} to stop. If this is a copy of it, see --copy", me.name)));
+        }
+        if let Err(what) = discount_strangers(&mut me, &mut reports, self.others.len() + 1) {
+            return Ok(Err(what));
         }
         let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
         let is_cold = 2 * unbroken <= self.others.len() + 1;
@@ -185,6 +199,30 @@ impl Supervisor {
     }
 }
 
+/// Makes the disks that are not known to be this cluster's count for nothing. Fails if this member's is another
+/// cluster's, or if another cluster's runs. Only an operator can tell which is wanted, so neither is set aside.
+fn discount_strangers(me: &mut Report, reports: &mut [Report], members: usize) -> Result<(), String> {
+    let named: Vec<_> = reports.iter().chain([&*me]).filter_map(|report| report.cluster.clone()).collect();
+    let belonging = |report: &Report| admission::belonging(report.cluster.as_ref(), &named, members);
+    let differs =
+        |report: &&Report| report.cluster.as_ref().zip(me.cluster.as_ref()).is_some_and(|(a, b)| a != b);
+    let mut strangers = reports.iter().filter(differs);
+    if let Some(other) = strangers.find(|other| other.pid.is_some() || belonging(me) == Belonging::Foreign) {
+        let [own, theirs] = [&*me, other].map(|report| report.cluster.as_deref().unwrap_or_default());
+        return Err(format!(
+            "the members to have one cluster's directories. This one has that of cluster {own}, and {} has that \
+             of {theirs}. Stop the member that has the wrong one, and give it its own or an empty one",
+            other.name
+        ));
+    }
+    for report in reports.iter_mut().chain([me]) {
+        if belonging(report) != Belonging::Own && report.pid.is_none() && report.disk != Disk::Blank {
+            report.disk = Disk::Unusable;
+        }
+    }
+    Ok(())
+}
+
 fn advice(member: &Report, way: Way, condition: &str) -> String {
     let Disk::Log(end) = member.disk else { return String::new() };
     format!(". If {condition}, restart {} with `--recover {}`", member.name, Recover { way, end })
@@ -224,6 +262,11 @@ async fn monitor(
         tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");
     }
     let config = &state.config;
+    if let Err(error) = origin::note_cluster(config, settings.id) {
+        tracing::warn!(
+            "cannot note the cluster's ID, so after its next start this member may rejoin: {error}"
+        );
+    }
     while !state.facts().is_unbroken {
         // Only the answer to a write is sure to name the present term.
         let is_begun = local.can_write().await

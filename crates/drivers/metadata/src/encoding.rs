@@ -16,7 +16,7 @@ pub fn encode(record: &impl Record) -> Vec<u8> {
     postcard::to_extend(record, vec![METADATA.version]).expect("writing to memory cannot fail")
 }
 
-/// The store has checksums of its own, so whatever it returns is intact.
+/// etcd keeps no checksums in its database, so a record that decodes may still be damaged on the member that sent it.
 pub fn decode<T: Record>(bytes: &[u8]) -> Result<T, Unreadable> {
     let (version, fields) = METADATA.take::<u8>(bytes)?;
     METADATA.check(version)?;

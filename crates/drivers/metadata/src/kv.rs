@@ -60,6 +60,8 @@ pub struct Outcome {
     pub revision: Revision,
     /// The Raft term in which it was answered. Every election raises it, and so does every start of the store.
     pub term: u64,
+    /// The ID of the etcd member that answered, from its own copy of the records.
+    pub member: u64,
     pub guards_held: bool,
     /// What each operation found; nothing for a write.
     pub reads: Vec<Vec<Item>>,

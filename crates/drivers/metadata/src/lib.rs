@@ -27,6 +27,6 @@ mod stamped_file;
 pub use embedded::Embedded;
 pub use encoding::Record;
 pub use error::{Error, Fatal};
-pub use etcd::{Client, Endpoints, Listing, Membership};
+pub use etcd::{Adviser, Client, Endpoints, Listing, Membership};
 pub use location::Location;
 pub use memory::{MemoryStore, at_once, if_known};

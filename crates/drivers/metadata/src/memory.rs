@@ -147,7 +147,7 @@ impl State {
         let next = Revision(self.revision.0 + 1);
         let ops = if guards_held { txn.then } else { txn.otherwise };
         let reads = ops.into_iter().map(|op| self.run(op, next)).collect();
-        Outcome { revision: self.revision, term: self.term, guards_held, reads }
+        Outcome { revision: self.revision, term: self.term, member: 0, guards_held, reads }
     }
 
     fn run(&mut self, op: Op, revision: Revision) -> Vec<Item> {

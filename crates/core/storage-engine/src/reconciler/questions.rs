@@ -83,7 +83,8 @@ pub(super) fn apply(
         probe::reached("reconcile: holds a generation that the store has forgotten");
         attendance.report(key);
     }
-    let may_delete = !is_unreported && sweeper.check_off(key) && attendance.has_checked;
+    let may_delete =
+        !is_unreported && sweeper.check_off(key) && attendance.has_checked && !status.is_in_doubt;
     let me = cx.me.holder();
     let state = cx.state(key);
     let is_own = status.provenance == Provenance::Own;

@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use ledger::reconcile::{self, Question};
 use ledger::{ClusterId, ClusterSettings, Revision, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
 use super::endpoints::{Endpoints, Size};
 use crate::kv::{Op, Outcome, Store, Txn};
-use crate::{Embedded, Error, Fatal, cluster, key, roll_call, seats};
+use crate::{Embedded, Error, Fatal, cluster, key, roll_call};
 
 /// The length of each queue: for reads, for long lists and for writes. When one is full, its callers wait.
 const QUEUE_MAX: usize = 4096;
@@ -70,7 +69,7 @@ impl Client {
         Ok(Self::start(Backend::Etcd(endpoints), settings))
     }
 
-    fn start(backend: Backend, settings: ClusterSettings) -> Self {
+    pub(super) fn start(backend: Backend, settings: ClusterSettings) -> Self {
         let fatal = watch::Sender::new(None);
         let shared = Arc::new(Shared { backend, settings, seen: 0.into(), fatal, transactions: 0.into() });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
@@ -114,11 +113,6 @@ impl Client {
     /// Keeps trying until it has [registered](cluster::register_storage) the node.
     pub async fn register_storage(&self, name: &str, record: StorageRecord) -> Result<StorageRecord, Fatal> {
         persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
-    }
-
-    pub async fn answer(&self, question: Question) -> reconcile::Answer {
-        let answer = seats::answer(self, &question).await;
-        answer.inspect_err(|error| self.report(error)).unwrap_or_else(|_| question.unanswered())
     }
 
     /// Passes a fatal error on to [`Self::fatal`].

@@ -32,6 +32,7 @@ pub enum Size {
 
 /// Connections to some etcd members. Calls go to one of them until it fails, and then to the next.
 pub struct Endpoints {
+    pub(super) urls: Vec<String>,
     members: Vec<etcd_client::Client>,
     /// How often this client has moved on. The member in use is this number modulo the number of members.
     attempt: watch::Sender<usize>,
@@ -66,6 +67,7 @@ impl Endpoints {
         }
         let attempt = watch::Sender::new(rand::random_range(0..members.len()));
         Ok(Self {
+            urls: urls.to_vec(),
             members,
             attempt,
             failures_in_a_row: 0.into(),

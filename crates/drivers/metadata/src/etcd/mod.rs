@@ -1,5 +1,6 @@
 //! The metadata store on etcd.
 
+mod adviser;
 mod batch;
 mod client;
 mod endpoints;
@@ -9,6 +10,7 @@ mod tail;
 mod watch;
 mod wire;
 
+pub use adviser::Adviser;
 pub use client::Client;
 pub use endpoints::Endpoints;
 pub use listing::Listing;

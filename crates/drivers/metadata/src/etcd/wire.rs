@@ -26,6 +26,12 @@ impl Endpoints {
         self.transact(Txn::of([Op::Get(key::CLUSTER.into())])).await.is_ok()
     }
 
+    /// A checksum of all that a member held at a revision, or with zero holds now. Two can be compared if they are of
+    /// the same revision, and were compacted up to the same one.
+    pub async fn checksum(&self, revision: i64) -> Result<etcd_client::HashKvResponse, Error> {
+        self.call_of(Size::Bulky, |mut member| async move { member.hash_kv(revision).await }).await
+    }
+
     pub(super) async fn send(&self, size: Size, txn: etcd_client::Txn) -> Result<TxnResponse, Error> {
         self.call_of(size, |member| async move {
             member.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await
@@ -94,6 +100,7 @@ pub fn outcome(
     Outcome {
         revision: revision(whole),
         term,
+        member: whole.header().map_or(0, |header| header.member_id()),
         guards_held,
         reads: responses.into_iter().map(items).collect(),
     }

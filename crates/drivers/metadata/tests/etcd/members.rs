@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::path::Path;
 
 use etcd_supervisor::Recover;
-use ledger::ShardId;
-use metadata::{Client, seats};
+use ledger::reconcile::{Answer, GenerationStatus, Question};
+use ledger::{Revision, ShardId};
+use metadata::{Adviser, Client, broker, seats};
 
 use crate::client::claim;
-use crate::cluster::{Members, eventually_some};
+use crate::cluster::{Members, eventually, eventually_some};
+use crate::records::{closed, swap};
 
 async fn write(members: &Members, shards: Range<u32>) {
     let client = members.client().await;
@@ -153,4 +155,105 @@ async fn a_recover_setting_that_is_left_behind_does_nothing() {
     members.await_status(0, "for meta-1 to answer").await;
     members.restart([1, 2]).await;
     assert_holds(&members, 0, 0..30).await;
+}
+
+/// Closes a generation, and then changes these bytes wherever the first member's database has them.
+async fn with_a_damaged_member(count: usize, intact: &[u8], damaged: &[u8]) -> Members {
+    let mut members = Members::start(count).await;
+    let client = members.client().await;
+    let close = || broker::answer(&client, "broker", None, swap(0, Revision::ABSENT, 1, Some(closed(10))));
+    eventually_some("a swap", async || close().await.ok()).await;
+    let database = members.data_dir(0).join("etcd/member/snap/db");
+    let find = |bytes: &[u8]| bytes.windows(intact.len()).position(|window| window == intact);
+    eventually("the record is in the database", async || find(&std::fs::read(&database).unwrap()).is_some())
+        .await;
+    // Until a later write is there too, the record may be replayed from the log.
+    write(&members, 777..778).await;
+    let has_later = |bytes: Vec<u8>| bytes.windows(10).any(|window| window == b"0000000777");
+    eventually("so is a later one", async || has_later(std::fs::read(&database).unwrap())).await;
+    members.kill([0]).await;
+    let mut bytes = std::fs::read(&database).unwrap();
+    while let Some(at) = find(&bytes) {
+        bytes[at..at + damaged.len()].copy_from_slice(damaged);
+    }
+    std::fs::write(&database, bytes).unwrap();
+    members.restart_only([0]).await;
+    members
+}
+
+/// What a node that knows only the first member is told of that generation.
+async fn advice_for(members: &Members, node: &str) -> GenerationStatus {
+    let adviser = Adviser::new(Client::connect(&[members.url(0)], None).await.unwrap(), node.into());
+    eventually_some("a read", async || {
+        match adviser.answer(Question::Read(closed(10).key(ShardId(0)))).await {
+            Answer::Read(_, status) => Some(status),
+            _ => None,
+        }
+    })
+    .await
+}
+
+/// Of two members neither can be outvoted, so the damaged one stays.
+#[tokio::test]
+async fn a_read_that_no_second_member_confirms_is_in_doubt() {
+    let members = with_a_damaged_member(2, b"/closed/", b"/blosed/").await;
+    let status = advice_for(&members, "a node with no seat key").await;
+    assert!(status.closed.is_none() && status.is_in_doubt, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_record_that_has_gone_without_its_seat_key_is_in_doubt() {
+    let members = with_a_damaged_member(1, b"/closed/", b"/blosed/").await;
+    let status = advice_for(&members, "a").await;
+    assert!(status.closed.is_none() && status.is_in_doubt, "{status:?}");
+}
+
+#[tokio::test]
+async fn a_damaged_member_rejoins_and_its_reads_are_then_confirmed() {
+    let members = with_a_damaged_member(3, b"/closed/", b"/blosed/").await;
+    eventually("it has the record again", async || {
+        let status = advice_for(&members, "a").await;
+        status.closed.is_some() && !status.is_in_doubt
+    })
+    .await;
+    assert!(members.data_dir(0).join("set-aside").exists());
+}
+
+/// The first member gets its directory from an earlier cluster at the same addresses, which has the longer log.
+async fn beside_an_earlier_clusters_directory(names_its_cluster: bool) -> Members {
+    let mut members = Members::start(3).await;
+    for _ in 0..4 {
+        members.kill([0, 1, 2]).await;
+        members.restart([0, 1, 2]).await;
+    }
+    write(&members, 100..200).await;
+    members.kill([0, 1, 2]).await;
+    let earlier = members.copy_disk(0);
+    if !names_its_cluster {
+        _ = std::fs::remove_file(earlier.join("etcd/cluster"));
+    }
+    (0..3).for_each(|member| members.replace_disk(member, None));
+    members.restart([0, 1, 2]).await;
+    write(&members, 0..10).await;
+    members.kill([0, 1, 2]).await;
+    members.replace_disk(0, Some(&earlier));
+    members.launch(0, None);
+    members.restart_only([1, 2]).await;
+    for member in [1, 2] {
+        assert_holds(&members, member, 0..10).await;
+    }
+    members
+}
+
+#[tokio::test]
+async fn another_clusters_directory_waits_and_replaces_nothing() {
+    let members = beside_an_earlier_clusters_directory(true).await;
+    members.await_status(0, "one cluster's directories").await;
+    assert_eq!(members.pid(0).await, None);
+}
+
+#[tokio::test]
+async fn a_directory_that_names_no_cluster_gives_way_to_a_majority_that_do() {
+    let members = beside_an_earlier_clusters_directory(false).await;
+    assert_holds(&members, 0, 0..10).await;
 }

@@ -49,6 +49,7 @@ struct Driver {
     shared: Arc<Reconciling>,
     name: NodeName,
     etcd: metadata::Client,
+    adviser: Arc<metadata::Adviser>,
     /// When the questions that are gathering will leave.
     next_questions: Instant,
     links: BTreeMap<NodeName, Link>,
@@ -76,6 +77,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     });
     let driver = Driver {
         name: seat.node.clone(),
+        adviser: metadata::Adviser::new(etcd.clone(), seat.node.clone()).into(),
         reconciler: Reconciler::new(seat, etcd.settings().replication, config.reconciler()),
         shared: shared.clone(),
         etcd: etcd.clone(),
@@ -149,7 +151,7 @@ impl Driver {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Ask(question) => {
-                let etcd = self.etcd.clone();
+                let adviser = self.adviser.clone();
                 let now = Instant::now();
                 if self.next_questions < now {
                     self.next_questions = now + LINGER;
@@ -159,7 +161,7 @@ impl Driver {
                     Question::ReadRoll { .. } | Question::Sign(..) => now,
                     // This reads every shard's record, and after a power cut all nodes ask it at once.
                     Question::Census { among: None, .. } => {
-                        let jitter = Duration::from_millis(etcd.settings().shards.into());
+                        let jitter = Duration::from_millis(self.etcd.settings().shards.into());
                         self.next_questions + jitter.mul_f64(rand::random())
                     }
                     Question::Census { .. } | Question::Read(_) | Question::Rewrite { .. } => {
@@ -168,7 +170,7 @@ impl Driver {
                 };
                 self.feed_back(async move {
                     tokio::time::sleep_until(due.into()).await;
-                    Input::Answer(etcd.answer(question).await)
+                    Input::Answer(adviser.answer(question).await)
                 });
             }
             Output::Maintenance(task) => {

@@ -1,0 +1,56 @@
+//! Finding out that this member's database differs from the others'.
+//!
+//! etcd keeps no checksums in its database. A damaged member answers from it all the same, and once it leads, sends it
+//! to any member that rejoins.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use metadata::Endpoints;
+use tokio::time::sleep;
+
+use crate::peers;
+
+/// A comparison reads the whole database on every member.
+const COMPARE_EVERY: Duration = Duration::from_secs(600);
+/// The first pause after a comparison that settled nothing. It doubles.
+const COMPARE_AGAIN: Duration = Duration::from_millis(500);
+
+/// Returns once this member has been outvoted twice in a row. Once could be a compaction that was under way.
+pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
+    let (mut was_outvoted, mut pause) = (false, COMPARE_AGAIN);
+    loop {
+        match is_outvoted(local, others).await {
+            Some(true) if was_outvoted => return,
+            Some(true) => (was_outvoted, pause) = (true, COMPARE_AGAIN),
+            Some(false) => {
+                (was_outvoted, pause) = (false, COMPARE_AGAIN);
+                sleep(COMPARE_EVERY).await;
+            }
+            None => pause = (2 * pause).min(COMPARE_EVERY / 10),
+        }
+        sleep(pause).await;
+    }
+}
+
+/// Whether a majority of the members agree on what etcd holds, and `local` is not among them. `None` if it is unclear.
+async fn is_outvoted(local: &Endpoints, others: &BTreeMap<String, String>) -> Option<bool> {
+    let own = local.checksum(0).await.ok()?;
+    let mut hashes = Vec::new();
+    for report in peers::reports(others).await.into_iter().filter(|report| report.pid.is_some()) {
+        let member = Endpoints::new(&[report.client_url]).await.ok()?;
+        // A member refuses to hash a revision that it has not reached.
+        if member.can_read().await {
+            let theirs = member.checksum(own.header()?.revision()).await.ok();
+            hashes.extend(
+                theirs.filter(|it| it.compact_version() == own.compact_version()).map(|it| it.hash()),
+            );
+        }
+    }
+    let votes = |hash: u32| hashes.iter().filter(|&&other| other == hash).count();
+    let majority = others.len().div_ceil(2) + 1;
+    if 1 + votes(own.hash()) >= majority {
+        return Some(false);
+    }
+    hashes.iter().any(|&hash| votes(hash) >= majority).then_some(true)
+}
