@@ -16,6 +16,7 @@ mod ports;
 mod shutdown;
 mod status;
 mod threads;
+mod watchdog;
 
 pub use config::Config;
 pub use control::run;
