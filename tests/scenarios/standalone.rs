@@ -42,3 +42,17 @@ fn it_is_not_ready_on_ports_that_another_holds() {
     assert_mentions(&String::from_utf8_lossy(&output.stderr), &["another --port"]);
     assert_eq!(output.stdout, b"");
 }
+
+#[test]
+fn it_serves_although_its_log_is_on_a_full_disk() {
+    let mut cluster = Cluster::init_standalone();
+    let log = cluster.dir.join("standalone.log");
+    std::os::unix::fs::symlink("/dev/full", &log).unwrap();
+    cluster.launch("standalone");
+    // Reading that device never ends, and the logs of a test that fails are read.
+    std::fs::remove_file(&log).unwrap();
+    std::fs::write(&log, "").unwrap();
+    cluster.await_ready("standalone");
+    cluster.produce("scans", &["first"]);
+    cluster.stop("standalone");
+}

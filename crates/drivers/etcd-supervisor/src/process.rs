@@ -96,8 +96,11 @@ pub fn spawn(binary: &Path, config: &Config, start: &Start) -> Result<Child, Err
     // A machine's web proxy is not the way to the other members.
     command.env("NO_PROXY", "*");
     die_with_parent(&mut command);
+    let (log, lines) = std::io::pipe()?;
+    transport::log::relay(log)?;
     command
         .stdin(Stdio::null())
+        .stderr(lines)
         .kill_on_drop(true)
         .spawn()
         .map_err(|error| Error::Spawn(binary.into(), error))

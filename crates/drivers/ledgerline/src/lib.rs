@@ -90,7 +90,10 @@ pub fn main() -> ExitCode {
         Command::Retention(command) => maintenance::retention::run(&command),
     });
     match outcome {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            transport::log::finish();
+            ExitCode::SUCCESS
+        }
         Err(error) => process::fail(&error),
     }
 }

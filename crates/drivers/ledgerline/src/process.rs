@@ -1,9 +1,12 @@
 //! What every subcommand wants of its process: logs, enough sockets, and no life after a panic.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{IsTerminal, Write, stderr};
+use std::thread;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
+use transport::log::{self, Log};
 
 pub fn prepare() {
     log_to_stderr();
@@ -13,7 +16,7 @@ pub fn prepare() {
 
 fn log_to_stderr() {
     let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log);
     if logs_as_json() {
         logs.json().flatten_event(true).with_span_list(false).init();
     } else {
@@ -27,13 +30,13 @@ fn logs_as_json() -> bool {
 
 /// Ends the process, with the reason as the last line of its log.
 pub fn fail(error: &anyhow::Error) -> ! {
-    // Other threads may still be logging. They wait for this lock, which is never released.
-    let _last_word = stderr().lock();
+    log::take_last_word();
     if logs_as_json() {
         tracing::error!("{error:#}");
     } else {
-        eprintln!("error: {error:#}");
+        _ = Log.write(format!("error: {error:#}\n").as_bytes());
     }
+    log::finish();
     std::process::exit(1)
 }
 
@@ -48,9 +51,15 @@ fn raise_open_file_limit() {
 /// A node that outlived one of its threads could give wrong answers. Release builds abort anyway;
 /// this makes the builds that tests run behave the same.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    // The usual report goes straight to standard error, and would wait for ever if that is blocked.
+    std::panic::set_hook(Box::new(|panic| {
+        let mut report = format!("thread '{}' {panic}\n", thread::current().name().unwrap_or("<unnamed>"));
+        let backtrace = Backtrace::capture();
+        if backtrace.status() == BacktraceStatus::Captured {
+            report += &backtrace.to_string();
+        }
+        _ = Log.write(report.as_bytes());
+        log::finish();
         std::process::abort();
     }));
 }

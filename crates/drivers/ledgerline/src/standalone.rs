@@ -1,6 +1,7 @@
 //! `ledgerline standalone`: the real broker and storage node as threads of one process, over an
 //! embedded metadata store. Every promise holds, except that there is one copy of everything.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
@@ -86,7 +87,8 @@ pub fn run(args: &Args) -> Result<()> {
         while get(&ready_url).is_err() {
             thread::sleep(POLL);
         }
-        println!("{greeting}");
+        // `println!` would end the process if the output is on a full disk.
+        _ = writeln!(std::io::stdout(), "{greeting}");
     });
     // Both hear a signal and stop. If one fails, the other ends with the process.
     outcomes.into_iter().collect()

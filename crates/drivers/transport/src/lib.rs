@@ -40,6 +40,7 @@ mod https;
 mod input;
 pub mod json;
 mod listener;
+pub mod log;
 mod logged_once;
 mod network;
 mod output;
