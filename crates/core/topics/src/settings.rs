@@ -22,9 +22,8 @@ pub const RECONNECTION: Duration = CLIENT_BACKOFF.saturating_mul(2);
 /// limit a generation stays open for a quarter of that age, or for this long if that is more.
 pub const OPEN_FOR_MIN: Duration = Duration::from_secs(30);
 
-/// A byte of a snapshot counts this many times. It is copied for each storage node when it is written, and a
-/// successor holds up to three snapshots' worth while it loads. This also keeps a snapshot small enough to
-/// write or load without stalling the other topics of its shard.
+/// A byte of a snapshot counts this many times. A successor holds up to three snapshots' worth while it loads, and
+/// a shard's attaches and ack receipts wait while one is written.
 pub const STORED_BYTE: usize = 8;
 
 /// The caches, delays and budgets of a lane's topics.
@@ -52,6 +51,10 @@ pub struct TopicTuning {
     pub snapshot_gap_bytes: usize,
     /// A larger write to the state ledger is split over several entries.
     pub state_entry_bytes: usize,
+    /// What a lane's shards together leave unconfirmed of their state ledgers. The rest of a large write waits.
+    pub state_window_bytes: usize,
+    /// How many records, names and runs of fingerprints a lane loads in one turn after a takeover.
+    pub load_steps_per_turn: usize,
     /// How long a connection has to answer a ping before a rival takes its producer or consumer.
     pub probe_millis: u64,
     /// A producer must read its receipts before it sends more once this many are unread, at 16 bytes each. That falls
@@ -82,6 +85,8 @@ impl Default for TopicTuning {
             delayed_entries_max: 1_000_000,
             snapshot_gap_bytes: 8 << 10,
             state_entry_bytes: 512 << 10,
+            state_window_bytes: 8 << 20,
+            load_steps_per_turn: 50_000,
             probe_millis: 3_000,
             unread_receipts_max: 1 << 22,
             receipts_per_ping: 32,

@@ -54,9 +54,12 @@ impl Topics {
         }
     }
 
-    /// Delivers, writes to the state ledger and runs timers. Call it after each batch of inputs, and
+    /// Loads, delivers, writes to the state ledger and runs timers. Call it after each batch of inputs, and
     /// at the [deadline](Self::deadline).
     pub fn flush(&mut self, cx: &mut Context<impl Log, impl Events>) {
+        if !self.is_ready() {
+            self.phase.advance(&mut self.shard, cx);
+        }
         if !self.is_ready() {
             return;
         }
@@ -74,7 +77,7 @@ impl Topics {
             dispatch::sweep(shard, cx);
         }
         if shard.writer.is_due(cx.now.time) {
-            shard.writer.flush(&mut shard.table, &mut shard.pending, cx);
+            shard.writer.flush(shard.id, &mut shard.table, &mut shard.pending, cx);
         }
     }
 
@@ -88,7 +91,7 @@ impl Topics {
     /// When [`Self::flush`] must next be called, even without an input.
     pub fn deadline(&self) -> Time {
         if !self.is_ready() {
-            return Time::NEVER;
+            return self.phase.deadline();
         }
         self.shard.agenda.deadline().min(self.shard.writer.deadline()).min(self.housekeeper.deadline())
     }

@@ -14,6 +14,7 @@ mod encryption;
 mod failures;
 mod forged;
 mod hostile;
+mod large_state;
 mod log;
 mod loss;
 mod names;

@@ -190,7 +190,16 @@ impl Rig {
 
     /// Confirms and answers until nothing is left.
     pub fn settle(&mut self) {
-        while self.confirm_one() || self.answer_one() {}
+        while self.confirm_one() || self.answer_one() || self.load_some() {}
+    }
+
+    /// Gives a new owner that has read its state another turn to apply it, if it wants one.
+    pub fn load_some(&mut self) -> bool {
+        let wants_turn = !self.topics.is_ready() && self.topics.deadline() != Time::NEVER;
+        if wants_turn {
+            self.tick(1);
+        }
+        wants_turn
     }
 
     pub fn tick(&mut self, millis: u64) {

@@ -1,6 +1,7 @@
 //! A topic's producer names, and the judging of sends by them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use budget::{Account, Charge};
@@ -70,7 +71,9 @@ pub struct Names {
     pub(super) all: BTreeMap<NameId, Box<Name>>,
     /// The same names, by the hash of their text.
     by_text: BTreeSet<(u64, NameId)>,
-    next: NameId,
+    pub(super) next: NameId,
+    /// The names that the snapshot which is being written has yet to reach. It will say all there is to say of them.
+    pub(super) uncopied: Range<NameId>,
     /// The names that have changed, and those that were forgotten, since the state ledger was last told.
     pub(super) changed: Vec<NameId>,
     pub(super) forgotten: Vec<NameId>,

@@ -12,6 +12,10 @@ use super::numbers::Numbers;
 use crate::entries::Offset;
 use crate::stored::{SavedAges, SavedEntry, SavedName, SavedNames};
 
+/// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
+const NAME_BYTES: usize = 16;
+const ENTRY_BYTES: usize = 12;
+
 impl SavedName {
     /// With the entries from `from` on, and neither identity nor removals.
     fn of(id: NameId, name: &Name, from: Offset, end: Offset) -> Self {
@@ -49,25 +53,40 @@ impl SavedName {
 }
 
 impl Names {
-    /// Everything, for a snapshot of a topic whose entries end at `end`.
-    pub fn save_all(&self, end: Offset) -> SavedNames {
-        let whole = |id, name: &Name| SavedName {
-            identity: Some((name.text.clone(), name.subject.clone())),
-            ..SavedName::of(id, name, 0, end)
-        };
-        SavedNames {
-            key: self.key.map(|key| key.0),
-            forgotten: Vec::new(),
-            names: self.all.iter().map(|(&id, name)| whole(id, name)).collect(),
-        }
+    /// Makes [`Self::save_some`] start from the first name. There must be no unsaved changes.
+    pub fn begin_snapshot(&mut self) {
+        self.uncopied = NameId(0)..self.next;
     }
 
-    /// For how long things have been kept, for a snapshot. `None` if that is under a second for all of them.
-    pub fn save_ages(&self) -> Option<SavedAges> {
-        let away = self.all.iter().filter_map(|(id, name)| Some((id.0, name.away?.as_secs())));
-        let away: Vec<_> = away.filter(|&(_, seconds)| seconds > 0).collect();
+    /// Whether [`Self::save_some`] has more to give.
+    pub fn has_uncopied(&self) -> bool {
+        !self.uncopied.is_empty()
+    }
+
+    /// The next names for a snapshot, of about `bytes` or else one, and for how long things have been kept, unless that
+    /// is under a second for all of them. The topic's entries end at `end`, and there must be no unsaved changes.
+    pub fn save_some(&mut self, end: Offset, bytes: usize) -> (SavedNames, Option<SavedAges>) {
+        let mut saved = SavedNames { key: self.key.map(|key| key.0), ..SavedNames::default() };
+        let (mut away, mut taken, last) = (Vec::new(), 0, self.uncopied.end);
+        for (&id, name) in self.all.range(std::mem::take(&mut self.uncopied)) {
+            if taken >= bytes.max(1) {
+                self.uncopied = id..last;
+                break;
+            }
+            taken += NAME_BYTES + name.text.len() + name.subject.len() + ENTRY_BYTES * name.history.len();
+            let identity = Some((name.text.clone(), name.subject.clone()));
+            saved.names.push(SavedName { identity, ..SavedName::of(id, name, 0, end) });
+            away.extend(name.away.map(|away| (id.0, away.as_secs())).filter(|&(_, seconds)| seconds > 0));
+        }
         let (old_end, seconds) = (self.ageing.0, self.ageing.1.as_secs());
-        (seconds > 0 || !away.is_empty()).then_some(SavedAges { old_end, seconds, away })
+        (saved, (seconds > 0 || !away.is_empty()).then_some(SavedAges { old_end, seconds, away }))
+    }
+
+    /// Every name, as a snapshot has them.
+    #[cfg(test)]
+    pub fn save_all(&mut self, end: Offset) -> SavedNames {
+        self.begin_snapshot();
+        self.save_some(end, usize::MAX).0
     }
 
     /// `None` if it speaks of a name that is not there.
@@ -92,7 +111,8 @@ impl Names {
         if !std::mem::replace(&mut self.is_key_saved, self.key.is_some()) {
             changes.key = self.key.map(|key| key.0);
         }
-        changes.forgotten = std::mem::take(&mut self.forgotten).into_iter().map(|id| id.0).collect();
+        let forgotten = std::mem::take(&mut self.forgotten).into_iter();
+        changes.forgotten = forgotten.filter(|id| !self.uncopied.contains(id)).map(|id| id.0).collect();
         for id in self.changed.drain(..) {
             let Some(name) = self.all.get_mut(&id) else { continue };
             let mut saved = SavedName::of(id, name, from, end);
@@ -103,7 +123,9 @@ impl Names {
             let removed = name.history.take_removed().into_iter().filter(|stretch| stretch.start < from);
             saved.removed.extend(removed.map(|stretch| (end - stretch.start, end - stretch.end.min(from))));
             name.is_changed = false;
-            changes.names.push(saved);
+            if !self.uncopied.contains(&id) {
+                changes.names.push(saved);
+            }
         }
         changes
     }

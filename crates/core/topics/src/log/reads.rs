@@ -59,6 +59,10 @@ impl Reads {
         log.cancel_read(id);
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -6,7 +6,7 @@
 use ledger::log::Log;
 use ledger::meta::Cause;
 use ledger::protocol::Class;
-use ledger::{LedgerId, Payload};
+use ledger::{LedgerId, Payload, Time};
 
 use crate::api::Events;
 use crate::entries::{Offset, body_of, metadata_of};
@@ -75,19 +75,27 @@ impl Phase {
         self.advance(shard, cx);
     }
 
-    /// Moves to the next phase, if no read is left of this one.
-    fn advance(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
-        while shard.reads.is_empty() && matches!(self, Phase::Loading(_) | Phase::Replaying) {
-            match std::mem::replace(self, Phase::Ready) {
-                Phase::Loading(loader) => match loader.finish(cx) {
-                    Ok((table, writer)) => self.start_replay(shard, table, writer, cx),
+    /// Once no read is left, does a turn's loading, and moves to the next phase if this one is over.
+    pub fn advance(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        while shard.reads.is_empty() {
+            match self {
+                Phase::Loading(loader) => match loader.advance(cx) {
+                    Ok(Some((table, writer))) => self.start_replay(shard, table, writer, cx),
+                    Ok(None) => return,
                     Err(error) => self.fail(shard, &error, cx.log),
                 },
-                Phase::Replaying | Phase::Ready | Phase::Failed(_) | Phase::Unreadable(_) => {
-                    open_names(shard, cx)
+                Phase::Replaying => {
+                    *self = Phase::Ready;
+                    open_names(shard, cx);
                 }
+                Phase::Ready | Phase::Failed(_) | Phase::Unreadable(_) => return,
             }
         }
+    }
+
+    /// When [`Self::advance`] must next be called.
+    pub fn deadline(&self) -> Time {
+        if let Phase::Loading(loader) = self { loader.deadline() } else { Time::NEVER }
     }
 
     fn start_replay(

@@ -12,7 +12,8 @@ mod stats;
 mod top_ten;
 mod waitlist;
 
-use ledger::Time;
+use budget::Budget;
+use ledger::{ShardId, Time};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -22,6 +23,7 @@ use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::context::Context;
+use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
@@ -55,6 +57,10 @@ pub struct Shared {
     pub(crate) shards: u32,
     pub(crate) stats: TopicStats,
     pub(crate) backlog_pace: BacklogPace,
+    /// What each shard has appended to its state ledger and not had confirmed.
+    pub(crate) state_window: Budget<ShardId>,
+    /// The steps that shards have taken to load their state.
+    pub(crate) loading: Effort,
     /// For what clients must not be able to guess.
     pub(crate) secrets: StdRng,
 }
@@ -73,6 +79,8 @@ impl Shared {
             policies: Policies::default(),
             connections: Connections::default(),
             secrets: StdRng::from_seed(secret),
+            state_window: Budget::new(tuning.state_window_bytes),
+            loading: Effort::new(tuning.load_steps_per_turn),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),

@@ -8,7 +8,9 @@
 mod format;
 mod loader;
 mod record;
+mod replay;
 mod salvage;
+mod snapshot;
 mod writer;
 
 pub use self::format::StateError;

@@ -3,17 +3,23 @@
 //! A change takes effect in memory at once, and whoever must hear that it is durable waits here for
 //! the next commit. One commit is in flight at a time, so the busier a shard is the more each one
 //! carries, and during an outage changes merge in memory instead of queueing.
+//!
+//! A commit can be as large as the shard's state. So its entries are appended only as the lane's window for them has
+//! room, and a snapshot is made only as fast as it is appended.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use budget::Charge;
 use ledger::log::Log;
-use ledger::{LedgerId, Now, Payload, Position, Time};
+use ledger::{LedgerId, Now, Payload, Position, ShardId, Time};
 
+use super::snapshot::Snapshot;
 use crate::api::Events;
 use crate::entries::{Chain, Offset, Start};
 use crate::ledger_list::LedgerList;
 use crate::log::{Action, Pending};
-use crate::shared::Context;
+use crate::shared::{Context, Shared};
 use crate::stored::{Header, Record};
 use crate::topic::Table;
 
@@ -21,8 +27,27 @@ use crate::topic::Table;
 const ENTRY_COST: usize = 64;
 const GENERATION_COST: usize = 4096;
 /// The pace of snapshots that are written only to let old generations go. Any topic's trim asks for one, and a large
-/// one holds up every publish of its lane.
+/// one holds up its shard's attaches and ack receipts.
 const EARLY_SNAPSHOT_BYTES_PER_SECOND: usize = 64 << 10;
+
+/// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
+const ASSURED_BYTES: usize = 4 << 10;
+
+/// A commit that has entries yet to be appended.
+#[derive(Debug)]
+struct Commit {
+    /// The offsets of its first entry and of its next.
+    first: Offset,
+    next: Offset,
+    /// What has been made of it lately, and how much of that has been appended.
+    bytes: Vec<u8>,
+    appended: usize,
+    is_snapshot: bool,
+    /// `Some` until all of a snapshot has been made.
+    unfinished: Option<Snapshot>,
+    /// How many of the waiting actions need no later commit.
+    answers: usize,
+}
 
 /// Collects a shard's changes, and writes them to its state ledger.
 #[derive(Debug, Default)]
@@ -44,7 +69,12 @@ pub struct Writer {
     commit_at: Option<Time>,
     delay: Duration,
     waiting: Vec<Action>,
+    commit: Option<Commit>,
+    /// From the start of a commit until all of it is confirmed.
     in_flight: bool,
+    /// The sizes of the entries that are unconfirmed, in order, and what the lane's window is charged for them.
+    unconfirmed: VecDeque<usize>,
+    window: Option<Charge>,
 }
 
 impl Writer {
@@ -65,7 +95,10 @@ impl Writer {
 
     /// Adds a change to the next commit.
     pub fn record(&mut self, ledger: LedgerId, record: &Record, now: Now) {
-        record.write(ledger, &mut self.records);
+        let snapshot = self.commit.as_ref().and_then(|commit| commit.unfinished.as_ref());
+        if snapshot.is_none_or(|snapshot| snapshot.has_reached(ledger)) {
+            record.write(ledger, &mut self.records);
+        }
         self.commit_at.get_or_insert_with(|| now.time + self.delay);
     }
 
@@ -103,32 +136,47 @@ impl Writer {
         self.commit_at.filter(|_| !self.in_flight).unwrap_or(Time::NEVER)
     }
 
-    /// Whether a change has waited long enough, or somebody waits for a commit.
+    /// Whether a change has waited long enough, somebody waits for a commit, or one is being appended.
     #[inline]
     pub fn is_due(&self, now: Time) -> bool {
-        !self.waiting.is_empty() || now >= self.deadline()
+        !self.waiting.is_empty() || self.commit.is_some() || now >= self.deadline()
     }
 
     /// Commits the changes, unless a commit is in flight, and queues what waited behind that commit.
     pub fn flush(
         &mut self,
+        shard: ShardId,
         table: &mut Table,
         pending: &mut Pending,
         cx: &mut Context<impl Log, impl Events>,
     ) {
         let confirmation = pending.next();
-        if self.commit_at.is_some() {
-            if self.in_flight {
-                return;
-            }
-            self.commit(table, pending, cx);
+        if self.commit_at.is_some() && !self.in_flight {
+            self.begin_commit(table, cx);
         }
-        for action in self.waiting.drain(..) {
+        let mut answers = 0;
+        while let Some(mut commit) = self.commit.take() {
+            self.make_more(&mut commit, table, cx.shared.tuning.state_entry_bytes.max(1));
+            let Some(bytes) = self.make_room(shard, commit.bytes.len() - commit.appended, cx.shared) else {
+                probe::reached("state: the rest of a commit waits for room");
+                self.commit = Some(commit);
+                return;
+            };
+            if self.append(&mut commit, bytes, pending, cx) {
+                answers = commit.answers;
+            } else {
+                self.commit = Some(commit);
+            }
+        }
+        if self.commit_at.is_none() {
+            answers = self.waiting.len();
+        }
+        for action in self.waiting.drain(..answers) {
             pending.after(confirmation, cx.log, action);
         }
     }
 
-    fn commit(&mut self, table: &mut Table, pending: &mut Pending, cx: &mut Context<impl Log, impl Events>) {
+    fn begin_commit(&mut self, table: &mut Table, cx: &mut Context<impl Log, impl Events>) {
         self.commit_at = None;
         while let Some(ledger) = self.unsaved.pop() {
             Record::write_progress(&mut table[ledger], &mut self.records);
@@ -140,49 +188,93 @@ impl Writer {
         let gap_max = cx.shared.tuning.snapshot_gap_bytes.max(2 * self.snapshot_bytes);
         let rest = Duration::from_secs((self.snapshot_bytes / EARLY_SNAPSHOT_BYTES_PER_SECOND) as u64);
         let has_rested = self.snapshot_time.is_none_or(|time| time + rest <= cx.now.time);
-        if (self.snapshot_wanted && has_rested) || self.snapshot_at.is_none() || gap > gap_max {
+        let is_snapshot = (self.snapshot_wanted && has_rested) || self.snapshot_at.is_none() || gap > gap_max;
+        let mut bytes = std::mem::take(&mut self.records);
+        if is_snapshot {
+            bytes = Vec::new();
             self.snapshot_time = Some(cx.now.time);
-            let mut snapshot = Vec::with_capacity(self.snapshot_bytes);
-            for topic in table.iter_mut() {
-                Record::write_all(topic, &mut snapshot);
-            }
-            self.append(&snapshot, true, pending, cx);
-            self.snapshot_bytes = snapshot.len();
+            self.snapshot_bytes = 0;
             self.gap_bytes = 0;
             self.snapshot_wanted = false;
-            self.records = Vec::new();
             cx.shared.stats.snapshots += 1;
         } else {
-            self.append(&self.records, false, pending, cx);
-            self.gap_bytes += self.records.len() + ENTRY_COST;
-            self.records.clear();
+            self.gap_bytes += bytes.len() + ENTRY_COST;
         }
+        let first = self.chain.end();
+        let (unfinished, answers) = (is_snapshot.then(Snapshot::new), self.waiting.len());
+        self.commit =
+            Some(Commit { first, next: first, bytes, appended: 0, is_snapshot, unfinished, answers });
         self.in_flight = true;
     }
 
+    /// Goes on with a snapshot until it is finished, or there is more than an entry of it to append.
+    fn make_more(&mut self, commit: &mut Commit, table: &mut Table, entry_bytes: usize) {
+        while let Some(snapshot) = &mut commit.unfinished
+            && commit.bytes.len() - commit.appended <= entry_bytes
+        {
+            commit.bytes.drain(..std::mem::take(&mut commit.appended));
+            commit.bytes.append(&mut self.records);
+            if snapshot.write_slice(table, &mut self.unsaved, entry_bytes, &mut commit.bytes) {
+                commit.unfinished = None;
+            }
+            self.commit_at = None;
+            commit.answers = self.waiting.len();
+        }
+    }
+
+    /// Takes room in the lane's window for the next entry, and returns how many of the `wanted` bytes it may hold. If
+    /// there is none, an entry is unconfirmed, and so another flush will come.
+    fn make_room(&mut self, shard: ShardId, wanted: usize, shared: &mut Shared) -> Option<usize> {
+        let mut bytes = wanted.min(shared.tuning.state_entry_bytes.max(1));
+        if self.unconfirmed.is_empty() && bytes <= ASSURED_BYTES {
+            self.unconfirmed.push_back(0);
+            return Some(bytes);
+        }
+        let window = self.window.get_or_insert_with(|| shared.state_window.account(&shard).charge(0));
+        let room = window.account().room();
+        if self.unconfirmed.is_empty() {
+            bytes = bytes.min(room.max(ASSURED_BYTES));
+        } else if room < bytes {
+            return None;
+        }
+        window.set(window.amount() + bytes);
+        self.unconfirmed.push_back(bytes);
+        Some(bytes)
+    }
+
+    /// Appends the commit's next `bytes` as one entry, and returns whether that was its last.
     fn append(
-        &self,
-        commit: &[u8],
-        snapshot: bool,
+        &mut self,
+        commit: &mut Commit,
+        bytes: usize,
         pending: &mut Pending,
         cx: &mut Context<impl Log, impl Events>,
-    ) {
-        let first = self.chain.end();
+    ) -> bool {
+        let part = &commit.bytes[commit.appended..][..bytes];
+        commit.appended += bytes;
+        let last = commit.unfinished.is_none() && commit.appended == commit.bytes.len();
+        let snapshot_at = (commit.is_snapshot && last).then_some(commit.first);
+        let snapshot_distance = snapshot_at.or(self.snapshot_at).map(|base| commit.next - base);
+        let header = Header { snapshot_distance, first: commit.next == commit.first, last };
         let confirmation = pending.next();
-        let parts = commit.chunks(cx.shared.tuning.state_entry_bytes.max(1));
-        let last = first + parts.len() as u64 - 1;
-        for (offset, part) in (first..).zip(parts) {
-            let base = if snapshot && offset == last { Some(first) } else { self.snapshot_at };
-            let snapshot_distance = base.map(|base| offset - base);
-            let header = Header { snapshot_distance, first: offset == first, last: offset == last };
-            pending.push(cx.log.append(LedgerId::STATE, header.wrap(part)), Action::State);
+        pending.push(cx.log.append(LedgerId::STATE, header.wrap(part)), Action::State);
+        commit.next += 1;
+        cx.shared.stats.state_bytes += bytes as u64;
+        if commit.is_snapshot {
+            self.snapshot_bytes += bytes;
         }
-        pending.after(confirmation, cx.log, Action::Committed { snapshot_at: snapshot.then_some(first) });
-        cx.shared.stats.state_bytes += commit.len() as u64;
+        if last {
+            pending.after(confirmation, cx.log, Action::Committed { snapshot_at });
+        }
+        last
     }
 
     pub fn entry_confirmed(&mut self, position: Position, bytes: usize, now: Now) {
         self.chain.push(position, bytes, now.wall);
+        let charged = self.unconfirmed.pop_front().expect("only what was appended is confirmed");
+        if let Some(window) = &mut self.window {
+            window.set(window.amount() - charged);
+        }
     }
 
     pub fn committed(&mut self, snapshot_at: Option<Offset>, log: &mut impl Log) {

@@ -1,0 +1,121 @@
+//! Neither what a shard leaves unconfirmed nor what it does in one turn may grow with its state.
+
+use ledger::LedgerId;
+use pulsar_wire::{SubType, Subscribe};
+use topics::ClientId;
+
+use super::rig::*;
+
+const NAMES: u64 = 3_000;
+const WINDOW_BYTES: usize = 8 << 10;
+
+/// One topic with many names, each of which has sent a message and not read its receipt.
+fn large() -> Rig {
+    let mut rig = Rig::tuned(|tuning| {
+        tuning.state_entry_bytes = 1 << 10;
+        tuning.state_window_bytes = WINDOW_BYTES;
+        tuning.load_steps_per_turn = 100;
+    });
+    rig.consume(B, subscribe(SubType::Shared), 0);
+    (0..NAMES).for_each(|number| visit(&mut rig, number));
+    rig.wait(100);
+    rig
+}
+
+fn visit(rig: &mut Rig, number: u64) {
+    let name = format!("program-{number}");
+    rig.produce(A, producer(&name));
+    rig.ask(A, send_with(&metadata(&name, 0), number));
+    rig.disconnect(A);
+}
+
+fn unconfirmed_state_bytes(rig: &Rig) -> usize {
+    let entries = rig.log.unconfirmed.iter().filter_map(|(_, entry)| entry.as_ref());
+    entries.filter(|(ledger, _)| *ledger == LedgerId::STATE).map(|(_, payload)| payload.bytes.len()).sum()
+}
+
+/// Adds subscriptions until one of them, whose client is returned, begins a snapshot.
+fn begin_snapshot(rig: &mut Rig) -> ClientId {
+    let before = rig.shared.stats().snapshots;
+    let begins = |&client: &ClientId| {
+        rig.settle();
+        let subscription = format!("{:200}", client.0);
+        rig.tell(client, Subscribe { subscription, ..subscribe(SubType::Exclusive) });
+        rig.shared.stats().snapshots > before
+    };
+    (100..).map(ClientId).find(begins).unwrap()
+}
+
+/// A new owner must recognise the resend of every name's message.
+fn assert_nothing_is_forgotten(rig: &mut Rig) {
+    rig.crash();
+    let stored = rig.stored();
+    (0..NAMES).for_each(|number| visit(rig, number));
+    assert_eq!(rig.stored(), stored);
+}
+
+#[test]
+fn a_snapshot_is_written_within_the_window_and_answers_only_when_it_is_whole() {
+    let mut rig = large();
+    let client = begin_snapshot(&mut rig);
+    let before = rig.shared.stats().state_bytes;
+    while unconfirmed_state_bytes(&rig) > 0 {
+        assert!(unconfirmed_state_bytes(&rig) <= WINDOW_BYTES, "{}", unconfirmed_state_bytes(&rig));
+        assert_eq!(rig.heard(client), []);
+        rig.confirm_one();
+    }
+    assert!(rig.shared.stats().state_bytes - before > 10 * WINDOW_BYTES as u64);
+    rig.settle();
+    assert_eq!(rig.heard(client).len(), 1);
+    assert_nothing_is_forgotten(&mut rig);
+}
+
+#[test]
+fn what_changes_while_a_snapshot_is_written_is_kept_whether_or_not_it_had_been_copied() {
+    let mut rig = large();
+    let (first, last) = ("program-0".to_owned(), format!("program-{}", NAMES - 1));
+    let producers = [(A, &first), (C, &last)];
+    producers.iter().for_each(|(client, name)| _ = rig.produce(*client, producer(name)));
+    begin_snapshot(&mut rig);
+    let mut sent = Vec::new();
+    for sequence_id in 1..20 {
+        for (client, name) in producers {
+            sent.push((client, send_with(&metadata(name, sequence_id), NAMES + sent.len() as u64)));
+            rig.tell(client, sent.last().unwrap().1.clone());
+            (0..2).for_each(|_| assert!(rig.confirm_one()));
+        }
+    }
+    assert!(!rig.receipts(C).is_empty() && unconfirmed_state_bytes(&rig) > 0, "publishes do not wait for it");
+    rig.wait(100);
+    rig.wait(100);
+
+    rig.crash();
+    let stored = rig.stored();
+    producers.iter().for_each(|(client, name)| _ = rig.produce(*client, producer(name)));
+    sent.into_iter().for_each(|(client, frame)| _ = rig.ask(client, frame));
+    assert_eq!(rig.stored(), stored);
+    assert_nothing_is_forgotten(&mut rig);
+}
+
+#[test]
+fn a_snapshot_that_its_owner_did_not_finish_counts_for_nothing() {
+    let mut rig = large();
+    begin_snapshot(&mut rig);
+    (0..20).for_each(|_| assert!(rig.confirm_one()));
+    rig.take_over(|_| true);
+    visit(&mut rig, NAMES);
+    assert_nothing_is_forgotten(&mut rig);
+}
+
+#[test]
+fn a_large_state_is_loaded_over_many_turns_with_few_reads_at_a_time() {
+    let mut rig = large();
+    rig.claim(|_| true);
+    while rig.answer_one() {
+        assert!(rig.log.reads.len() <= 32);
+    }
+    let turns = std::iter::from_fn(|| rig.load_some().then_some(())).count();
+    assert!(turns as u64 >= NAMES / 200, "{turns}");
+    rig.settle();
+    assert!(rig.topics.is_ready());
+}

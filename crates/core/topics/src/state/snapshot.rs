@@ -1,0 +1,67 @@
+//! Making a snapshot a slice at a time, while the shard goes on changing.
+//!
+//! A shard's state can be too large to copy in one turn. So a snapshot copies the topics in order, and each topic's
+//! names in order, and before each slice it adds what has changed in all that it has copied so far. Changes to the rest
+//! are left out, since the copy will show them. Applied in order, its records give the state as of its last slice.
+
+use ledger::LedgerId;
+
+use crate::ledger_list::LedgerList;
+use crate::stored::Record;
+use crate::topic::Table;
+
+/// How far a snapshot has come.
+#[derive(Debug)]
+pub struct Snapshot {
+    /// The last topic that it has begun. Only that one may have names left to copy.
+    reached: LedgerId,
+}
+
+impl Snapshot {
+    pub fn new() -> Self {
+        Self { reached: LedgerId::STATE }
+    }
+
+    /// Whether a change to this topic must be written.
+    pub fn has_reached(&self, ledger: LedgerId) -> bool {
+        ledger <= self.reached
+    }
+
+    /// Writes the progress of the `unsaved` topics, and then about `bytes` of the copy. Returns whether that was all.
+    pub fn write_slice(
+        &mut self,
+        table: &mut Table,
+        unsaved: &mut LedgerList,
+        bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let mut unwanted = Vec::new();
+        while let Some(ledger) = unsaved.pop() {
+            unwanted.clear();
+            Record::write_progress(
+                &mut table[ledger],
+                if self.has_reached(ledger) { out } else { &mut unwanted },
+            );
+        }
+        let full = out.len() + bytes;
+        loop {
+            let room = full.saturating_sub(out.len());
+            let is_last = self.reached.0 as usize == table.len();
+            match table.get_mut(self.reached).filter(|topic| topic.producers.names.has_uncopied()) {
+                None if is_last => return true,
+                _ if room == 0 => return false,
+                Some(topic) => {
+                    probe::reached("state: a topic's names take several slices of a snapshot");
+                    Record::write_progress(topic, out);
+                    Record::write_names(topic, room, out);
+                }
+                None => {
+                    self.reached.0 += 1;
+                    unwanted.clear();
+                    Record::write_progress(&mut table[self.reached], &mut unwanted);
+                    Record::write_all(&mut table[self.reached], room, out);
+                }
+            }
+        }
+    }
+}
