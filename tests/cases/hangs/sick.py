@@ -8,7 +8,7 @@ import time
 import wire
 from harness import CONTROL, PROCESSES, PROGRAMS, require, wait_until
 from stalls import LIMIT, stalls
-from stage import CLIENTS, Stage, Traffic, topics
+from network import CLIENTS, Stage, Traffic, topics
 
 
 def busiest(stage):

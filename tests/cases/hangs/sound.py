@@ -9,7 +9,7 @@ import struct
 import time
 
 from harness import PROCESSES, PROGRAMS, ledgerline, wait_until
-from stage import Stage, Traffic, topics
+from network import Stage, Traffic, topics
 
 CASES = []
 RECOVERY = 45

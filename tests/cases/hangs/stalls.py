@@ -9,7 +9,7 @@ import threading
 import time
 
 from harness import CONTROL, PROCESSES, require, wait_until
-from stage import Stage, Traffic, topics
+from network import Stage, Traffic, topics
 
 # The promise is "seconds", and a takeover takes three at most.
 LIMIT = 45

@@ -1,4 +1,4 @@
-"""What the cases share, beyond the common harness: stock clients, and more faults."""
+"""A cluster whose network can fail, and stock clients that keep traffic flowing through it."""
 
 import contextlib
 import ctypes
@@ -18,7 +18,7 @@ from harness import PROCESSES, PROGRAMS, Cluster, require, wait_until
 HERE = Path(__file__).parent
 CLIENTS = {
     "Java": ["java", "-Xmx256m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1", "Traffic"],
-    "Go": ["env", "GOMAXPROCS=2", PROGRAMS / "go-hangs"],
+    "Go": ["env", "GOMAXPROCS=2", PROGRAMS / "go-common"],
     "Python": [sys.executable, HERE / "traffic.py"],
 }
 Reading = namedtuple("Reading", "seconds stalled failed receipts deliveries")
@@ -138,7 +138,7 @@ class Stage(Cluster):
 
     def visit(self, action, topics, seconds, url=None):
         """The topics that a new stock client has not been able to publish to, or to read, in that time."""
-        command = [sys.executable, HERE / "../common/visit.py", url or self.url, action, *topics]
+        command = [sys.executable, HERE / "visit.py", url or self.url, action, *topics]
         lines = PROCESSES.run(command, seconds, subprocess.DEVNULL)[1].splitlines()
         return [topic for topic in topics if f"done {topic}" not in lines]
 
