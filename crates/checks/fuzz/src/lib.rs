@@ -12,6 +12,8 @@ mod costs;
 mod decoders;
 mod disk;
 mod lane;
+#[cfg(test)]
+mod moves;
 mod node;
 mod rig;
 #[cfg(test)]

@@ -50,6 +50,8 @@ pub struct Directory {
     following_since: Option<Time>,
     /// The moves that the balancer has planned.
     pub moves: Vec<Move>,
+    /// When this lane heard of them.
+    pub moves_since: Time,
     /// The shards of which this broker is one of the first successors.
     watched: BTreeSet<ShardId>,
     /// The shards that no other broker has for good. Ticks look at these few, and not at every shard.
@@ -68,6 +70,7 @@ impl Directory {
             departed: BTreeMap::new(),
             following_since: None,
             moves: Vec::new(),
+            moves_since: Time::default(),
             watched: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             members_changed: false,

@@ -55,7 +55,7 @@ impl Dialect {
         let none = Habits::default();
         let official = Habits { counts_reconnections: true, closes_for_good: true, ..none };
         match self {
-            Self::Java => official,
+            Self::Java => Habits { needs_quiet_before_eviction: true, ..official },
             Self::Cpp => official,
             Self::Go => Habits { overtakes_sends: true, ..official },
             Self::PulsarRs => Habits { restamps_resends: true, ..none },

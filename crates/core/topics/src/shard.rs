@@ -30,6 +30,8 @@ pub struct Shard {
     pub agenda: Agenda,
     /// Publishes and deliveries since the balancer last asked.
     pub load: u64,
+    /// Whether another broker is about to take it, by a planned move.
+    pub is_moving: bool,
     waiting_charges: WaitingCharges,
 }
 
@@ -46,6 +48,7 @@ impl Shard {
             reads: Reads::default(),
             agenda: Agenda::default(),
             load: 0,
+            is_moving: false,
             waiting_charges: WaitingCharges::default(),
         }
     }

@@ -96,6 +96,17 @@ impl Topics {
         self.shard.agenda.deadline().min(self.shard.writer.deadline()).min(self.housekeeper.deadline())
     }
 
+    /// Says whether another broker is about to take the shard. Meanwhile some consumers are sent nothing, so that their
+    /// clients have come to rest when they are sent on.
+    pub fn set_moving(&mut self, is_moving: bool) {
+        handover::set_moving(&mut self.shard, is_moving);
+    }
+
+    /// What [`Self::set_moving`] was last told.
+    pub fn is_moving(&self) -> bool {
+        self.shard.is_moving
+    }
+
     /// Drops the shard, and sends its clients to the broker at `next_address` or to a lookup. Whatever waited for its log
     /// may or may not have happened, so requests get an error that clients retry, and producers resend their sends.
     pub fn abandon(self, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {

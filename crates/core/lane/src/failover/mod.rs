@@ -19,6 +19,9 @@ use crate::directory::{Directory, KnownShard};
 
 /// Planned moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
 const PLANNED_HEARTBEATS: u32 = 12;
+/// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
+/// that is still sorting messages into its queue when it is sent on can lose their order.
+const NOTICE: Duration = Duration::from_millis(400);
 
 /// Why a lane has claimed a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +104,16 @@ impl Failover {
         claims
     }
 
+    /// Whether another broker is about to claim one of this lane's shards. A move that has not happened in the usual
+    /// time no longer counts, since its target may have failed.
+    pub fn is_moving(&self, shard: ShardId, directory: &Directory, now: Time) -> bool {
+        let is_recent =
+            |since: Time| now - since < NOTICE + (PLANNED_HEARTBEATS + 2) * self.timeouts.heartbeat();
+        let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
+        directory.member(directory.me()).is_some_and(|me| me.record.leaving && is_recent(me.since))
+            || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
+    }
+
     fn reason_in_records(&self, shard: ShardId, directory: &Directory, now: Time) -> Option<Reason> {
         let known = directory.shard(shard)?;
         let record = &known.record.value;
@@ -128,7 +141,7 @@ impl Failover {
         } else if namesake.record.leaving {
             // The successor before this one spreads its claims out, and has not failed until well after that.
             let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.silence();
-            is_due(unchanged_for, Duration::ZERO, stagger).then_some(Reason::OwnerLeaving)
+            is_due(unchanged_for, NOTICE, stagger).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
             let grace = self.timeouts.first_opening() + allowance;
             is_due(now - known.since, grace, stagger).then_some(Reason::OwnerFailed)
@@ -136,7 +149,8 @@ impl Failover {
             let is_mine = |step: &Move| {
                 step.shard == shard && step.epoch == record.epoch && step.to == directory.me().name
             };
-            directory.moves.iter().any(is_mine).then_some(Reason::Balancing)
+            (now - directory.moves_since >= NOTICE && directory.moves.iter().any(is_mine))
+                .then_some(Reason::Balancing)
         }
     }
 

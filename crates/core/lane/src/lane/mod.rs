@@ -110,7 +110,13 @@ impl Lane {
                     self.attaching(out).on_admission(shard, id, answer);
                 }
             }
-            Input::Change(change) => self.on_change(change, out),
+            Input::Change(change) => {
+                let may_announce_moves = matches!(change, Change::Broker(..) | Change::Moves(_));
+                self.on_change(change, out);
+                if may_announce_moves {
+                    self.review_moves(out);
+                }
+            }
             Input::Admin(id, request) => {
                 admin::administer(id, request, &mut self.shards, &mut self.cluster, out)
             }
@@ -241,6 +247,7 @@ impl Lane {
         self.attaching(out).tick();
         self.catalogue.watchers.tick(&mut self.cluster.env, out);
         self.cluster.directory.tick(now);
+        self.review_moves(out);
         self.shards.shared.tick(now);
 
         // A lane that has met a shard which it cannot read would most likely only stall the next one too.
@@ -254,6 +261,18 @@ impl Lane {
             self.balancer.tick(&mut self.shards.table, &mut self.cluster);
         }
         self.cluster.has_news = true;
+    }
+
+    /// Tells the topics of each shard whether it is about to move.
+    fn review_moves(&mut self, out: &mut impl Protocol) {
+        let now = self.cluster.env.now;
+        let changes = self.shards.table.iter().filter_map(|owned| {
+            let is_moving = self.failover.is_moving(owned.id, &self.cluster.directory, now.time);
+            (owned.open()?.topics.is_moving() != is_moving).then_some((owned.id, is_moving))
+        });
+        for (shard, is_moving) in changes.collect::<Vec<_>>() {
+            self.shards.with_topics(shard, now, out, |topics, _| topics.set_moving(is_moving));
+        }
     }
 
     fn on_storage(&mut self, node: NodeName, reply: Reply, out: &mut impl Protocol) {
@@ -328,7 +347,10 @@ impl Lane {
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);
             }
-            Change::Moves(moves) => cluster.directory.moves = moves,
+            Change::Moves(moves) => {
+                cluster.directory.moves = moves;
+                cluster.directory.moves_since = now;
+            }
             Change::Retention(namespace, retention) => {
                 shards.shared.policies.set_retention(namespace, retention)
             }

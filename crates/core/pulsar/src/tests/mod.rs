@@ -30,3 +30,4 @@ mod sharing;
 mod snapshots;
 mod state;
 mod stragglers;
+mod unprocessed;

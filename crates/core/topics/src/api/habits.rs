@@ -11,6 +11,8 @@ pub struct Habits {
     pub restamps_resends: bool,
     /// An attach may overtake sends that the same producer has queued for the connection.
     pub overtakes_sends: bool,
+    /// A consumer that attaches again just after a delivery may drop one message, and keep those that follow it.
+    pub needs_quiet_before_eviction: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -83,13 +83,14 @@ pub fn admit_consumer(
 pub fn add_consumer(
     shard: &mut Shard,
     key: SubscriptionKey,
-    consumer: Consumer,
+    mut consumer: Consumer,
     kind: SubscriptionKind,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
     let was_active = subscription.active();
     subscription.kept_until = Default::default();
+    consumer.habits = cx.shared.connections.habits(consumer.address.client);
     subscription.attach(consumer, kind);
     subscription.announce_change(was_active, cx.events);
     cx.shared.stats.consumers += 1;

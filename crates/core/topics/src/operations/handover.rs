@@ -6,6 +6,13 @@ use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
 
+/// Stops the deliveries that must not come just before an eviction, or lets them go on if the move is off.
+pub fn set_moving(shard: &mut Shard, is_moving: bool) {
+    if std::mem::replace(&mut shard.is_moving, is_moving) && !is_moving {
+        shard.table.ledgers().for_each(|ledger| shard.agenda.wake(ledger));
+    }
+}
+
 /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get
 /// an error that clients retry, and sends get no answer: their producers resend them.
 pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {
@@ -38,8 +45,8 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             if let Some(asker) = subscription.search.take().and_then(|search| search.asker) {
                 give_up(asker.success(), None, events, shared);
             }
-            // Given the next owner's address, the Java client reconnects so fast that a reader can lose a queued message.
-            let hint = next_address.filter(|_| subscription.durable);
+            // Without the next owner's address a client backs off first, which adds to the quiet.
+            let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
                 shared.announce_eviction(consumer.address, hint, events);
             }

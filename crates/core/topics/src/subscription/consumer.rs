@@ -7,13 +7,15 @@ use smol_str::SmolStr;
 
 use super::key_ranges::KeyRanges;
 use super::permits::Permits;
-use crate::api::{Address, ConsumerOptions, Handle};
+use crate::api::{Address, ConsumerOptions, Habits, Handle};
 
 #[derive(Debug)]
 pub struct Consumer {
     pub address: Address,
     pub handle: Handle,
     pub name: SmolStr,
+    /// Those of its client.
+    pub habits: Habits,
     /// Lower is served first.
     pub priority: i32,
     /// The client discards messages that are stamped with an older one.
@@ -52,6 +54,7 @@ impl Consumer {
             address,
             handle: Handle::default(),
             name: request.name.as_str().into(),
+            habits: Habits::default(),
             priority: request.priority,
             epoch: request.epoch,
             permits: Permits::default(),

@@ -37,7 +37,8 @@ impl Subscription {
             round.has_expired_any = true;
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;
-        if !self.waits_for_renewal(round) && self.send_parked(round) {
+        let is_quiet = round.is_moving && self.needs_quiet();
+        if !is_quiet && !self.waits_for_renewal(round) && self.send_parked(round) {
             self.send_due(round);
             self.send_new(round);
             // Some that have only just been held back may be due already.

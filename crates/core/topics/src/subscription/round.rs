@@ -26,6 +26,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub expired_end: Offset,
     /// If not, its clients need not ack, so an entry counts as acked once it is sent.
     pub is_persistent: bool,
+    /// Whether another broker is about to take the shard.
+    pub is_moving: bool,
     pub pending: &'a mut Pending,
     pub reads: &'a mut Reads,
     pub cx: &'a mut Context<'b, L, E>,

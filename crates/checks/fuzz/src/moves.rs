@@ -1,0 +1,72 @@
+//! What a whole lane does between the announcement of a planned move and the move.
+
+use ledger::ShardId;
+use ledger::meta::Move;
+use message::{Body, Metadata};
+use pulsar::Input;
+use pulsar_wire::{Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
+use records::Change;
+
+use crate::rig::Rig;
+
+const SHARD: ShardId = ShardId(0);
+
+fn announce_move(rig: &mut Rig, to: &str) {
+    let epoch = rig.meta.shard(SHARD).unwrap().value.epoch;
+    let moves = vec![Move { shard: SHARD, epoch, to: to.into() }];
+    rig.input(Input::Cluster(lane::Input::Change(Change::Moves(moves))));
+}
+
+#[test]
+fn deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens() {
+    let mut rig = Rig::new(Default::default());
+    let client = rig.connect_as("Pulsar-Java-v4.2.4", PROTOCOL_VERSION);
+    rig.port.listener = Some(client);
+    rig.send(client, Subscribe { topic: "t".into(), subscription: "s".into(), ..Default::default() });
+    rig.send(client, Producer { topic: "t".into(), producer_name: Some("p".into()), ..Default::default() });
+    rig.tick(None);
+    rig.send(client, Flow { consumer_id: 0, permits: 1 });
+
+    announce_move(&mut rig, "a broker that has failed");
+    let body = Body::compose(&Metadata { producer_name: "p", ..Default::default() }, b"");
+    rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
+    let has_message = |rig: &Rig| rig.port.heard.iter().any(|it| matches!(it, Command::Message(_)));
+    (0..12).for_each(|_| rig.tick(None));
+    assert!(rig.port.heard.iter().any(|it| matches!(it, Command::SendReceipt(_))) && !has_message(&rig));
+    (0..4).for_each(|_| rig.tick(None));
+    assert!(has_message(&rig));
+}
+
+#[test]
+fn the_target_of_a_move_gives_the_owner_notice() {
+    let mut rig = Rig::new(Default::default());
+    let client = rig.connect(PROTOCOL_VERSION);
+    rig.send(client, Producer { topic: "t".into(), ..Default::default() });
+    rig.tick(None);
+    // The record is made to name another broker.
+    let mut record = rig.meta.shard(SHARD).unwrap();
+    let me = std::mem::replace(&mut record.value.owner.name, "other".into());
+    record.value.epoch.0 += 1;
+    record.revision.0 += 100;
+    let other = ledger::BrokerRecord {
+        incarnation: record.value.owner.incarnation,
+        host: "other".into(),
+        port: 1,
+        lanes: 1,
+        http_port: 0,
+        leaving: false,
+        build: "".into(),
+    };
+    let moves = vec![Move { shard: SHARD, epoch: record.value.epoch, to: me }];
+    for change in
+        [Change::Broker("other".into(), Some(other)), Change::Shard(SHARD, record), Change::Moves(moves)]
+    {
+        rig.input(Input::Cluster(lane::Input::Change(change)));
+    }
+    let owned = [(); 2].map(|()| {
+        rig.now.time.0 += 250_000;
+        rig.flush();
+        rig.server.lane.stats().owned_shards
+    });
+    assert_eq!(owned, [0, 1]);
+}
