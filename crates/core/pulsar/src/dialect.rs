@@ -56,8 +56,8 @@ impl Dialect {
         let official = Habits { counts_reconnections: true, closes_for_good: true, ..none };
         match self {
             Self::Java => Habits { needs_quiet_before_eviction: true, ..official },
-            Self::Cpp => official,
-            Self::Go => Habits { overtakes_sends: true, ..official },
+            Self::Cpp => Habits { starts_afresh_when_attached: true, ..official },
+            Self::Go => Habits { overtakes_sends: true, starts_afresh_when_attached: true, ..official },
             Self::PulsarRs => Habits { restamps_resends: true, ..none },
             Self::Plain => Habits { ignores_eviction: true, ..none },
             Self::Unknown => none,

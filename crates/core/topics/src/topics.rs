@@ -11,8 +11,8 @@ use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    acknowledge, attach, attach_producer, detach, dispatch, handover, invariants, log_events, operator,
-    publish, report, requests,
+    acknowledge, attach, attach_consumer, attach_producer, detach, dispatch, handover, invariants,
+    log_events, operator, publish, report, requests,
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -129,6 +129,7 @@ impl Topics {
     /// An attach has come for an address that is in use. Call it at once, since [`Self::attach`] may follow much later.
     pub fn note_repeat(&mut self, address: Address, cx: &mut Context<impl Log, impl Events>) {
         attach_producer::note_repeat(&mut self.shard, address, cx);
+        attach_consumer::note_repeat(&mut self.shard, address, cx);
     }
 
     /// Takes a request from the producer or consumer at `address`, with the handle that was last given to it. The

@@ -1,6 +1,6 @@
 //! A consumer is never made to drop or ack what it has not processed.
 
-use pulsar_wire::{Command, Connect, SubType};
+use pulsar_wire::{Command, Connect, Flow, SubType};
 use topics::ClientId;
 
 use super::deduplication::JAVA;
@@ -28,4 +28,29 @@ fn java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_o
         let [Command::CloseConsumer(close)] = &rig.heard(A)[..] else { panic!("it was not sent on") };
         assert_eq!(close.assigned_broker_url.is_none(), kind != SubType::Shared);
     }
+}
+
+#[test]
+fn permits_from_before_the_answer_to_a_subscribe_count_only_if_the_client_does_not_grant_them_again() {
+    for (version, wanted) in [("Pulsar-CPP-v4.1.0", &[0][..]), ("Pulsar-Go-v0.21.0", &[0]), (JAVA, &[0, 1])] {
+        let mut rig = Rig::new();
+        rig.fill(3);
+        greet(&mut rig, A, version);
+        rig.tell(A, subscribe(SubType::Exclusive));
+        rig.tell(A, Flow { consumer_id: 0, permits: 1 });
+        rig.settle();
+        rig.flow(A, 1);
+        assert_eq!(rig.received(A), wanted, "{version}");
+    }
+}
+
+#[test]
+fn nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    rig.with(|topics, cx| topics.note_repeat(Address { client: A, attachment: Attachment::Consumer(0) }, cx));
+    rig.fill(1);
+    assert_eq!(rig.received(A), []);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    assert_eq!(rig.received(A), [0]);
 }

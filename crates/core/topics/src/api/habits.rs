@@ -13,6 +13,8 @@ pub struct Habits {
     pub overtakes_sends: bool,
     /// A consumer that attaches again just after a delivery may drop one message, and keep those that follow it.
     pub needs_quiet_before_eviction: bool,
+    /// When its attach is answered, a consumer drops what it holds and grants its permits anew.
+    pub starts_afresh_when_attached: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

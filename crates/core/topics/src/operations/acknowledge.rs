@@ -17,7 +17,12 @@ use crate::topic::Intake;
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
 pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u32) {
     let (subscription, chain) = shard.table.subscription(key);
-    subscription.consumer(handle).permits.grant(permits, &shard.pending);
+    let consumer = subscription.consumer(handle);
+    // They would count twice, or bring messages that the client drops while it keeps the later ones.
+    if !consumer.welcomed && consumer.habits.starts_afresh_when_attached {
+        return;
+    }
+    consumer.permits.grant(permits, &shard.pending);
     if subscription.oldest_unsent() < chain.end() {
         shard.agenda.wake(key.ledger);
     }

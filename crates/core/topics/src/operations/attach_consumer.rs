@@ -15,6 +15,15 @@ use crate::shared::{Context, Demand, SubscriptionKey};
 use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, Subscription};
 use crate::topic::Obstacle;
 
+/// Stops delivering to a consumer whose client has repeated its attach, and so has dropped what it was sent before.
+pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
+    if let Some(handle) = shard.roster.get(address)
+        && let Some(key) = cx.shared.attachments.subscription_of(handle)
+    {
+        shard.table.subscription(key).0.consumer(handle).welcomed = false;
+    }
+}
+
 /// Checks a consumer, and finds or creates its subscription.
 pub fn admit_consumer(
     shard: &mut Shard,
