@@ -1,6 +1,6 @@
 //! A consumer is never made to drop or ack what it has not processed.
 
-use pulsar_wire::{Command, Connect, Flow, SubType};
+use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Flow, Seek, SubType};
 use topics::ClientId;
 
 use super::deduplication::JAVA;
@@ -53,4 +53,20 @@ fn nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane() {
     assert_eq!(rig.received(A), []);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
+fn an_ack_that_was_gathered_before_a_seek_does_not_count_after_it() {
+    for ack_type in [AckType::Individual, AckType::Cumulative] {
+        let mut rig = Rig::new();
+        let ids = rig.fill(4);
+        rig.consume(A, subscribe(SubType::Exclusive), 4);
+        rig.ask(A, Seek { message_id: Some(AckId::new(ids[0].ledger, ids[0].entry)), ..Seek::default() });
+        rig.consume(A, subscribe(SubType::Exclusive), 1);
+        for id in [ids[3], ids[0]] {
+            rig.tell(A, Ack { ack_type: ack_type.into(), request_id: None, ..ack(&[id]) });
+        }
+        rig.disconnect(A);
+        assert_eq!(rig.unacked(), [1, 2, 3]);
+    }
 }

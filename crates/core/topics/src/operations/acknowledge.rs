@@ -76,6 +76,9 @@ fn apply_ack(
             _ if chain.is_foreign(id.ledger) => {
                 outcome = Err(RefusalKind::NotAllowed.because("that id is another topic's"))
             }
+            // Clients gather acks, and may send some from before a seek after it. One that is waited for is meant.
+            Ok(offset) | Err(offset)
+                if offset >= subscription.unsent_since_seek && ack.request_id.is_none() => {}
             Ok(offset) if unacked.len() <= ACK_SET_WORDS_MAX => {
                 if ack.is_unreadable {
                     subscription.consumer(handle).permits.refund(offset, &shard.pending);

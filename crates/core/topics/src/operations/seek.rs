@@ -88,6 +88,7 @@ pub fn move_cursor(
     detach::evict_consumers(shard, key, cx);
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);
+    subscription.unsent_since_seek = offset;
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }
