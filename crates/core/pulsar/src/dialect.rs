@@ -58,8 +58,8 @@ impl Dialect {
             Self::Java => Habits { needs_quiet_before_eviction: true, ..official },
             Self::Cpp => Habits { starts_afresh_when_attached: true, ..official },
             Self::Go => Habits { overtakes_sends: true, starts_afresh_when_attached: true, ..official },
-            Self::PulsarRs => Habits { restamps_resends: true, ..none },
-            Self::Plain => Habits { ignores_eviction: true, ..none },
+            Self::PulsarRs => Habits { restamps_resends: true, acks_by_index: true, ..none },
+            Self::Plain => Habits { ignores_eviction: true, acks_by_index: true, ..none },
             Self::Unknown => none,
         }
     }

@@ -73,7 +73,10 @@ impl<C: Clients> Events for Wire<'_, C> {
                 body = Some(delivery.body);
                 Command::Message(Message {
                     consumer_id: id,
-                    message_id: message_id(delivery.id, delivery.partition),
+                    message_id: MessageId {
+                        batch_size: delivery.batch_size.map(u32::cast_signed),
+                        ..message_id(delivery.id, delivery.partition)
+                    },
                     redelivery_count: delivery.redeliveries,
                     ack_set: delivery.unacked.to_vec(),
                     consumer_epoch: delivery.epoch,

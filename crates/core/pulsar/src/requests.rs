@@ -183,8 +183,15 @@ fn ack(ack: pulsar_wire::Ack) -> Ack {
         is_cumulative: ack.ack_type() == AckType::Cumulative,
         is_unreadable: ack.reports_unreadable(),
         request_id: ack.request_id,
+        index: batch_index(&ack.ids),
         entries: ack.check_options().map_err(not_allowed).map(|()| entry_parts(ack.ids)),
     }
+}
+
+fn batch_index(ids: &[AckId]) -> Option<topics::BatchIndex> {
+    let [AckId { batch_index: Some(index), batch_size: Some(size), ack_set, .. }] = ids else { return None };
+    let (index, size) = (u32::try_from(*index).ok()?, u32::try_from(*size).ok()?);
+    (ack_set.is_empty() && index < size).then_some(topics::BatchIndex { index, size })
 }
 
 fn attach_producer(client: ClientId, request: Producer) -> Result<Parsed, Box<Command>> {

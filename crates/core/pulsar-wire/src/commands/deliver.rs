@@ -54,9 +54,9 @@ pub struct Ack {
     /// The low half of a transaction's ID. Transactions are not supported.
     #[prost(uint64, optional, tag = "6")]
     pub txn_id_low: Option<u64>,
-    /// The high half of that ID.
-    #[prost(uint64, optional, tag = "7")]
-    pub txn_id_high: Option<u64>,
+    /// The high half of that ID. Only its presence matters, and reading it as a flag keeps every command small.
+    #[prost(bool, optional, tag = "7")]
+    pub txn_id_high: Option<bool>,
     /// Asks for an [`AckResponse`].
     #[prost(uint64, optional, tag = "8")]
     pub request_id: Option<u64>,

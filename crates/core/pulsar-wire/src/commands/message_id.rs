@@ -15,6 +15,9 @@ pub struct MessageId {
     /// The message's place in its batch, or -1 for the whole entry.
     #[prost(int32, optional, tag = "4", default = "-1")]
     pub batch_index: Option<i32>,
+    /// How many messages the batch holds.
+    #[prost(int32, optional, tag = "6")]
+    pub batch_size: Option<i32>,
 }
 
 impl MessageId {
@@ -27,7 +30,7 @@ impl MessageId {
 
     /// The id of a whole entry.
     pub const fn new(ledger: i64, entry: i64) -> Self {
-        Self { ledger, entry, partition: None, batch_index: None }
+        Self { ledger, entry, partition: None, batch_index: None, batch_size: None }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A consumer is never made to drop or ack what it has not processed.
 
-use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Flow, Seek, SubType};
+use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Flow, MessageId, Seek, SubType};
 use topics::ClientId;
 
 use super::deduplication::JAVA;
@@ -50,7 +50,7 @@ fn nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane() {
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     rig.with(|topics, cx| topics.note_repeat(Address { client: A, attachment: Attachment::Consumer(0) }, cx));
     rig.fill(1);
-    assert_eq!(rig.received(A), []);
+    assert!(rig.received(A).is_empty());
     rig.consume(A, subscribe(SubType::Exclusive), 10);
     assert_eq!(rig.received(A), [0]);
 }
@@ -68,5 +68,36 @@ fn an_ack_that_was_gathered_before_a_seek_does_not_count_after_it() {
         }
         rig.disconnect(A);
         assert_eq!(rig.unacked(), [1, 2, 3]);
+    }
+}
+
+/// As pulsar-rs acks: with the id that it was sent, and the message's index.
+fn ack_by_index(rig: &mut Rig, id: MessageId, index: i32, ack_type: AckType) {
+    let id = AckId { batch_index: Some(index), batch_size: id.batch_size, ..AckId::new(id.ledger, id.entry) };
+    rig.tell(A, Ack { ids: vec![id], ack_type: ack_type.into(), ..Ack::default() });
+}
+
+#[test]
+fn pulsar_rs_acks_one_message_of_a_batch_and_not_the_others() {
+    for (version, size) in [("pulsar-rs-v6.9.1", 130), ("pulsar-rs-v6.3.0", 64)] {
+        let mut rig = Rig::new();
+        rig.fill_with(2, |_, metadata| metadata.batch_size = Some(size as u32));
+        greet(&mut rig, A, version);
+        rig.consume(A, subscribe(SubType::Exclusive), 1000);
+        let ids: Vec<_> = rig.messages(A).into_iter().map(|(_, message)| message.message_id).collect();
+        (0..size)
+            .filter(|&index| index != 63)
+            .for_each(|index| ack_by_index(&mut rig, ids[0], index, AckType::Individual));
+        rig.wait(1000);
+        rig.crash();
+        assert_eq!(rig.unacked(), [0, 1]);
+
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        ack_by_index(&mut rig, ids[0], 63, AckType::Individual);
+        assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+        ack_by_index(&mut rig, ids[1], size - 2, AckType::Cumulative);
+        assert_eq!(rig.inspect().subscriptions[0].backlog, 1);
+        ack_by_index(&mut rig, ids[1], size - 1, AckType::Individual);
+        assert_eq!(rig.inspect().subscriptions[0].backlog, 0);
     }
 }

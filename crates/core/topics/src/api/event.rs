@@ -80,6 +80,8 @@ pub struct Delivery<'a> {
     pub redeliveries: u32,
     /// If part of its batch is acked, one bit for each message that is not.
     pub unacked: &'a [i64],
+    /// How many messages its batch holds, if the consumer needs to be told in order to ack one of them.
+    pub batch_size: Option<u32>,
     /// The consumer's epoch.
     pub epoch: Option<u64>,
     /// The entry, as its producer laid it out.

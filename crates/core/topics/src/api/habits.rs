@@ -15,6 +15,8 @@ pub struct Habits {
     pub needs_quiet_before_eviction: bool,
     /// When its attach is answered, a consumer drops what it holds and grants its permits anew.
     pub starts_afresh_when_attached: bool,
+    /// A consumer acks each message of a batch by its index, and repeats the batch's size if its delivery named that.
+    pub acks_by_index: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

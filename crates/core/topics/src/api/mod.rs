@@ -19,4 +19,4 @@ pub use self::options::{
     Access, Attach, ConsumerOptions, NAME_BYTES_MAX, ProducerOptions, Role, StartAt, SubscriptionKind,
 };
 pub use self::refusal::{Refusal, RefusalKind};
-pub use self::request::{Ack, EntryPart, Redeliver, Request, SeekTarget};
+pub use self::request::{Ack, BatchIndex, EntryPart, Redeliver, Request, SeekTarget};

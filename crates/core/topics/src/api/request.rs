@@ -47,11 +47,33 @@ pub struct EntryPart {
     pub unacked: Vec<i64>,
 }
 
+/// One message of a batch.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchIndex {
+    /// Its place in the batch.
+    pub index: u32,
+    /// How many messages the batch holds.
+    pub size: u32,
+}
+
+impl BatchIndex {
+    /// The bits of the messages that an ack of this one leaves unacked.
+    pub(crate) fn unacked(self, is_cumulative: bool) -> Vec<i64> {
+        let below = |end: u32, word: u32| u64::MAX.unbounded_shr(64 - end.saturating_sub(64 * word).min(64));
+        let first = if is_cumulative { 0 } else { self.index };
+        let bits = |word| below(self.size, word) & (below(first, word) | !below(self.index + 1, word));
+        let words: Vec<_> = (0..self.size.div_ceil(64)).map(|word| bits(word).cast_signed()).collect();
+        if words.iter().all(|&word| word == 0) { Vec::new() } else { words }
+    }
+}
+
 /// An acknowledgement.
 #[derive(Debug)]
 pub struct Ack {
     /// What is acked, unless the protocol layer has found fault with the request.
     pub entries: Result<SmallVec<[EntryPart; 1]>, Refusal>,
+    /// If it names one message, and by its index. Most clients mean the whole entry all the same.
+    pub index: Option<BatchIndex>,
     /// Whether everything before those entries is acked too.
     pub is_cumulative: bool,
     /// Whether the client could not unpack them, and so gives back only one permit for each.

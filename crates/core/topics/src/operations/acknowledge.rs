@@ -71,7 +71,13 @@ fn apply_ack(
     }
     let mut outcome = Ok(());
     let (mut is_any_dropped, mut is_whole_dropped) = (false, false);
+    let index = ack.index.filter(|_| subscription.consumer(handle).habits.acks_by_index);
+    if index.is_some_and(|index| index.size as usize > 64 * ACK_SET_WORDS_MAX) {
+        return Err(RefusalKind::NotAllowed.because("that batch is too large to be acked in parts"));
+    }
+    let by_index = index.map(|index| index.unacked(cumulative));
     for EntryPart { id, unacked } in entries {
+        let unacked = by_index.as_ref().unwrap_or(unacked);
         match chain.find(id.ledger, id.entry) {
             _ if chain.is_foreign(id.ledger) => {
                 outcome = Err(RefusalKind::NotAllowed.because("that id is another topic's"))
@@ -90,7 +96,7 @@ fn apply_ack(
                     subscription.ack(offset, unacked);
                 } else {
                     is_any_dropped = true;
-                    is_whole_dropped |= unacked.is_empty();
+                    is_whole_dropped |= unacked.is_empty() || by_index.is_some();
                 }
             }
             // Entry -1 is how clients name the place before a ledger.
@@ -115,7 +121,7 @@ fn apply_ack(
     if is_any_dropped {
         probe::reached("ack: refused for want of memory");
         // Without a receipt the client cannot be told. Evicting it has the entries delivered again, which makes it
-        // repeat the ack. A part of a batch needs none of that, since the ack of the whole batch follows.
+        // repeat the ack. A part of a batch needs none of that, if the ack of the whole batch follows.
         if is_whole_dropped && ack.request_id.is_none() {
             detach::evict(shard, address, cx);
         }

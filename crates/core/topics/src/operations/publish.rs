@@ -203,7 +203,15 @@ fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<
     let id = MessageId { entry: last.entry + 1, ..last };
     let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
     for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {
-        let delivery = Delivery { id, partition: None, redeliveries: 0, unacked: &[], epoch: None, body };
+        let delivery = Delivery {
+            id,
+            partition: None,
+            redeliveries: 0,
+            unacked: &[],
+            batch_size: None,
+            epoch: None,
+            body,
+        };
         cx.events.emit(consumer.address, Event::Delivery(delivery));
     }
 }
