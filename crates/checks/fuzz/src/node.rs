@@ -1,7 +1,9 @@
 //! A storage node under hostile requests. It must go on serving a shard that they do not name.
 
 use ledger::log::Ticket;
-use ledger::protocol::{Append, Class, Copy, Fence, Hello, Read, ReadId, Reply, Request, Span, VERSION};
+use ledger::protocol::{
+    Append, Class, Copy, Fence, Hello, Read, ReadId, Reply, Request, Span, TailRead, VERSION,
+};
 use ledger::{
     ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
     Time,
@@ -163,12 +165,22 @@ fn hello() -> Request {
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
     match choices.below(16) {
         0..8 => Request::Append { incarnation, appends: choices.list(2, append) },
-        8 => Request::Fence(choices.list(2, fence)),
-        9..11 => Request::Copy(Copy { fence: fence(choices), entries: entries(choices) }),
+        8 if choices.below(2) == 0 => Request::Fence(choices.list(2, fence)),
+        8 => Request::FenceInParts(choices.list(2, tail_read)),
+        9 => Request::CopyPart(
+            choices.below(3) as u64,
+            Copy { fence: fence(choices), entries: entries(choices) },
+        ),
+        10 => Request::Copy(Copy { fence: fence(choices), entries: entries(choices) }),
         11..14 => Request::Read(choices.list(3, read)),
         14 => Request::Watch(choices.list(3, |choices| key(choices).shard)),
         _ => Request::Ping,
     }
+}
+
+fn tail_read(choices: &mut Choices) -> TailRead {
+    let from = entries(choices).first().map(|entry| (entry.ledger, entry.id));
+    TailRead { fence: fence(choices), from, bytes_max: [0, 100, u64::MAX][choices.below(3)] }
 }
 
 fn task(choices: &mut Choices) -> Maintenance {

@@ -24,7 +24,7 @@ const CLASSES: [Class; 3] = [Class::Write, Class::Tail, Class::Backlog];
 struct Link {
     node: NodeName,
     class: Class,
-    /// When the first request since the last reply was sent.
+    /// When the first request since the last reply was sent, or part of a reply last arrived.
     waiting_since: Option<Time>,
     pinged_at: Time,
     /// The shards whose owners the node has been asked to report on.
@@ -103,8 +103,10 @@ impl Links {
     ) -> Option<(NodeName, Reply)> {
         let link = self.by_id.get_mut(&id)?;
         link.waiting_since = None;
-        if let (Reply::Read(results), Some(node)) = (&reply, env.nodes.get_mut(&link.node)) {
-            node.reads_ended(link.class, results.len());
+        match (&reply, env.nodes.get_mut(&link.node)) {
+            (Reply::Read(results), Some(node)) => node.reads_ended(link.class, results.len()),
+            (Reply::CopiedPart(_, copied), Some(node)) => node.copy_ended(copied.fence.shard),
+            _ => {}
         }
         match reply {
             Reply::Welcome(welcome) if link.class == Class::Write && welcome.seat.node == link.node => {
@@ -118,13 +120,22 @@ impl Links {
                 self.disconnect(id, env, out);
             }
             Reply::Status(status) => env.nodes.set_status(&link.node, status),
+            // These answer only requests that this build does not send.
+            Reply::Fenced(_) | Reply::Copied(_) => {}
             reply @ (Reply::Appended(_)
-            | Reply::Fenced(_)
-            | Reply::Copied(_)
+            | Reply::FencedPart(_)
+            | Reply::CopiedPart(..)
             | Reply::Read(_)
             | Reply::Suspicions(_)) => return Some((link.node.clone(), reply)),
         }
         None
+    }
+
+    /// Part of a reply has arrived. A reply holds at least one whole entry, which can take long on a thin link.
+    pub fn progressed(&mut self, id: LinkId, now: Time) {
+        if let Some(since) = self.by_id.get_mut(&id).and_then(|link| link.waiting_since.as_mut()) {
+            *since = now;
+        }
     }
 
     /// Forgets a link. A write link is opened again after a pause.
@@ -216,10 +227,10 @@ impl Links {
             let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { return };
             let write = self.open(name, node, Class::Write, now, out);
             if !outgoing.fences.is_empty() {
-                self.send(write, Request::Fence(outgoing.fences), now, out);
+                self.send(write, Request::FenceInParts(outgoing.fences), now, out);
             }
-            for copy in outgoing.copies {
-                self.send(write, Request::Copy(copy), now, out);
+            for (part, copy) in outgoing.copies {
+                self.send(write, Request::CopyPart(part, copy), now, out);
             }
             self.send_appends(write, incarnation, outgoing.appends, now, out);
             for (class, reads) in
@@ -284,5 +295,49 @@ impl Links {
     fn send(&mut self, id: LinkId, request: Request, now: Time, out: &mut impl Peers) {
         self.by_id.get_mut(&id).expect("requests go to open links").waiting_since.get_or_insert(now);
         out.request(id, request);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::meta::{MetaId, MetaRequest};
+    use ledger::{Now, Replication};
+    use records::catalogue::Question;
+
+    use super::*;
+
+    struct Nowhere;
+
+    impl Peers for Nowhere {
+        fn connect(&mut self, _: LinkId, _: &str) {}
+        fn request(&mut self, _: LinkId, _: Request) {}
+        fn disconnect(&mut self, _: LinkId) {}
+        fn meta(&mut self, _: MetaId, _: MetaRequest) {}
+        fn catalogue(&mut self, _: MetaId, _: Question) {}
+    }
+
+    #[test]
+    fn a_link_is_kept_while_a_reply_is_arriving() {
+        let mut env =
+            Env::new(Now::default(), Replication::default(), Default::default(), Default::default(), 0);
+        let (mut links, id, now) = (Links::new(ClusterId(1)), LinkId(1), env.now.time);
+        let link = Link {
+            node: "a".into(),
+            class: Class::Write,
+            waiting_since: Some(now),
+            pinged_at: now,
+            watched: vec![],
+        };
+        links.by_id.insert(id, link);
+        links.by_node.insert("a".into(), [Some(id), None, None]);
+        for second in 0..60 {
+            env.now.time = now + Duration::from_secs(second);
+            if second <= 30 {
+                assert!(links.by_id.contains_key(&id));
+                links.progressed(id, env.now.time);
+            }
+            links.tick(&mut env, &mut Nowhere);
+        }
+        assert!(links.by_id.is_empty());
     }
 }

@@ -15,6 +15,8 @@ pub struct LinkId(pub u64);
 pub enum Input {
     /// A storage node has replied.
     Storage(LinkId, Reply),
+    /// More of a storage node's reply has arrived, but not all of it.
+    LinkProgressed(LinkId),
     /// The link failed to connect, broke, or overran its buffer. It is not sent for one that the lane closed.
     LinkClosed(LinkId),
     /// The metadata store has answered [`Peers::meta`].

@@ -21,7 +21,7 @@ use crate::{
 /// The version that a [`Hello`] names.
 pub const VERSION: u16 = formats::STORAGE_PROTOCOL.version as u16;
 
-/// The largest frame. Only a fence reply can come near it.
+/// The largest frame. Only what earlier builds ask for with [`Request::Fence`] can come near it.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
 
 /// What a frame can hold. These types, and all that they contain, make up [`formats::STORAGE_PROTOCOL`].
@@ -65,9 +65,10 @@ pub enum Request {
         /// In the order in which each shard's owner made them.
         appends: Vec<Append>,
     },
-    /// Each fence gets its own [`Reply::Fenced`].
+    /// Each fence gets its own [`Reply::Fenced`], however large. Only brokers of earlier builds send it.
     Fence(Vec<Fence>),
-    /// Answered with [`Reply::Copied`] once the entries are synced, and not at all if they cannot be stored.
+    /// Answered with [`Reply::Copied`] once the entries are synced, and not at all if they cannot be stored. Only
+    /// brokers of earlier builds send it.
     Copy(Copy),
     /// Each read gets a [`ReadResult`]; a reply may hold any of them.
     Read(Vec<Read>),
@@ -76,6 +77,11 @@ pub enum Request {
     Watch(Vec<ShardId>),
     /// Asks for a [`Reply::Status`].
     Ping,
+    /// Each fence gets its own [`Reply::FencedPart`].
+    FenceInParts(Vec<TailRead>),
+    /// One part of a recovery's copy, with its number. It is answered with [`Reply::CopiedPart`] once the entries are
+    /// synced, and not at all if they cannot be stored.
+    CopyPart(u64, Copy),
 }
 
 /// What a storage node sends back. Replies need not come in the order of their requests.
@@ -99,6 +105,10 @@ pub enum Reply {
     Suspicions(Vec<Suspicion>),
     /// Sent in answer to a ping, and unasked when `room` changes.
     Status(Status),
+    /// The answer to one [`TailRead`].
+    FencedPart(TailPart),
+    /// The answer to the [`Request::CopyPart`] with this number.
+    CopiedPart(u64, Copied),
 }
 
 /// Says who is calling, and for what.
@@ -233,6 +243,36 @@ pub struct Fenced {
     pub damaged: bool,
     /// The newest generation of the shard that the node has heard of, which is usually the fenced one.
     pub watermark: Key,
+}
+
+/// An entry's place in a generation, in the order in which a seat lists what it holds.
+pub type EntryKey = (LedgerId, EntryId);
+
+/// No entry comes before this one.
+pub const FIRST_ENTRY: EntryKey = (LedgerId(0), 0);
+
+/// A fence that asks for only a part of the seat's answer. That answer can be as large as all that the old owner left
+/// unconfirmed, and neither a frame nor a link's queue may be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailRead {
+    /// It takes effect whatever is asked for.
+    pub fence: Fence,
+    /// Where the part begins. `None` asks for the whole answer if that is within `bytes_max`, and otherwise for an
+    /// empty part, so that it can be repeated as a heartbeat.
+    pub from: Option<EntryKey>,
+    /// The part ends with the entry that takes it to this size.
+    pub bytes_max: u64,
+}
+
+/// What a seat holds of a stretch of a fenced generation. It says nothing about any other entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailPart {
+    /// Its entries and its confirmed ends are those of the stretch.
+    pub fenced: Fenced,
+    /// Where the stretch begins.
+    pub from: EntryKey,
+    /// Where the next one begins, unless this one goes to the end.
+    pub next: Option<EntryKey>,
 }
 
 /// Entries that a recovery found on too few seats. The node stores them even if the generation is fenced or it has

@@ -61,6 +61,14 @@ impl Timeouts {
         self.suspicion() / 2
     }
 
+    /// How long a recovery waits before it repeats a request that has so many bytes to move. On a thin link a repeat
+    /// would only hold up the first.
+    pub fn repeat_transfer(self, bytes: usize) -> Duration {
+        const MICROS_PER_BYTE: u64 = 10;
+        self.fence_interval()
+            + Duration::from_micros((bytes as u64).saturating_mul(MICROS_PER_BYTE)).min(LEASE)
+    }
+
     /// How often a seat repeats its report of a silent owner.
     pub fn report_interval(self) -> Duration {
         2 * self.heartbeat() / 5

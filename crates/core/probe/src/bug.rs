@@ -71,6 +71,10 @@ pub enum Bug {
     ForgetMovedLoad,
     /// Recovery decides on the first fence reply.
     OneFenceReplySuffices,
+    /// Recovery takes the first part of a seat's answer for all of it.
+    FirstPartIsAll,
+    /// Recovery counts a node that has synced only the first part of its copy.
+    FirstCopiedPartIsAll,
     /// Recovery takes a seat's silence for a denial.
     TimeoutIsAbsent,
     /// Recovery trusts the denial of a node that has restarted.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
-use ledger::protocol::{Fence, Fenced, Reply, Request, Status, Welcome};
+use ledger::protocol::{FIRST_ENTRY, Fence, Fenced, Reply, Request, Status, TailPart, Welcome};
 use ledger::roll_call::RollCall;
 use ledger::{
     BrokerRecord, ClusterId, ClusterSettings, DiskId, Epoch, GenerationId, Incarnation, Now, OpenGeneration,
@@ -47,8 +47,8 @@ impl Peers for Port {
     }
 
     fn request(&mut self, _: LinkId, request: Request) {
-        if let Request::Fence(fences) = request {
-            self.fence = fences.first().copied();
+        if let Request::FenceInParts(reads) = request {
+            self.fence = reads.first().map(|read| read.fence);
         }
     }
 
@@ -140,7 +140,7 @@ fn is_closed_when_the_first_node_runs_as(incarnation: Incarnation) -> bool {
     for node in &NODES[..2] {
         let fenced =
             Fenced { fence, confirmed_ends: vec![], entries: vec![], damaged: false, watermark: fence.key() };
-        feed(port, from(port, node, Reply::Fenced(fenced)));
+        feed(port, from(port, node, Reply::FencedPart(TailPart { fenced, from: FIRST_ENTRY, next: None })));
     }
     !port.swaps.is_empty()
 }

@@ -110,21 +110,21 @@ impl Buffer {
         answer.payloads
     }
 
-    /// The confirmed ends, and the entries at or above them, that are in memory.
-    pub fn tail(&self) -> Tail {
-        let mut tail = Tail::default();
+    /// Adds what is in memory to `tail`.
+    pub fn add_to(&self, tail: &mut Tail) {
         for (&id, ledger) in &self.ledgers {
             tail.raise_confirmed_end(id, ledger.confirmed_end);
         }
-        let end = |id| self.ledgers.get(&id).map_or(0, |ledger| ledger.confirmed_end.entries);
         for arena in self.arenas() {
-            let unconfirmed = arena.slots().iter().filter(|slot| slot.id >= end(slot.ledger));
-            tail.extend(unconfirmed.map(|slot| arena.entry(slot)));
+            for slot in arena.slots() {
+                if tail.lacks(slot.ledger, slot.id) {
+                    tail.insert(arena.entry(slot));
+                }
+            }
         }
-        tail
     }
 
-    /// Whether the file can add nothing to [`Buffer::tail`].
+    /// Whether the file can add nothing to [`Buffer::add_to`].
     pub fn has_whole_tail(&self) -> bool {
         !self.is_partial
             && self.ledgers.values().all(|ledger| ledger.frozen_end <= ledger.confirmed_end.entries)

@@ -119,7 +119,7 @@ impl Job {
             }
             Work::Fence { to, fence, watermark, mut tail } => {
                 archive.complete_tail(disk, fence.key(), &mut tail)?;
-                answer(Output::Reply(to, Reply::Fenced(tail.into_reply(fence, watermark))))
+                answer(Output::Reply(to, tail.into_reply(fence, watermark)))
             }
             Work::Read { to, class, reads } => {
                 let access = if class == Class::Backlog { Access::Background } else { Access::Prompt };

@@ -21,6 +21,9 @@ use crate::reads::Reads;
 /// No read starts for a connection that has this much still to be sent.
 const ANSWERS_BYTES_MAX: usize = 512 << 10;
 const CONGESTED_BYTES: usize = 8 << 20;
+/// A broker that recovers many shards has asked for a part of each one's tail. Its heartbeats must still be read while
+/// those drain, or it would be reported as silent.
+const WRITER_CONGESTED_BYTES: usize = protocol::FRAME_BYTES_MAX;
 /// Suspicions and status are sent unasked, so a peer that never reads is disconnected when this much is queued for
 /// it.
 const ABANDONED_BYTES: usize = 2 * protocol::FRAME_BYTES_MAX;
@@ -175,7 +178,9 @@ impl Port {
     fn must_pause(&mut self, id: ConnectionId) -> bool {
         let Some(peer) = self.network.state(id) else { return false };
         let is_behind = peer.has_greeted && !self.accepts_appends;
-        is_behind || self.reads.is_flooded_by(id) || self.network.is_congested(id, CONGESTED_BYTES)
+        let congested_bytes =
+            if self.class == Class::Write { WRITER_CONGESTED_BYTES } else { CONGESTED_BYTES };
+        is_behind || self.reads.is_flooded_by(id) || self.network.is_congested(id, congested_bytes)
     }
 
     fn resume(&mut self) {

@@ -191,11 +191,11 @@ impl Peers for Port<'_> {
                     self.env.pass(Moment::EntriesSent, host);
                 }
             }
-            Request::Fence(fences) => {
-                fences.iter().for_each(|fence| self.env.checker.on_fence(fence));
+            Request::FenceInParts(reads) => {
+                reads.iter().for_each(|read| self.env.checker.on_fence(&read.fence));
                 self.env.pass(Moment::FenceSent, host);
             }
-            Request::Copy(_) => self.env.pass(Moment::CopySent, host),
+            Request::CopyPart(..) => self.env.pass(Moment::CopySent, host),
             _ => {}
         }
         let Some(&socket) = self.wiring.links.get(&link) else { return };

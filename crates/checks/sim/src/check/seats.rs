@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::log::Ticket;
-use ledger::protocol::{Appended, Fence, Fenced, Read, ReadId, ReadResult, Reply, Request};
+use ledger::protocol::{Appended, Fence, Read, ReadId, ReadResult, Reply, Request, TailPart};
 use ledger::{EntryId, GenerationId, LedgerId, Position, ShardId};
 
 use super::{Checker, ensure};
@@ -67,14 +67,14 @@ impl Checker {
     pub fn on_storage_reply(&mut self, word: &mut Word, socket: Socket, reply: &Reply) {
         match reply {
             Reply::Appended(replies) => replies.iter().for_each(|reply| word.on_appended(socket, reply)),
-            Reply::Fenced(fenced) => self.check_fenced(word, fenced),
+            Reply::FencedPart(part) => self.check_fenced(word, part),
             Reply::Read(results) => results.iter().for_each(|result| self.check_read(word, socket, result)),
             _ => {}
         }
     }
 
     /// A process that denies an entry, and admits no damage, must never have taken it.
-    fn check_fenced(&mut self, word: &Word, fenced: &Fenced) {
+    fn check_fenced(&mut self, word: &Word, TailPart { fenced, from, next }: &TailPart) {
         let (shard, generation) = (fenced.fence.shard, fenced.fence.generation);
         if fenced.damaged || generation != self.ledgers.open_generation(shard) || self.has_strayed(shard) {
             return;
@@ -86,7 +86,8 @@ impl Checker {
                 .find(|confirmed_end| confirmed_end.0 == ledger)
                 .map_or(0, |confirmed_end| confirmed_end.1.entries)
         };
-        for &(ledger, id) in word.taken.get(&(shard, generation)).into_iter().flatten() {
+        let taken = word.taken.get(&(shard, generation)).into_iter().flat_map(|taken| taken.range(from..));
+        for &(ledger, id) in taken.take_while(|&&entry| next.is_none_or(|next| entry < next)) {
             ensure!(
                 id < end_of(ledger)
                     || fenced.entries.iter().any(|entry| (entry.ledger, entry.id) == (ledger, id)),

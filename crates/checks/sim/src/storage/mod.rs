@@ -302,7 +302,7 @@ impl Storage {
             };
             match output {
                 Output::Reply(connection, reply) => {
-                    if matches!(reply, Reply::Fenced(_)) {
+                    if matches!(reply, Reply::FencedPart(_)) {
                         env.pass(Moment::FenceAnswered, host);
                     }
                     let socket = Socket(connection.0 as usize);

@@ -101,6 +101,7 @@ impl Lane {
                     self.on_storage(node, reply, out);
                 }
             }
+            Input::LinkProgressed(link) => self.links.progressed(link, self.cluster.env.now.time),
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
             Input::Catalogue(id, answer) => {
@@ -290,14 +291,14 @@ impl Lane {
                     shards.on_read(&node, result, cluster, out);
                 }
             }
-            Reply::Fenced(reply) => {
-                shards.with_takeover(reply.fence.shard, &node, &cluster.env, |takeover, seat| {
+            Reply::FencedPart(reply) => {
+                shards.with_takeover(reply.fenced.fence.shard, &node, &cluster.env, |takeover, seat| {
                     takeover.on_fenced(seat, reply)
                 });
             }
-            Reply::Copied(reply) => {
+            Reply::CopiedPart(part, reply) => {
                 shards.with_takeover(reply.fence.shard, &node, &cluster.env, |takeover, seat| {
-                    takeover.on_copied(seat, reply)
+                    takeover.on_copied(seat, part, reply)
                 });
             }
             Reply::Suspicions(suspicions) => {
@@ -310,7 +311,11 @@ impl Lane {
                     }
                 }
             }
-            Reply::Welcome(_) | Reply::Unwelcome(_) | Reply::Status(_) => {
+            Reply::Welcome(_)
+            | Reply::Unwelcome(_)
+            | Reply::Status(_)
+            | Reply::Fenced(_)
+            | Reply::Copied(_) => {
                 unreachable!("the links keep these")
             }
         }

@@ -17,7 +17,7 @@ pub struct LogTuning {
     pub roll_age_seconds: u64,
     /// Confirmed ends are announced with each heartbeat, and after this much, which bounds what a fence reply holds.
     pub announce_bytes: u64,
-    /// An append ends with the entry that takes it past this size.
+    /// An append ends with the entry that takes it past this size. So does each part of what a recovery fetches or copies.
     pub append_bytes: usize,
 }
 

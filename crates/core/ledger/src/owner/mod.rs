@@ -7,9 +7,11 @@
 mod challenge;
 mod consent;
 mod copies;
+mod copying;
 mod copyset;
 mod decision;
 mod env;
+mod gathering;
 mod nodes;
 mod placement;
 mod reader;

@@ -9,8 +9,8 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use crate::protocol::{Append, Class, Copy, Fence, Read, Room, Status, Welcome};
-use crate::{Holder, NodeName, Seat, StorageRecord, StorageState, Time, Timeouts};
+use crate::protocol::{Append, Class, Copy, Read, Room, Status, TailRead, Welcome};
+use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts};
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,9 +31,9 @@ pub struct Outgoing {
     /// They are dropped if the connection closes first.
     pub appends: Vec<Append>,
     /// From the takeovers that are recovering a generation with a seat here.
-    pub fences: Vec<Fence>,
-    /// Recovered entries that need another copy.
-    pub copies: Vec<Copy>,
+    pub fences: Vec<TailRead>,
+    /// Recovered entries that need another copy, each lot with its number among the parts of that copy.
+    pub copies: Vec<(u64, Copy)>,
     /// For the [`Class::Tail`] connection.
     pub tail_reads: Vec<Read>,
     /// For the [`Class::Backlog`] connection.
@@ -58,6 +58,8 @@ pub struct Node {
     slow_until: Time,
     /// By class: when each read that it has not answered was asked, oldest first.
     reads_out: [VecDeque<Time>; 3],
+    /// The size of the part of a copy that each shard has on its way here, and when that stops counting.
+    copies_out: Vec<(ShardId, usize, Time)>,
 }
 
 /// Every storage node that has a record, connected or not.
@@ -145,16 +147,28 @@ impl Node {
         self.reads_out[class as usize].front().map_or(Duration::ZERO, |&asked| now - asked)
     }
 
+    pub(super) fn send_copy(&mut self, part: u64, copy: Copy, bytes: usize, lapses_at: Time) {
+        self.copies_out.push((copy.fence.shard, bytes, lapses_at));
+        self.outgoing.copies.push((part, copy));
+    }
+
+    /// It has synced a part of this shard's copy.
+    pub fn copy_ended(&mut self, shard: ShardId) {
+        self.copies_out.retain(|&(of, ..)| of != shard);
+    }
+
+    /// What other shards' copies have on their way here. This shard's own part, if it has one, is given up.
+    pub(super) fn copy_bytes_beside(&mut self, shard: ShardId, now: Time) -> usize {
+        self.copies_out.retain(|&(of, _, lapses_at)| of != shard && now < lapses_at);
+        self.copies_out.iter().map(|&(_, bytes, _)| bytes).sum()
+    }
+
     /// Whether the very process that got `seat` is the one connected.
     pub(super) fn occupies(&self, seat: &Seat) -> bool {
         self.occupant.as_ref().is_some_and(|occupant| {
             occupant.disk == seat.disk
                 && (occupant.incarnation == seat.incarnation || probe::planted(Bug::RestartDoesNotFence))
         })
-    }
-
-    pub(super) fn holder(&self) -> Option<Holder> {
-        self.occupant.as_ref().map(Seat::holder)
     }
 }
 
@@ -231,6 +245,7 @@ impl Nodes {
                     status: Status::default(),
                     slow_until: Time::default(),
                     reads_out: Default::default(),
+                    copies_out: Vec::new(),
                 };
                 self.by_name.insert_sorted(name, node);
             }
@@ -257,6 +272,7 @@ impl Nodes {
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.appends.clear();
             node.reads_out = Default::default();
+            node.copies_out.clear();
         });
     }
 

@@ -3,11 +3,16 @@
 use probe::Bug;
 
 use super::consent::ConsentRequest;
+use super::copying::Copying;
 use super::decision::decide_despite_loss;
+use super::gathering::Gathering;
 use super::{Decision, Env, GenerationEnd, TakeoverReport, Testimony, decide, extra_holders};
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Copy, Fence, Fenced};
-use crate::{ClosedGeneration, Holder, NodeName, OpenGeneration, Replication, Seat, Time};
+use crate::protocol::{FIRST_ENTRY, Fence, TailPart, TailRead};
+use crate::{ClosedGeneration, NodeName, OpenGeneration, Replication, Seat, Time};
+
+/// A fence is repeated twice a second, so it may bring no more than this. A larger answer is fetched once, in parts.
+const ANSWER_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Debug)]
 pub(super) struct Recovery {
@@ -15,30 +20,16 @@ pub(super) struct Recovery {
     generation: OpenGeneration,
     replication: Replication,
     testimonies: Vec<Testimony>,
+    /// By seat, like the testimonies.
+    gatherings: Vec<Option<Gathering>>,
     /// The nodes that have been sent the fence since the last repeat, each with the number of the connection. A
     /// node that reconnects is sent it again.
     fenced: Vec<(NodeName, u64)>,
-    /// The same for the copy of the recovered entries.
-    offered: Vec<(NodeName, u64)>,
     repeat_at: Time,
     /// Reads that will show whether a seat's disk is lost.
     inquiries: Vec<(MetaId, usize)>,
     consent: ConsentRequest,
     copying: Option<Copying>,
-}
-
-#[derive(Debug)]
-struct Copying {
-    /// Its `recovered` keeps only the entries that lacked an ack quorum. Every copy holds all of them.
-    decision: Decision,
-    done_by: Vec<Seat>,
-    substitute_at: Time,
-}
-
-impl Copying {
-    fn is_done_by(&self, holder: &Holder) -> bool {
-        self.done_by.iter().any(|run| run.holder() == *holder)
-    }
 }
 
 impl Recovery {
@@ -48,9 +39,9 @@ impl Recovery {
             fence,
             replication: env.replication.for_seats(generation.seats.len()),
             testimonies: generation.seats.iter().map(unasked).collect(),
+            gatherings: generation.seats.iter().map(|_| None).collect(),
             generation,
             fenced: Vec::new(),
-            offered: Vec::new(),
             repeat_at: env.now.time + env.timeouts.fence_interval(),
             inquiries: Vec::new(),
             consent: ConsentRequest::default(),
@@ -63,12 +54,18 @@ impl Recovery {
         if self.repeat_at <= env.now.time {
             self.repeat(env);
         }
-        for seat in self.generation.seats.iter().flatten() {
-            if let Some(node) = env.nodes.address(&seat.node).filter(|node| node.occupant().is_some())
+        for (index, seat) in self.generation.seats.iter().enumerate() {
+            if let Some(seat) = seat
+                && let Some(node) = env.nodes.address(&seat.node).filter(|node| node.occupant().is_some())
                 && first_time(&mut self.fenced, &seat.node, node.connection())
             {
-                node.outgoing.fences.push(self.fence);
+                let bytes = ANSWER_BYTES_MAX.min(env.tuning.append_bytes) as u64;
+                let bytes_max = if self.could_learn_from(index) { bytes } else { 0 };
+                node.outgoing.fences.push(TailRead { fence: self.fence, from: None, bytes_max });
             }
+        }
+        for gathering in self.gatherings.iter_mut().flatten() {
+            gathering.flush(self.fence, env);
         }
     }
 
@@ -81,8 +78,11 @@ impl Recovery {
             report.decided = env.now.time;
             report.ending = Some(GenerationEnd::new(&self.generation, &self.testimonies, &decision));
             self.copying = Some(self.begin_copy(decision, env));
+            self.gatherings.fill_with(|| None);
         }
-        self.send_copies(env);
+        if let Some(copying) = &mut self.copying {
+            copying.flush(self.fence, &self.generation.seats, env);
+        }
     }
 
     fn decide_with_consent(&mut self, env: &mut Env) -> Option<Decision> {
@@ -101,13 +101,12 @@ impl Recovery {
     }
 
     pub fn deadline(&self) -> Time {
-        self.copying.as_ref().map_or(Time::NEVER, |copying| copying.substitute_at).min(self.repeat_at)
+        self.copying.as_ref().map_or(Time::NEVER, Copying::deadline).min(self.repeat_at)
     }
 
     fn repeat(&mut self, env: &mut Env) {
         self.repeat_at = env.now.time + env.timeouts.fence_interval();
         self.fenced.clear();
-        self.offered.clear();
         for (index, seat) in self.silent_seats() {
             // The watched record may be older than the seat, and name the disk that came before it.
             let seems_lost = env.nodes.get(&seat.node).is_some_and(|node| node.record.has_lost(seat.disk));
@@ -153,13 +152,37 @@ impl Recovery {
         self.fence
     }
 
-    pub fn on_fenced(&mut self, responder: &Seat, reply: Fenced) {
+    /// Whether a seat's answer is on its way in parts.
+    pub fn is_gathering(&self) -> bool {
+        self.gatherings.iter().flatten().any(Gathering::is_under_way)
+    }
+
+    pub fn on_fenced(&mut self, responder: &Seat, part: TailPart) {
         let on_node = |(index, seat): (usize, &Option<Seat>)| {
             Some((index, seat.clone().filter(|seat| seat.node == responder.node)?))
         };
-        if let Some((index, seat)) = self.generation.seats.iter().enumerate().find_map(on_node) {
-            self.hear(index, Testimony::new(&seat, responder, reply));
+        let Some((index, seat)) = self.generation.seats.iter().enumerate().find_map(on_node) else { return };
+        // What another disk holds is no evidence, so none of it is needed.
+        let is_enough = (part.from, part.next) == (FIRST_ENTRY, None) || responder.disk != seat.disk;
+        let whole = if is_enough {
+            Some(part.fenced)
+        } else if self.could_learn_from(index) {
+            let gathering = &mut self.gatherings[index];
+            gathering.take_if(|gathering| gathering.responder != *responder);
+            gathering.get_or_insert_with(|| Gathering::new(responder.clone())).take(part)
+        } else {
+            None
+        };
+        if let Some(whole) = whole {
+            self.gatherings[index] = None;
+            self.hear(index, Testimony::new(&seat, responder, whole));
         }
+    }
+
+    /// Whether the seat could still say something that matters. One that has restarted will never be sure.
+    fn could_learn_from(&self, seat: usize) -> bool {
+        let said = &self.testimonies[seat];
+        self.copying.is_none() && (*said == Testimony::Silent || said.admits_loss())
     }
 
     pub fn on_meta(&mut self, id: MetaId, reply: &MetaReply) {
@@ -186,44 +209,12 @@ impl Recovery {
             probe::reached("recovery: decided with a doubtful seat");
         }
         decision.recovered.retain(|recovered| recovered.needs_copies(self.replication));
-        let needs_copy = !decision.recovered.is_empty();
-        let substitute_at = if needs_copy { env.now.time + env.timeouts.hedge() } else { Time::NEVER };
-        Copying { decision, done_by: Vec::new(), substitute_at }
+        Copying::new(decision, env)
     }
 
-    fn send_copies(&mut self, env: &mut Env) {
-        let Some(copying) = self.copying.as_mut().filter(|copying| !copying.decision.recovered.is_empty())
-        else {
-            return;
-        };
-        let mut wants_substitute = copying.substitute_at <= env.now.time;
-        if wants_substitute {
-            copying.substitute_at = env.now.time + env.timeouts.hedge();
-        }
-        let mut takers = Vec::new();
-        for (name, node) in env.nodes.iter() {
-            let Some(holder) = node.holder().filter(|holder| !copying.is_done_by(holder)) else {
-                continue;
-            };
-            let is_seat = self.generation.seats.iter().flatten().any(|seat| seat.holder() == holder);
-            let may_substitute = wants_substitute && !node.record.has_lost(holder.disk);
-            if (is_seat || may_substitute) && first_time(&mut self.offered, name, node.connection()) {
-                probe::reached("recovery: copied entries");
-                wants_substitute &= is_seat;
-                takers.push(name.clone());
-            }
-        }
-        for name in takers {
-            let entries =
-                copying.decision.recovered.iter().map(|recovered| recovered.entry.clone()).collect();
-            let node = env.nodes.address(&name).expect("it was just listed");
-            node.outgoing.copies.push(Copy { fence: self.fence, entries });
-        }
-    }
-
-    pub fn on_copied(&mut self, run: &Seat) {
-        if let Some(copying) = self.copying.as_mut().filter(|copying| !copying.is_done_by(&run.holder())) {
-            copying.done_by.push(run.clone());
+    pub fn on_copied(&mut self, run: &Seat, part: u64) {
+        if let Some(copying) = &mut self.copying {
+            copying.on_copied(run, part);
         }
     }
 

@@ -13,7 +13,7 @@ use super::swap::{Outcome, PendingSwap};
 use super::{Env, Loss, ShardLog, TakeoverReport};
 use crate::lineage::Fork;
 use crate::meta::{Cause, Impasse, MetaId, MetaReply, MetaRequest};
-use crate::protocol::{Copied, Fence, Fenced};
+use crate::protocol::{Copied, Fence, TailPart};
 use crate::timeouts::RETRY_READ;
 use crate::{ClosedGeneration, Epoch, Owner, Seat, ShardId, ShardRecord, Tenure, Time, Versioned};
 
@@ -175,14 +175,15 @@ impl Takeover {
         }
     }
 
-    /// Takes a storage node's answer to the fence. Answers to other fences are ignored.
-    pub fn on_fenced(&mut self, responder: &Seat, reply: Fenced) {
+    /// Takes a part of a storage node's answer to the fence. Answers to other fences are ignored.
+    pub fn on_fenced(&mut self, responder: &Seat, part: TailPart) {
+        let reply = &part.fenced;
         if let Phase::Recovering(Recovering { claim, recovery: Some(recovery), challenge, .. }) =
             &mut self.phase
             && reply.fence == recovery.fence()
         {
             if reply.watermark == reply.fence.key() || Fork::covers(Some(&claim.value), reply.watermark) {
-                recovery.on_fenced(responder, reply);
+                recovery.on_fenced(responder, part);
             } else {
                 challenge.raise(&responder.node, reply.watermark);
             }
@@ -195,12 +196,12 @@ impl Takeover {
         recovering.consent.as_ref().and(recovering.claim.value.fork.as_deref())
     }
 
-    /// Notes that a storage node has synced the recovered entries.
-    pub fn on_copied(&mut self, holder: &Seat, reply: Copied) {
+    /// Notes that a storage node has synced a part of the recovered entries.
+    pub fn on_copied(&mut self, holder: &Seat, part: u64, reply: Copied) {
         if let Phase::Recovering(Recovering { recovery: Some(recovery), .. }) = &mut self.phase
             && reply.fence == recovery.fence()
         {
-            recovery.on_copied(holder);
+            recovery.on_copied(holder, part);
         }
     }
 
@@ -220,6 +221,9 @@ impl Takeover {
         };
         if recovery.is_decidable() {
             return "it has been waiting for storage nodes, which have now answered".into();
+        }
+        if recovery.is_gathering() {
+            return "it is fetching what the last owner left unconfirmed from the storage nodes".into();
         }
         let generation = recovery.fence().generation;
         let silent: Vec<_> = recovery.silent_seats().into_iter().map(|(_, seat)| seat.node).collect();

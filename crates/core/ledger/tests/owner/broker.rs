@@ -44,8 +44,10 @@ impl Broker {
     pub fn on_storage(&mut self, from: &Seat, reply: Reply) {
         let events = &mut self.events;
         match (&mut self.phase, reply) {
-            (Phase::TakingOver(takeover), Reply::Fenced(reply)) => takeover.on_fenced(from, reply),
-            (Phase::TakingOver(takeover), Reply::Copied(reply)) => takeover.on_copied(from, reply),
+            (Phase::TakingOver(takeover), Reply::FencedPart(reply)) => takeover.on_fenced(from, reply),
+            (Phase::TakingOver(takeover), Reply::CopiedPart(part, reply)) => {
+                takeover.on_copied(from, part, reply)
+            }
             (Phase::Serving(log), Reply::Read(results)) => {
                 self.env
                     .nodes

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ledger::log::{Log, LogEvent};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::owner::{Env, LogTuning, Loss, ShardLog, Takeover};
-use ledger::protocol::{Class, Hello, Reply, Request, Span, VERSION, Welcome};
+use ledger::protocol::{Class, FIRST_ENTRY, Hello, Reply, Request, Span, VERSION, Welcome};
 use ledger::reconcile::{Answer, Question};
 use ledger::roll_call::{Roll, Signature};
 use ledger::{
@@ -41,7 +41,10 @@ pub enum Message {
 
 type Kind = fn(&Message) -> bool;
 
-pub const COPIES: Kind = |message| matches!(message, Message::Request(Request::Copy(_)));
+pub const COPIES: Kind = |message| matches!(message, Message::Request(Request::CopyPart(..)));
+pub const LATER_COPIES: Kind = |message| matches!(message, Message::Request(Request::CopyPart(1.., _)));
+pub const LATER_PARTS: Kind =
+    |message| matches!(message, Message::Reply(_, Reply::FencedPart(part)) if part.from != FIRST_ENTRY);
 pub const READS: Kind = |message| matches!(message, Message::Request(Request::Read(_)));
 pub const INQUIRIES: Kind = |message| matches!(message, Message::MetaRequest(_, MetaRequest::ReadStorage(_)));
 pub const IMPASSES: Kind =
@@ -57,6 +60,8 @@ struct Storage {
 }
 
 pub struct Cluster {
+    /// The size of each frame that a storage node has been sent, or has answered with.
+    pub frames: Vec<usize>,
     pub meta: MemoryStore,
     replication: Replication,
     now: Now,
@@ -87,6 +92,7 @@ impl Cluster {
             in_flight: Vec::new(),
             holds: Vec::new(),
             starts: 0,
+            frames: Vec::new(),
         };
         nodes.iter().for_each(|node| cluster.start(node));
         cluster
@@ -380,6 +386,13 @@ impl Cluster {
             };
             let Some(next) = self.in_flight.iter().position(is_free) else { return };
             let (from, to, message) = self.in_flight.remove(next);
+            let mut frame = Vec::new();
+            match &message {
+                Message::Request(request) => ledger::protocol::encode(request, &mut frame),
+                Message::Reply(_, reply) => ledger::protocol::encode(reply, &mut frame),
+                Message::MetaRequest(..) | Message::MetaReply(..) => {}
+            }
+            self.frames.push(frame.len());
             match message {
                 Message::Request(request) => self.serve(from, to, request),
                 Message::Reply(seat, reply) => self.broker(to).on_storage(&seat, reply),
@@ -410,11 +423,13 @@ impl Cluster {
                 let outgoing = std::mem::take(&mut node.outgoing);
                 let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { continue };
                 let requests = [
-                    Request::Fence(outgoing.fences),
+                    Request::FenceInParts(outgoing.fences),
                     Request::Append { incarnation, appends: outgoing.appends },
                     Request::Read([outgoing.tail_reads, outgoing.backlog_reads].concat()),
                 ];
-                let requests = requests.into_iter().chain(outgoing.copies.into_iter().map(Request::Copy));
+                let requests = requests
+                    .into_iter()
+                    .chain(outgoing.copies.into_iter().map(|(part, copy)| Request::CopyPart(part, copy)));
                 self.in_flight.extend(requests.map(|request| (from, to, Message::Request(request))));
             }
         }

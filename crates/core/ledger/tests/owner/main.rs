@@ -10,6 +10,7 @@ mod consent;
 mod decision;
 mod forks;
 mod holders;
+mod large_tails;
 mod nodes;
 mod pacing;
 mod placement;

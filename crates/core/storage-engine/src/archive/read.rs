@@ -1,13 +1,15 @@
 //! Reading entries from a generation's file. Only the runs asked for are read, and whatever fails its
 //! checksum is remembered as damage: never returned, and never taken for absence.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use ledger::protocol::{Fence, Fenced, Span};
+use ledger::owner::unconfirmed_weight;
+use ledger::protocol::{EntryKey, FIRST_ENTRY, Fence, Fenced, Reply, Span, TailPart, TailRead};
 use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
 use probe::Bug;
 use rangemap::RangeSet;
@@ -18,6 +20,8 @@ use crate::{Access, Disk, Key, Result};
 
 /// Whatever a reader asks for, an answer stops here.
 const ANSWER_BYTES_MAX: u64 = 4 << 20;
+/// About what one takes in a reply.
+const CONFIRMED_END_BYTES: u64 = 8;
 
 /// The start of a span, as it is gathered.
 pub(crate) struct SpanRead {
@@ -50,45 +54,103 @@ impl SpanRead {
     }
 }
 
-/// The end of a generation: the confirmed ends, and the entries at or above them.
-#[derive(Debug, Default)]
+/// The end of a generation: the confirmed ends, and the entries at or above them. It keeps only the stretch that was
+/// asked for, which ends sooner as more entries turn up, so it never holds much more than its reply will.
+#[derive(Debug)]
 pub(crate) struct Tail {
+    /// `None` asks for all of it.
+    read: Option<TailRead>,
     confirmed_ends: BTreeMap<LedgerId, Extent>,
-    entries: BTreeMap<(LedgerId, EntryId), Entry>,
+    entries: BTreeMap<EntryKey, Entry>,
+    weight: u64,
+    /// The first entry that was left out for lack of room.
+    next: Option<EntryKey>,
     pub is_damaged: bool,
 }
 
 impl Tail {
+    pub fn new(read: Option<TailRead>) -> Self {
+        let (confirmed_ends, entries) = Default::default();
+        Self { read, confirmed_ends, entries, weight: 0, next: None, is_damaged: false }
+    }
+
     pub fn raise_confirmed_end(&mut self, ledger: LedgerId, confirmed_end: Extent) {
         if confirmed_end > self.confirmed_end(ledger) {
             self.confirmed_ends.insert(ledger, confirmed_end);
         }
     }
 
-    pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
-        self.entries.extend(entries.map(|entry| ((entry.ledger, entry.id), entry)));
+    /// Whether this entry belongs to the stretch, and is not in it yet.
+    pub fn lacks(&self, ledger: LedgerId, id: EntryId) -> bool {
+        self.wanted(ledger).contains(&id) && !self.entries.contains_key(&(ledger, id))
     }
 
-    pub fn into_reply(mut self, fence: Fence, watermark: Key) -> Fenced {
-        let entries = std::mem::take(&mut self.entries).into_values();
-        Fenced {
-            fence,
-            entries: entries.filter(|entry| entry.id >= self.confirmed_end(entry.ledger).entries).collect(),
-            confirmed_ends: self.confirmed_ends.into_iter().collect(),
-            damaged: self.is_damaged && !probe::planted(Bug::DamageIsAbsence),
-            watermark,
+    /// Takes an entry, if it [lacks](Self::lacks) it.
+    pub fn insert(&mut self, entry: Entry) {
+        if !self.lacks(entry.ledger, entry.id) {
+            return;
         }
+        self.weight += weight(&entry);
+        self.entries.insert((entry.ledger, entry.id), entry);
+        let bytes_max = self.read.map_or(u64::MAX, |read| read.bytes_max.clamp(1, ANSWER_BYTES_MAX));
+        while let Some(last) = self.entries.last_entry()
+            && self.weight - weight(last.get()) >= bytes_max
+        {
+            self.next = Some(*last.key());
+            self.weight -= weight(&last.remove());
+        }
+    }
+
+    pub fn into_reply(mut self, fence: Fence, watermark: Key) -> Reply {
+        let from = self.from();
+        let size = self.weight + CONFIRMED_END_BYTES * self.confirmed_ends.len() as u64;
+        let is_too_large =
+            |read: TailRead| read.from.is_none() && (self.next.is_some() || size > read.bytes_max);
+        if self.read.is_some_and(is_too_large) {
+            self.next = Some(from);
+        }
+        let entries = std::mem::take(&mut self.entries).into_values();
+        let entries = entries.filter(|entry| self.wanted(entry.ledger).contains(&entry.id)).collect();
+        let ends = self.confirmed_ends.range(from.0..).map(|(&ledger, &end)| (ledger, end));
+        let confirmed_ends =
+            ends.take_while(|&(ledger, _)| self.next.is_none_or(|next| (ledger, 0) < next)).collect();
+        let damaged = self.is_damaged && !probe::planted(Bug::DamageIsAbsence);
+        let fenced = Fenced { fence, confirmed_ends, entries, damaged, watermark };
+        match self.read {
+            Some(_) => Reply::FencedPart(TailPart { fenced, from, next: self.next }),
+            None => Reply::Fenced(fenced),
+        }
+    }
+
+    fn from(&self) -> EntryKey {
+        self.read.and_then(|read| read.from).unwrap_or(FIRST_ENTRY)
     }
 
     fn confirmed_end(&self, ledger: LedgerId) -> Extent {
         self.confirmed_ends.get(&ledger).copied().unwrap_or_default()
     }
 
-    /// The run's first entry that belongs to the tail and is not in it yet.
+    /// The ledger's entries that lie in the stretch, and are not known to be confirmed.
+    fn wanted(&self, ledger: LedgerId) -> Range<EntryId> {
+        let in_ledger = |(bound, id): EntryKey| match bound.cmp(&ledger) {
+            Ordering::Less => 0,
+            Ordering::Equal => id,
+            Ordering::Greater => EntryId::MAX,
+        };
+        in_ledger(self.from()).max(self.confirmed_end(ledger).entries)
+            ..self.next.map_or(EntryId::MAX, in_ledger)
+    }
+
+    /// The run's first entry that belongs to the stretch and is not in it yet.
     fn first_lacking(&self, ledger: LedgerId, run: &Run) -> Option<EntryId> {
-        let mut ids = run.first.max(self.confirmed_end(ledger).entries)..run.ids().end;
+        let wanted = self.wanted(ledger);
+        let mut ids = run.first.max(wanted.start)..run.ids().end.min(wanted.end);
         ids.find(|&id| !self.entries.contains_key(&(ledger, id)))
     }
+}
+
+fn weight(entry: &Entry) -> u64 {
+    unconfirmed_weight(entry.payload.bytes.len()) as u64
 }
 
 impl Archive {
@@ -133,7 +195,7 @@ impl Archive {
         for (ledger, run) in index.runs() {
             let Some(first) = tail.first_lacking(ledger, run) else { continue };
             let bytes = self.fetch(disk, &file, run, Access::Prompt).unwrap_or_default();
-            tail.extend(run.decode(file.binding, ledger, bytes, first));
+            run.decode(file.binding, ledger, bytes, first).for_each(|entry| tail.insert(entry));
             read_runs.push((ledger, run));
         }
         // A chunk that a crash tore was never synced here, and its entries have been replayed from the journal.

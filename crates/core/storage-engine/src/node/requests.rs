@@ -2,12 +2,13 @@
 
 use ledger::protocol::{
     self, Append, Appended, Class, Copied, Copy, Fence, Hello, Read, ReadResult, Refusal, Reply, Request,
-    Room, Welcome,
+    Room, TailRead, Welcome,
 };
 use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
 
 use super::{AfterSave, Node};
+use crate::archive::Tail;
 use crate::arena::Arena;
 use crate::job::Work;
 use crate::{ConnectionId, Key, Output};
@@ -27,10 +28,18 @@ impl Node {
             (Request::Append { incarnation, appends }, WRITER) => self.append(from, incarnation, appends),
             (Request::Fence(fences), WRITER) => {
                 for fence in fences {
-                    self.fence(from, fence);
+                    self.fence(from, fence, None);
                 }
             }
-            (Request::Copy(copy), WRITER) => self.copy(from, copy),
+            (Request::FenceInParts(reads), WRITER) => {
+                for read in reads {
+                    self.fence(from, read.fence, Some(read));
+                }
+            }
+            (Request::Copy(copy), WRITER) => self.copy(from, copy, Reply::Copied),
+            (Request::CopyPart(part, copy), WRITER) => {
+                self.copy(from, copy, |copied| Reply::CopiedPart(part, copied))
+            }
             (Request::Watch(shards), WRITER) => self.witness.watch(from, shards),
             (_, None | Some(Class::Tail | Class::Backlog)) => {}
         }
@@ -116,18 +125,21 @@ impl Node {
         bytes
     }
 
-    fn fence(&mut self, from: ConnectionId, fence: Fence) {
+    fn fence(&mut self, from: ConnectionId, fence: Fence, read: Option<TailRead>) {
         self.stats.fences += 1;
         self.witness.heard(from, fence.shard, fence.epoch);
         let key = fence.key();
         let watermark = self.replica.fence(key);
         let buffer = self.buffers.get(key);
-        let mut tail = buffer.map(|buffer| buffer.tail()).unwrap_or_default();
+        let mut tail = Tail::new(read);
+        if let Some(buffer) = buffer {
+            buffer.add_to(&mut tail);
+        }
         // A gap in the journal may have held entries of any generation from before this start.
         tail.is_damaged =
             self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
-            Output::Reply(from, Reply::Fenced(tail.into_reply(fence, watermark)))
+            Output::Reply(from, tail.into_reply(fence, watermark))
         } else {
             probe::reached("store: fence reads the disk");
             self.job(Work::Fence { to: from, fence, watermark, tail })
@@ -136,7 +148,12 @@ impl Node {
     }
 
     /// A copy that cannot be stored gets no reply, and the recovery turns to another node.
-    fn copy(&mut self, from: ConnectionId, Copy { fence, entries }: Copy) {
+    fn copy(
+        &mut self,
+        from: ConnectionId,
+        Copy { fence, entries }: Copy,
+        reply: impl FnOnce(Copied) -> Reply,
+    ) {
         self.witness.heard(from, fence.shard, fence.epoch);
         let has_room =
             !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(Arena::cost).sum());
@@ -147,7 +164,7 @@ impl Node {
         self.replica.observe(fence.key());
         self.stats.entries_copied += entries.len() as u64;
         self.take(fence.key(), entries, &[]);
-        let reply = Reply::Copied(Copied { fence });
+        let reply = reply(Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {
             self.reply(from, reply);
         } else {

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ledger::log::Ticket;
 use ledger::protocol::{
-    self, Append, Class, Copy, Fence, Fenced, Hello, Read, ReadId, Refusal, Reply, Request, Span,
+    self, Append, Class, Copy, FIRST_ENTRY, Fence, Fenced, Hello, Read, ReadId, Refusal, Reply, Request,
+    Span, TailPart, TailRead,
 };
 use ledger::{
     ClusterId, DiskId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId,
@@ -177,12 +178,38 @@ impl Rig {
         self.fill(key(999, 1), 1, 0..400);
     }
 
+    /// The whole answer, which must be the same when it is fetched in parts.
     pub fn fence(&mut self, key: Key) -> Fenced {
+        let in_parts = self.fence_in_parts(key);
         self.send(Request::Fence(vec![fence(key)]));
-        match self.answer() {
-            Some(Reply::Fenced(fenced)) => fenced,
-            other => panic!("{other:?}"),
+        assert_eq!(self.answer(), Some(Reply::Fenced(in_parts.clone())));
+        in_parts
+    }
+
+    fn fence_in_parts(&mut self, key: Key) -> Fenced {
+        const PART_BYTES: u64 = 2_000;
+        let (mut from, mut whole) = (Some(FIRST_ENTRY), None::<Fenced>);
+        while from.is_some() {
+            self.send(Request::FenceInParts(vec![TailRead {
+                fence: fence(key),
+                from,
+                bytes_max: PART_BYTES,
+            }]));
+            let Some(Reply::FencedPart(TailPart { fenced, next, .. })) = self.answer() else {
+                panic!("no part")
+            };
+            assert!(
+                fenced.entries.split_last().is_none_or(|(_, rest)| ledger::payload_bytes(rest) < PART_BYTES)
+            );
+            assert!(next.is_none() || next > from);
+            from = next;
+            let whole = whole.get_or_insert(Fenced { entries: vec![], confirmed_ends: vec![], ..fenced });
+            whole.entries.extend(fenced.entries);
+            whole.confirmed_ends.extend(fenced.confirmed_ends);
+            whole.confirmed_ends.dedup();
+            whole.damaged |= fenced.damaged;
         }
+        whole.unwrap()
     }
 
     pub fn copy(&mut self, key: Key, entries: Vec<Entry>) -> bool {
