@@ -89,6 +89,23 @@ fn each_call_passes_over_an_unknown_parameter_or_field_and_its_name_is_logged_on
 }
 
 #[test]
+fn a_misspelt_policy_is_refused_and_creates_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    let quota =
+        r#"{"backlog_quota_map":{"destination_storage":{"limitSze":9,"policy":"producer_exception"}}}"#;
+    for (body, meant) in [
+        (r#"{"encryption_requred":true}"#, "encryption_required"),
+        (r#"{"encryptionRequired":true}"#, "encryption_required"),
+        (r#"{"messageTTL":60}"#, "message_ttl_in_seconds"),
+        (quota, "limitSize"),
+    ] {
+        let answer = cluster.admin("PUT namespaces/public/slip", body);
+        assert!(answer.status == 400 && answer.body.contains(meant), "{body}: {}", answer.body);
+    }
+    succeeds(&cluster, "PUT namespaces/public/slip", r#"{"encryption_requred":null}"#);
+}
+
+#[test]
 fn fields_that_javas_library_adds_break_nothing() {
     let cluster = Cluster::up(SHAPE);
     let recorded = include_str!("../fixtures/java-admin-requests.txt").lines();
@@ -333,6 +350,10 @@ fn the_commands_keep_what_they_are_not_told_to_change() {
         &["backlog  no limit", "ttl      1s"],
     );
     says("retention set public/default --ttl 0s", false, &["none"]);
+    says("retention set public/zero --age 46h --size 0", false, &["none"]);
+    says("retention set public/zero --backlog 0", false, &["none"]);
+    says("retention set public/zero --age 0 --size 0", true, &[]);
+    says("retention set public/zero --age 46h", false, &["none"]);
     says("retention set public/defualt --age 1h", true, &["does not exist"]);
 
     says("topics create freight", true, &[]);

@@ -2,7 +2,8 @@
 //!
 //! A name that the handler's type does not have is passed over, and logged once. Pulsar's libraries add fields of
 //! their own with each release, which the caller never set, so to refuse those would break stock tools. What we know
-//! that we would fail to honour must therefore be declared in the handler's type, and refused there.
+//! that we would fail to honour must therefore be declared in the handler's type, and refused there. So is
+//! a field of a body that is set, and whose name is nearly one that we know.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,9 +12,9 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{StatusCode, Uri};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 use transport::LoggedOnce;
 
@@ -36,7 +37,67 @@ pub fn from_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Failure> {
 
 /// Reads a body, or a part of one.
 pub fn from_json<T: DeserializeOwned>(json: &Value) -> Result<T, Failure> {
+    let mut known: &[&str] = &[];
+    let _ = T::deserialize(FieldNames(&mut known));
+    for (name, value) in json.as_object().into_iter().flatten() {
+        refuse_if_misspelt(name, value, known)?;
+    }
     deserialize(json)
+}
+
+/// Tools write a field that is not set in any of these ways.
+pub fn is_empty(value: &Value) -> bool {
+    [Value::Null, json!(""), json!([]), json!({})].contains(value)
+}
+
+/// Refuses a field that is set, and that is a slip for a `known` one: whoever wrote it relies on its effect.
+pub fn refuse_if_misspelt(name: &str, value: &Value, known: &[&str]) -> Result<(), Failure> {
+    if is_empty(value) || known.contains(&name) {
+        return Ok(());
+    }
+    let letters = |name: &str| name.replace(['_', '-', ' '], "").to_lowercase();
+    let written = letters(name);
+    let is_meant = |known: &&&str| {
+        let known = letters(known);
+        let slips_max = if known.len() < 8 { 1 } else { 2 };
+        known.len().abs_diff(written.len()) <= slips_max
+            && strsim::osa_distance(&known, &written) <= slips_max
+    };
+    known.iter().find(is_meant).map_or(Ok(()), |meant| Err(misspelt(name, meant)))
+}
+
+pub fn misspelt(name: &str, meant: &str) -> Failure {
+    Failure::malformed(format!("there is no field `{name}`; is `{meant}` meant?"))
+}
+
+/// Reads nothing, and notes the names of the fields that a type asks for.
+struct FieldNames<'a>(&'a mut &'static [&'static str]);
+
+impl<'de> Deserializer<'de> for FieldNames<'_> {
+    type Error = serde::de::value::Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Self::Error> {
+        Err(serde::de::Error::custom("there is nothing to read"))
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        visitor.visit_some(self)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &'static str,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Self::Error> {
+        *self.0 = fields;
+        self.deserialize_any(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf unit unit_struct newtype_struct seq
+        tuple tuple_struct map enum identifier ignored_any
+    }
 }
 
 fn deserialize<'de, T: DeserializeOwned>(source: impl Deserializer<'de>) -> Result<T, Failure> {

@@ -2,7 +2,7 @@
 
 use records::{BacklogPolicy, Retention};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::policy::{Policy, change};
 use crate::api::{Api, Done};
@@ -26,7 +26,7 @@ pub const QUOTAS: Policy = Policy {
         for (kind, quota) in
             [(Kind::DestinationStorage, destination_storage), (Kind::MessageAge, message_age)]
         {
-            quota.map_or(Ok(()), |quota| quota.apply(kind, &mut settings.retention))?;
+            quota.map_or(Ok(()), |quota| from_json::<Quota>(&quota)?.apply(kind, &mut settings.retention))?;
         }
         Ok(())
     },
@@ -40,8 +40,8 @@ pub fn routes() -> Routes {
 
 #[derive(Deserialize)]
 struct Quotas {
-    destination_storage: Option<Quota>,
-    message_age: Option<Quota>,
+    destination_storage: Option<Value>,
+    message_age: Option<Value>,
 }
 
 #[derive(Deserialize)]

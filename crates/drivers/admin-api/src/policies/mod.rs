@@ -21,7 +21,7 @@ use serde_json::{Map, Value};
 use self::policy::Policy;
 use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
-use crate::input::Body;
+use crate::input::{Body, is_empty, misspelt, refuse_if_misspelt};
 use crate::path::{NAMESPACE, Names};
 use crate::route::{Routes, get};
 
@@ -63,6 +63,14 @@ pub async fn describe(api: Api, names: Names) -> Answer {
 pub async fn create_namespace(api: &Api, names: &Names, body: Value) -> Done {
     let fields = Option::<Map<String, Value>>::deserialize(body).map_err(Failure::malformed)?;
     let cluster = api.store.settings();
+    let known: Vec<_> = ENFORCED.iter().map(|policy| policy.field).chain(unenforced::names()).collect();
+    for (field, value) in fields.iter().flatten() {
+        // The name of a policy's route is a slip too.
+        match ENFORCED.iter().find(|policy| policy.path == Some(field) && policy.field != field) {
+            Some(policy) if !is_empty(value) => return Err(misspelt(field, policy.field)),
+            Some(_) | None => refuse_if_misspelt(field, value, &known)?,
+        }
+    }
     let set_all = |settings: &mut Settings| {
         // Pulsar's tools send every policy along, most of them unset.
         for (field, value) in fields.iter().flatten().filter(|(_, value)| !value.is_null()) {

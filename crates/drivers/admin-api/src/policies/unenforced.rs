@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::policy::{change, note, noted};
 use crate::api::{Api, Done, Reading, if_set};
 use crate::failure::Failure;
-use crate::input::{self, Body};
+use crate::input::{self, Body, is_empty};
 use crate::path::{CLUSTER, NAMESPACE, Names};
 use crate::route::{Routes, get};
 
@@ -82,11 +82,6 @@ fn is_no_rate(rate: &Value) -> bool {
     rate.as_object().is_some_and(|fields| fields.iter().all(limits_nothing))
 }
 
-/// Tools write a policy that is not set in any of these ways.
-fn is_empty(value: &Value) -> bool {
-    [Value::Null, json!(""), json!([]), json!({})].contains(value)
-}
-
 pub fn routes() -> Routes {
     let mut routes = Routes::new();
     for policy in UNENFORCED {
@@ -147,6 +142,11 @@ impl Unenforced {
         })
         .await
     }
+}
+
+/// Their names in a new namespace's body.
+pub fn names() -> impl Iterator<Item = &'static str> {
+    UNENFORCED.iter().map(|policy| policy.0)
 }
 
 /// Their part of a namespace's description.

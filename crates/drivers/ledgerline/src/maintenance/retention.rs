@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use metadata::catalogue::{Failure, namespaces, settings};
 use metadata::cluster;
@@ -78,6 +78,22 @@ fn bytes(text: &str) -> Result<Limit, String> {
 }
 
 impl Limits {
+    /// Whoever writes a lone zero means no limit, and would lose messages at once. A limit that is kept counts too.
+    fn check(&self, mut retention: Retention) -> Result<()> {
+        self.apply(&mut retention);
+        ensure!(
+            self.age.or(self.size).is_none()
+                || (retention.age_seconds == Some(0)) == (retention.bytes == Some(0)),
+            "an age or a size of 0 would delete every acked message at once. For no limit, write `none`; to keep \
+             nothing, write `--age 0 --size 0`"
+        );
+        ensure!(
+            !matches!(self.backlog, Some(Limit(Some(0)))) || retention.backlog_policy != BacklogPolicy::Skip,
+            "a backlog of 0 would skip every unacked message; for no limit, write `none`"
+        );
+        Ok(())
+    }
+
     fn apply(&self, retention: &mut Retention) {
         if self.hold {
             retention.backlog_policy = BacklogPolicy::Hold;
@@ -102,6 +118,7 @@ pub fn run(command: &Command) -> Result<()> {
     let name = &namespace.name;
     namespace.access.run(async |etcd| {
         if let Command::Set(limits) = command {
+            limits.check(cluster::retention(&etcd, name).await?.unwrap_or_default())?;
             settings::change_retention(&etcd, name, |retention| limits.apply(retention)).await?;
         }
         // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.
