@@ -136,6 +136,17 @@ fn messages_past_their_time_to_live_count_as_acked() {
 }
 
 #[test]
+fn a_time_to_live_that_was_just_lifted_expires_nothing() {
+    let mut rig = retaining(Retention { ttl_seconds: Some(1), ..Retention::default() });
+    rig.wait(5_000);
+    rig.fill(2);
+    rig.shared.policies.set_retention("public/default".into(), None);
+    rig.wait(2_000);
+    rig.flow(A, 10);
+    assert_eq!(rig.received(A), [0, 1]);
+}
+
+#[test]
 fn a_backlog_limit_alone_moves_cursors_and_deletes_nothing() {
     let mut rig = retaining(Retention { backlog_bytes: Some(1), ..Retention::default() });
     fill_three_generations(&mut rig);

@@ -25,7 +25,6 @@ pub fn topic_for(
     shard.topic_budget.check(name, &mut cx.shared.budgets)?;
     let ledger = shard.table.create(name.clone());
     let topic = &mut shard.table[ledger];
-    topic.ttl_seconds = cx.shared.policies.retention_of(name).and_then(|retention| retention.ttl_seconds);
     topic.charge = Some(shard.topic_budget.take(name, &mut cx.shared.budgets));
     topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);
     shard.writer.record(ledger, &Record::Created(name.clone()), cx.now);

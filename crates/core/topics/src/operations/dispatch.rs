@@ -25,6 +25,7 @@ pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 
 fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let topic = &mut shard.table[ledger];
+    topic.review_ttl(&cx.shared.policies);
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;

@@ -75,7 +75,7 @@ impl Housekeeper {
             topic.meter.sample(elapsed);
             topic.offer_to(&mut cx.shared.top_ten, shard.id);
             let policy = cx.shared.policies.retention_of(&topic.name);
-            topic.ttl_seconds = policy.and_then(|policy| policy.ttl_seconds);
+            topic.review_ttl(&cx.shared.policies);
             drop_lost_readers(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
             review_producers(shard, ledger, elapsed, cx);

@@ -23,7 +23,7 @@ use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
 use crate::entries::{Entries, Offset};
-use crate::shared::{BusyTopic, Demand, Laggard, Shared, SubscriptionKey, TopTen};
+use crate::shared::{BusyTopic, Demand, Laggard, Policies, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -49,8 +49,10 @@ pub struct Topic {
     pub producers: Producers,
     pub subscriptions: Subscriptions,
     pub meter: Meter,
-    /// Its namespace's time to live, as of the last housekeeping.
+    /// Its time to live, as of the last [review](Self::review_ttl).
     pub ttl_seconds: Option<u64>,
+    /// The edition of the policies at that review.
+    ttl_edition: u64,
     /// What its namespace pays for it. It has none while the state ledger is being loaded.
     pub charge: Option<TopicCharge>,
 }
@@ -68,6 +70,7 @@ impl Topic {
             subscriptions: Subscriptions::default(),
             meter: Meter::default(),
             ttl_seconds: None,
+            ttl_edition: 0,
             charge: None,
         }
     }
@@ -112,6 +115,14 @@ impl Topic {
                     consumers: subscription.consumers.len(),
                 });
             }
+        }
+    }
+
+    /// Call it before anything is expired, since a limit that has been lifted must drop nothing more.
+    #[inline]
+    pub fn review_ttl(&mut self, policies: &Policies) {
+        if std::mem::replace(&mut self.ttl_edition, policies.edition()) != policies.edition() {
+            self.ttl_seconds = policies.retention_of(&self.name).and_then(|policy| policy.ttl_seconds);
         }
     }
 

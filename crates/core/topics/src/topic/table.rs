@@ -83,6 +83,8 @@ impl Table {
         topic.name = name;
         topic.life = Life::Live;
         topic.meter = Meter::default();
+        topic.ttl_seconds = None;
+        topic.ttl_edition = 0;
     }
 
     /// Deletes a topic that has no subscriptions and no producers.
@@ -93,7 +95,6 @@ impl Table {
         topic.life = Life::Dying;
         topic.producers = Producers::default();
         topic.subscriptions.own_unacked_max = None;
-        topic.ttl_seconds = None;
     }
 
     /// Lets a deleted topic's ledger id be used again, once its entries have all gone.
