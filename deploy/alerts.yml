@@ -97,4 +97,4 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "etcd on {{ $labels.instance }} has used half of its 8 GiB"
+          summary: "etcd on {{ $labels.instance }} holds over 4 GiB"

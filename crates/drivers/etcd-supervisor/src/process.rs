@@ -25,7 +25,8 @@ const FLAGS: &[&str] = &[
     "--auto-compaction-retention=1m",
     // Tells a quiet watch how far it has got, so that it too can resume where it was.
     "--experimental-watch-progress-notify-interval=20s",
-    "--quota-backend-bytes=8589934592",
+    // At a quota etcd refuses even the writes that would free space. A full disk can be given more room.
+    "--quota-backend-bytes=-1",
     "--snapshot-count=10000",
     // etcd's own check refuses to change members for five seconds after any reconnection. It is not needed, since
     // the supervisor first commits a write without this member, and adds only learners.

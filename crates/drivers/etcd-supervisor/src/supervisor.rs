@@ -29,6 +29,8 @@ const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After an election, takeovers and rolls wait for about this long more.
 const VOUCH_EVERY: Duration = Duration::from_millis(50);
+/// etcd also gives up on a disk that is only full. So one is tried again, unless the others have let it rejoin by then.
+const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Supervisor {
     state: Arc<State>,
@@ -67,8 +69,13 @@ impl Supervisor {
     }
 
     async fn serve_until_damaged(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<(), Error> {
+        let mut retry_disk_at = None;
         let start = loop {
-            let start = self.await_admission().await?;
+            let start = self.await_admission(retry_disk_at.take()).await?;
+            // etcd would take a log without entries for that of a cluster without members.
+            if matches!(start, Start::Found(_)) && wal::is_unwritten(&state.config.etcd_dir())? {
+                set_aside(&state.config)?;
+            }
             let etcd = self.etcd.insert(process::spawn(&self.binary, &state.config, &start)?);
             state.facts().pid = etcd.id();
             let status = tokio::select! {
@@ -83,6 +90,7 @@ impl Supervisor {
             let mut facts = state.facts();
             facts.pid = None;
             facts.unusable = true;
+            retry_disk_at = Some(Instant::now() + RETRY_DISK_AFTER);
         };
         // After any other start the term itself may be one that was used before.
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
@@ -99,9 +107,12 @@ impl Supervisor {
         }
     }
 
-    async fn await_admission(&self) -> Result<Start, Error> {
+    async fn await_admission(&self, retry_disk_at: Option<Instant>) -> Result<Start, Error> {
         let since = Instant::now();
         loop {
+            if retry_disk_at.is_some_and(|at| at <= Instant::now()) {
+                self.state.facts().unusable = false;
+            }
             match self.admit().await? {
                 Ok(start) => return Ok(start),
                 Err(what) => {
@@ -257,6 +268,9 @@ async fn monitor(
     wanted: ClusterSettings,
     may_share: bool,
 ) -> Result<Infallible, Error> {
+    while local.lift_space_alarms().await.is_err() {
+        sleep(POLL).await;
+    }
     let settings = Client::create(&[local_url(&state.config)], wanted).await?.settings();
     if (ClusterSettings { id: wanted.id, ..settings }) != wanted {
         tracing::warn!("the cluster was created with {settings:?}; different settings here have no effect");

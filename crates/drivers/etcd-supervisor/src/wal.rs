@@ -95,6 +95,14 @@ pub fn log_end(etcd_dir: &Path) -> io::Result<LogEnd> {
     Ok(entry.unwrap_or_default().max(snapshot))
 }
 
+/// Whether etcd has created its log and written no entry. A log that is merely damaged has more bytes than that.
+pub fn is_unwritten(etcd_dir: &Path) -> io::Result<bool> {
+    const HEADER_BYTES_MAX: usize = 256;
+    let [only] = &files(etcd_dir)?[..] else { return Ok(false) };
+    Ok(log_end(etcd_dir)? == LogEnd::default()
+        && fs::read(only)?.iter().skip(HEADER_BYTES_MAX).all(|&byte| byte == 0))
+}
+
 /// Marks the whole log of a stopped member as committed.
 ///
 /// A member that goes on alone keeps only what its log marks so, and that mark trails the writes that

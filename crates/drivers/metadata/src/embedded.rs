@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledger::{ClusterSettings, Revision};
-use redb::{Database, ReadableTable, TableDefinition};
+use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
 use tokio::sync::broadcast;
 
 use crate::feed::Event;
@@ -39,6 +39,9 @@ struct State {
 impl Embedded {
     /// Opens the store in this file. A new one gets `settings`.
     pub fn open(path: &Path, settings: ClusterSettings) -> Result<Self, Fatal> {
+        if !path.exists() {
+            create(path).map_err(|error| failure(path, error))?;
+        }
         let file = StampedFile::open(path).map_err(|error| failure(path, error))?;
         let file = Database::builder().create_with_backend(file).map_err(|error| failure(path, error))?;
         let memory = load(&file).map_err(|error| failure(path, error))?;
@@ -125,6 +128,21 @@ impl State {
     }
 }
 
+/// redb refuses a file whose creation was cut short, so the file gets its name only once it is whole.
+fn create(path: &Path) -> Result<(), Box<dyn std::error::Error>> {
+    let draft = path.with_extension("new");
+    // Its lock keeps out another process that is starting too.
+    let file = StampedFile::open(&draft)?;
+    if path.exists() {
+        return Ok(std::fs::remove_file(draft)?);
+    }
+    file.set_len(0)?;
+    let _locked = Database::builder().create_with_backend(file)?;
+    std::fs::rename(draft, path)?;
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    Ok(std::fs::File::open(folder)?.sync_all()?)
+}
+
 fn load(file: &Database) -> Result<MemoryStore, redb::Error> {
     // Only a write may open tables that do not exist yet. It is never committed.
     let write = file.begin_write()?;
@@ -163,6 +181,17 @@ mod tests {
         golden.value(RECORDS.name(), format_args!("{RECORDS}"));
         golden.value(REVISION.name(), format_args!("{REVISION}"));
         golden.check();
+    }
+
+    #[test]
+    fn a_first_start_that_was_cut_short_is_begun_afresh() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, draft) = (dir.path().join("metadata"), dir.path().join("metadata.new"));
+        // redb sets the length first, and writes its magic number last.
+        std::fs::write(&draft, [crate::stamped_file::first_page(), vec![0; 1 << 20]].concat()).unwrap();
+        let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication: Default::default() };
+        Embedded::open(&path, settings).unwrap();
+        assert!(path.exists() && !draft.exists(), "the file was created in place");
     }
 
     #[test]

@@ -42,9 +42,9 @@ const CLOSED: &str = "/ledgerline/closed/";
 const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
 
-/// Whether a list under this prefix can be long. The others are one shard's, or one namespace's usage or watchers.
+/// Whether a list under this prefix can be long. The others are one namespace's usage or watchers.
 pub fn grows_with_the_cluster(prefix: &str) -> bool {
-    !(prefix.starts_with(CLOSED) || prefix.starts_with(USAGE) || prefix.starts_with(WATCHERS))
+    !(prefix.starts_with(USAGE) || prefix.starts_with(WATCHERS))
 }
 
 pub fn shard(shard: ShardId) -> String {

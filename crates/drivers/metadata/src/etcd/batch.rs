@@ -17,6 +17,8 @@ use crate::{Fatal, key};
 const OPS_MAX: usize = 128;
 /// Well under etcd's default limit of 1.5 MiB.
 const BYTES_MAX: usize = 1 << 20;
+/// etcd builds a whole answer in memory, and an old shard's closed generations take megabytes.
+const LONG_LISTS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Batch {
@@ -24,6 +26,7 @@ pub struct Batch {
     ops: usize,
     largest_child: usize,
     bytes: usize,
+    long_lists: usize,
     written: BTreeSet<String>,
     guarded: BTreeSet<String>,
     leased: bool,
@@ -35,7 +38,8 @@ impl Batch {
         let (ops, child) = size(txn);
         let clock_op = 1;
         let fits = clock_op + self.ops + ops + self.largest_child.max(child) <= OPS_MAX
-            && self.bytes + txn.bytes() <= BYTES_MAX;
+            && self.bytes + txn.bytes() <= BYTES_MAX
+            && self.long_lists + long_lists(txn) <= LONG_LISTS_MAX;
         // etcd judges every guard before it runs any operation, and refuses two writes of one key.
         let writes_clash = txn.written_keys().any(|key| self.written.contains(key));
         let guards_clash = txn.written_keys().any(|key| self.guarded.contains(key))
@@ -50,6 +54,7 @@ impl Batch {
         self.ops += ops;
         self.largest_child = self.largest_child.max(child);
         self.bytes += txn.bytes();
+        self.long_lists += long_lists(&txn);
         self.written.extend(txn.written_keys().map(String::from));
         self.guarded.extend(txn.guarded_keys().cloned());
         self.leased = is_leased(&txn);
@@ -126,6 +131,29 @@ fn size(txn: &Txn) -> (usize, usize) {
     }
 }
 
+/// How many of its reads have an answer of any length.
+fn long_lists(txn: &Txn) -> usize {
+    txn.ops().filter(|op| matches!(op, Op::List(prefix) if key::grows_with_the_cluster(prefix))).count()
+}
+
 fn is_leased(txn: &Txn) -> bool {
     txn.ops().any(|op| matches!(op, Op::Put { lease: Some(_), .. }))
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn the_histories_of_many_shards_are_not_read_in_one_answer() {
+        let mut batch = Batch::default();
+        for txn in (0..100).map(|shard| Txn::of([Op::List(key::closed_of(ShardId(shard)))])) {
+            if batch.has_room_for(&txn) {
+                batch.push(txn);
+            }
+        }
+        assert_eq!(batch.txns().len(), 8);
+    }
 }

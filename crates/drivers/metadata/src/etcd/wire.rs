@@ -32,6 +32,20 @@ impl Endpoints {
         self.call_of(Size::Bulky, |mut member| async move { member.hash_kv(revision).await }).await
     }
 
+    /// etcd runs without a quota, but an alarm that was raised under one is stored, and refuses every write.
+    pub async fn lift_space_alarms(&self) -> Result<(), Error> {
+        use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
+        self.call(|mut member| async move {
+            for raised in member.alarm(AlarmAction::Get, AlarmType::Nospace, None).await?.alarms() {
+                let mut options = AlarmOptions::new();
+                options.with_member(raised.member_id());
+                member.alarm(AlarmAction::Deactivate, AlarmType::Nospace, Some(options)).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     pub(super) async fn send(&self, size: Size, txn: etcd_client::Txn) -> Result<TxnResponse, Error> {
         self.call_of(size, |member| async move {
             member.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await

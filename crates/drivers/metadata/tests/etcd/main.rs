@@ -8,3 +8,4 @@ mod members;
 mod races;
 mod records;
 mod roll_call;
+mod starts;
