@@ -8,6 +8,8 @@ use topics::Habits;
 const JAVA: &str = "Pulsar-Java-";
 const CPP: &str = "Pulsar-CPP-";
 const GO: &str = "Pulsar-Go-";
+/// How Go's client began its version up to 0.15, and in 0.16.
+const GO_BEFORE_0_17: [&str; 2] = ["Pulsar Go ", "Pulsar-Go-v0.16."];
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
@@ -57,7 +59,12 @@ impl Dialect {
         match self {
             Self::Java => Habits { needs_quiet_before_eviction: true, ..official },
             Self::Cpp => Habits { starts_afresh_when_attached: true, ..official },
-            Self::Go => Habits { overtakes_sends: true, starts_afresh_when_attached: true, ..official },
+            Self::Go => Habits {
+                overtakes_sends: true,
+                dies_of_a_refused_send: true,
+                starts_afresh_when_attached: true,
+                ..official
+            },
             Self::PulsarRs => Habits { restamps_resends: true, acks_by_index: true, ..none },
             Self::Plain => Habits { ignores_eviction: true, acks_by_index: true, ..none },
             Self::Unknown => none,
@@ -69,6 +76,16 @@ impl Dialect {
 pub fn ignores_try_again(connect: &Connect) -> bool {
     let cpp = connect.client_version.strip_prefix("Pulsar-CPP-v").unwrap_or_default();
     release(cpp).ge(FIRST_CPP_THAT_IGNORES_TRY_AGAIN)
+}
+
+/// Why the client may not publish, if no broker can serve its producers rightly.
+///
+/// Before 0.17, Go's client rotates its queue while it resends, and matches receipts against whichever send is first
+/// just then. Nothing that it sends shows when it has finished, so no receipt is ever known to be safe.
+pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
+    GO_BEFORE_0_17.iter().any(|prefix| connect.client_version.starts_with(prefix)).then_some(
+        "this release of pulsar-client-go doubles and loses messages when it resends them; publish with 0.17.0 or later",
+    )
 }
 
 fn release(version: &str) -> impl Iterator<Item = u32> {

@@ -13,7 +13,7 @@ use topics::Request;
 use topics::admin::{Outcome, RequestId};
 
 use crate::authorisation::Judgement;
-use crate::dialect::{Dialect, ignores_try_again};
+use crate::dialect::{Dialect, bar_to_publishing, ignores_try_again};
 use crate::events::{Wire, url};
 use crate::port::{Clients, Input};
 use crate::requests::{Parsed, parse};
@@ -140,6 +140,10 @@ impl Server {
             out.send(client, &refusal, None);
             return;
         }
+        if let (Command::Producer(producer), Some(reason)) = (&frame.command, session.bar_to_publishing) {
+            out.send(client, &Command::error(producer.request_id, ServerError::NotAllowed, reason), None);
+            return;
+        }
         let parsed = parse(client, frame);
         if let Some(subscribing) = &mut session.subscribing {
             match &parsed {
@@ -188,6 +192,7 @@ impl Server {
             return;
         }
         session.is_connected = true;
+        session.bar_to_publishing = bar_to_publishing(connect);
         session.subscribing = ignores_try_again(connect).then(Box::default);
         self.lane.client_identified(
             client,

@@ -25,6 +25,8 @@ pub struct Session {
     pub commands: u64,
     /// Present if its client needs more than a refusal to subscribe again.
     pub subscribing: Option<Box<Subscribing>>,
+    /// Why its producers are refused, if they are.
+    pub bar_to_publishing: Option<&'static str>,
     /// Present once it has shown a valid token.
     authorisation: Option<Box<Authorisation>>,
 }
@@ -52,7 +54,14 @@ pub enum Silence {
 
 impl Session {
     pub fn new(now: Time) -> Self {
-        Self { is_connected: false, heard_at: now, commands: 0, subscribing: None, authorisation: None }
+        Self {
+            is_connected: false,
+            heard_at: now,
+            commands: 0,
+            subscribing: None,
+            bar_to_publishing: None,
+            authorisation: None,
+        }
     }
 
     /// Whose token it has shown.

@@ -249,3 +249,29 @@ fn only_a_client_that_needs_it_has_its_consumer_closed_before_it_is_told_to_try_
         );
     }
 }
+
+#[test]
+fn a_producer_of_go_s_client_before_0_17_is_refused_and_told_what_to_use() {
+    for (version, is_refused) in [
+        ("Pulsar Go v0.11.0", true),
+        ("Pulsar Go version unknown", true),
+        ("Pulsar-Go-v0.16.0-billing", true),
+        ("Pulsar-Go-v0.17.0", false),
+        ("Pulsar-Go-version-unknown", false),
+    ] {
+        let port = &mut Port::default();
+        let server = &mut server(port);
+        let client = ClientId(1);
+        let connect = Connect { client_version: version.into(), ..Default::default() };
+        batch(server, port, [Input::ClientOpened(client), Input::Client(client, connect.into())]);
+        port.sent.clear();
+        let commands: [Command; 2] = [
+            Subscribe { topic: "t".into(), subscription: "s".into(), ..Default::default() }.into(),
+            Producer { topic: "t".into(), request_id: 5, ..Default::default() }.into(),
+        ];
+        batch(server, port, commands.map(|command| Input::Client(client, command.into())));
+        let names_it = |it: &Command| matches!(it, Command::Error(it) if it.request_id == 5 && it.message.contains("0.17"));
+        assert!(port.sent.iter().all(names_it), "{version}: {:?}", port.sent);
+        assert_eq!(port.sent.len(), usize::from(is_refused), "{version}");
+    }
+}

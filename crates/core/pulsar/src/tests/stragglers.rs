@@ -1,8 +1,8 @@
 //! Go's client, whose attach can overtake the sends that it has queued for the same connection.
 
-use pulsar_wire::{CloseProducer, Command, Producer};
+use pulsar_wire::{CloseProducer, Command, Producer, ServerError};
 
-use super::deduplication::{FINGERPRINT, HOUSEKEEPING, again, by_number};
+use super::deduplication::{FINGERPRINT, HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
 
 const GO: &str = "Pulsar-Go-v0.21.0";
@@ -309,4 +309,29 @@ fn repeating_an_attach_again_and_again_gains_few_fingerprints_in_an_overdrawn_na
         }
     }
     assert!(rig.name_bytes() < 2_000 * FINGERPRINT, "{}", rig.stored().len());
+}
+
+#[test]
+fn no_receipt_follows_the_close_that_sends_a_producer_away() {
+    let mut rig = reconnected(Rig::new());
+    write(&mut rig, [7, 7]);
+    rig.with(|topics, cx| topics.refuse_send(PRODUCER, cx));
+    rig.settle();
+    let heard = rig.heard(A);
+    assert!(
+        matches!(heard[..], [Command::SendReceipt(_), Command::SendReceipt(_), Command::CloseProducer(_)]),
+        "{heard:?}"
+    );
+}
+
+#[test]
+fn a_send_of_go_s_is_refused_with_a_code_after_which_it_attaches_again() {
+    for (version, code) in [(GO, ServerError::ServiceNotReady), (JAVA, ServerError::NotAllowed)] {
+        let mut rig = Rig::new();
+        rig.connect(A, version);
+        rig.produce(A, producer("p"));
+        rig.shared.policies.require_encryption(&"public/default".into(), true);
+        let heard = rig.ask(A, send("p", 0));
+        assert!(matches!(&heard[0], Command::SendError(error) if error.error() == code), "{heard:?}");
+    }
 }

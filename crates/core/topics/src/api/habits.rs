@@ -17,6 +17,8 @@ pub struct Habits {
     pub starts_afresh_when_attached: bool,
     /// A consumer acks each message of a batch by its index, and repeats the batch's size if its delivery named that.
     pub acks_by_index: bool,
+    /// A producer whose send is refused for good never attaches again, and does not fail that send either.
+    pub dies_of_a_refused_send: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -127,6 +127,10 @@ impl Pending {
         (unsure_for > span).then(|| self.renewal.get_or_insert((next, now)).0)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     /// How many actions wait, other than publishes, which the lane bounds by their bytes.
     pub fn requests(&self) -> usize {
         self.queue.len() - self.publishes

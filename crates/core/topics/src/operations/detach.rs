@@ -4,8 +4,8 @@ use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
 use super::create;
-use crate::api::{Address, ClientId, Event, Events, RefusalKind};
-use crate::log::Action;
+use crate::api::{Address, Attachment, ClientId, Event, Events, RefusalKind};
+use crate::log::{Action, Confirmation};
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Party, Shared, SubscriptionKey};
 use crate::subscription::Consumer;
@@ -54,9 +54,15 @@ pub fn remove_attachment(
     }
 }
 
-/// Ends an attachment against its client's will.
+/// Ends an attachment against its client's will. A producer is told so behind the receipts that are still to come: Go's
+/// client ignores receipts until it begins to attach again, and would credit the rest to its oldest sends.
 pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
-    if detach(shard, address, cx) {
+    if !detach(shard, address, cx) {
+        return;
+    }
+    if matches!(address.attachment, Attachment::Producer(_)) && !shard.pending.is_empty() {
+        shard.pending.after(Confirmation::default(), cx.log, Action::AnnounceEviction(address));
+    } else {
         cx.shared.announce_eviction(address, None, cx.events);
     }
 }

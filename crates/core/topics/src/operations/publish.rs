@@ -178,7 +178,7 @@ pub fn fail_send(
     shard: &mut Shard,
     address: Address,
     send: SendId,
-    refusal: Refusal,
+    mut refusal: Refusal,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let producer = attach_producer::producer_at(shard, address, cx);
@@ -189,6 +189,8 @@ pub fn fail_send(
     }
     if refusal.kind == RefusalKind::Damaged {
         probe::reached("publish: a damaged send");
+    } else if cx.shared.connections.habits(address.client).dies_of_a_refused_send {
+        refusal.kind = RefusalKind::TryAgain;
     }
     shard.pending.after_barrier(cx.log, Action::Emit(address, Event::SendRefused(send, refusal)));
     if !probe::planted(Bug::StoreAfterFailedSend) && detach::detach(shard, address, cx) {
