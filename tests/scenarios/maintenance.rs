@@ -94,3 +94,22 @@ fn a_drain_that_is_cancelled_says_so_and_does_not_wait_for_ever() {
         assert!(!passed && report.contains("NOT drained"), "{report}");
     });
 }
+
+#[test]
+fn a_seat_that_has_found_damage_is_no_reason_to_forget_another() {
+    let mut cluster = Cluster::up(&format!("{SHAPE} --storage 3"));
+    cluster.kill("storage-2");
+    cluster.produce("quiet", &["precious"]);
+    cluster.produce("busy", &["later"]);
+    ["broker", "storage-0", "storage-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    for file in std::fs::read_dir(cluster.data_dir("storage-1")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(at) = bytes.windows(8).position(|window| window == b"precious") {
+            bytes[at] ^= 1;
+            std::fs::write(&path, &bytes).unwrap();
+        }
+    }
+    ["storage-1", "storage-2"].iter().for_each(|node| cluster.start(node));
+    assert_not_forgotten(&cluster, "storage-0", &["storage-1"]);
+}

@@ -110,9 +110,18 @@ impl Buffers {
         self.sync_debt = (self.sync_debt + bytes * pinned).min(self.round_bytes() * pinned);
     }
 
-    /// Generations pinned to `overdue` or an earlier segment are synced without pacing.
-    pub fn start_flush(&mut self, overdue: Option<SegmentId>) -> Option<Flush> {
-        if self.frozen_bytes.is_some() {
+    pub fn is_flushing(&self) -> bool {
+        self.frozen_bytes.is_some()
+    }
+
+    /// Generations pinned to `overdue` or an earlier segment are synced without pacing. Those that are `wanted` are
+    /// written however small they are.
+    pub fn start_flush(
+        &mut self,
+        overdue: Option<SegmentId>,
+        wanted: impl Iterator<Item = Key>,
+    ) -> Option<Flush> {
+        if self.is_flushing() {
             return None;
         }
         let before = self.bytes;
@@ -122,6 +131,11 @@ impl Buffers {
         }
         if self.has_whole_chunk || self.bytes >= self.settings.buffer_bytes {
             self.freeze_largest(&mut parts);
+        }
+        for key in wanted {
+            if self.buffers.get(&key).is_some_and(|buffer| buffer.bytes > 0) {
+                parts.push(self.freeze(key, false));
+            }
         }
         if parts.is_empty() {
             return None;

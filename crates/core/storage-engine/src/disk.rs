@@ -37,6 +37,9 @@ pub trait Disk {
         self.sync(name)
     }
 
+    /// Makes the next read of what is synced in this file come from the disk, and not from a cache.
+    fn forget_cached(&self, _name: &str) {}
+
     /// Atomic. Replaces `to` if it exists.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 

@@ -1,9 +1,9 @@
-//! `/ready`, `/metrics`, `/caught-up`, and `/holdings` for `cluster verify`.
+//! `/ready`, `/metrics`, `/caught-up`, and `/holdings` and `/admits-loss` for `cluster verify`.
 
 use std::sync::{Arc, Mutex, OnceLock};
 
 use ledger::Key;
-use storage_engine::{Maintenance, MaintenanceResult};
+use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
 use transport::status::axum::http::StatusCode;
 use transport::status::axum::response::IntoResponse;
@@ -35,7 +35,10 @@ impl NodeStatus {
     }
 
     pub fn router(self: &Arc<Self>) -> Router {
-        let own = Router::new().route("/caught-up", get(caught_up)).route("/holdings/{key}", get(holdings));
+        let own = Router::new()
+            .route("/caught-up", get(caught_up))
+            .route("/holdings/{key}", get(holdings))
+            .route("/admits-loss/{key}", get(admits_loss));
         transport::status::router(self.clone()).merge(own.with_state(self.clone()))
     }
 }
@@ -56,12 +59,30 @@ async fn holdings(
     State(status): State<Arc<NodeStatus>>,
     Path(key): Path<String>,
 ) -> Result<impl IntoResponse, StatusCode> {
+    Ok(transport::json::encode::<ledger::Ranges>(
+        &inventory(&status, &key, Maintenance::Scrub).await?.ledgers,
+    ))
+}
+
+/// Says whether the node may have taken entries of a generation that its holdings no longer show.
+async fn admits_loss(
+    State(status): State<Arc<NodeStatus>>,
+    Path(key): Path<String>,
+) -> Result<impl IntoResponse, StatusCode> {
+    Ok(transport::json::encode::<bool>(&inventory(&status, &key, Maintenance::Survey).await?.admits_loss))
+}
+
+async fn inventory(
+    status: &NodeStatus,
+    key: &str,
+    task: fn(Key) -> Maintenance,
+) -> Result<Inventory, StatusCode> {
     let (.., reconciling) = status.serving.get().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let key = Key::parse(&key).ok_or(StatusCode::NOT_FOUND)?;
-    let MaintenanceResult::Inventory(inventory) = reconciling.task(Maintenance::Scrub(key)).await else {
-        unreachable!("a scrub is answered with an inventory");
+    let key = Key::parse(key).ok_or(StatusCode::NOT_FOUND)?;
+    let MaintenanceResult::Inventory(inventory) = reconciling.task(task(key)).await else {
+        unreachable!("a survey or a scrub is answered with an inventory");
     };
-    Ok(transport::json::encode::<ledger::Ranges>(&inventory.ledgers))
+    Ok(inventory)
 }
 
 impl Status for NodeStatus {

@@ -50,9 +50,23 @@ impl Archive {
         Ok(state.length)
     }
 
+    /// Whether the file is known to have had entries that are not among those `held`.
+    pub fn has_lost_more_than(&self, disk: &dyn Disk, key: Key, held: &RangeSets) -> Result<bool> {
+        let Some(file) = self.file(key) else { return Ok(false) };
+        let index = self.index(disk, &file)?;
+        let may_be_torn = lock(&file.state).is_inherited;
+        let is_lacking = |(ledger, run): (LedgerId, &Run)| {
+            held.get(&ledger).is_none_or(|ids| ids.gaps(&run.ids()).next().is_some())
+                && (!may_be_torn || index.is_known_synced(run))
+        };
+        Ok(index.is_truncated || (index.has_gaps && !may_be_torn) || index.runs().any(is_lacking))
+    }
+
     /// Reads the index and every entry afresh, so that the next survey leaves out what is damaged.
     pub fn scrub(&self, disk: &dyn Disk, key: Key) -> Result<()> {
         let Some(file) = self.file(key) else { return Ok(()) };
+        self.sync(disk, key)?;
+        disk.forget_cached(&file.name);
         lock(&self.cache).take(key);
         let index = self.index(disk, &file)?;
         let mut runs: Vec<_> = index.runs().collect();

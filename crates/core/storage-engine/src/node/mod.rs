@@ -49,6 +49,11 @@ pub struct Node {
     awaiting_sync: VecDeque<(BatchNumber, Output)>,
     /// What waits for the watermarks, each with the number of the replica's changes that must be saved first.
     awaiting_save: Vec<(u64, AfterSave)>,
+    /// The scrubs that wait for a flush to begin. Nothing reads the journal back, so an entry can be checked only
+    /// once it is in its generation's file.
+    awaiting_flush: Vec<(MaintenanceId, Key)>,
+    /// The scrubs that wait for the flush that is under way.
+    flushing_for: Vec<(MaintenanceId, Key)>,
     outputs: VecDeque<Output>,
     announced_room: Room,
     /// The last commit found no room.
@@ -103,6 +108,9 @@ impl Node {
             Maintenance::Drop { successor, .. } if !probe::planted(probe::Bug::DropWithoutWatermark) => {
                 self.replica.observe(*successor)
             }
+            Maintenance::Scrub(key) if self.buffers.get(*key).is_some_and(|buffer| !buffer.is_clean()) => {
+                return self.awaiting_flush.push((id, *key));
+            }
             _ => return self.begin_task(id, task),
         }
         self.once_saved(self.replica.changes(), AfterSave::Task(id, task));
@@ -117,9 +125,12 @@ impl Node {
         let mut result = None;
         match &task {
             Maintenance::List => buffered.keys = self.buffers.unsynced().collect(),
-            Maintenance::Survey(key) | Maintenance::Scrub(key) => {
+            Maintenance::Survey(key) => {
                 let slots = self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.slots());
                 buffered.entries = slots.map(|slot| (slot.ledger, slot.id)).collect();
+                // With no room for a flush, a scrub cannot show these entries.
+                let is_hidden = self.space.is_exhausted() && !buffered.entries.is_empty();
+                buffered.admits_loss = is_hidden || self.may_have_lost(*key);
             }
             Maintenance::Store(..) if self.status().room < Room::Ample => {
                 result = Some(MaintenanceResult::Full)
@@ -137,7 +148,10 @@ impl Node {
                     is_saved: !self.watermarks.is_behind(),
                 })
             }
-            Maintenance::ForgetGaps | Maintenance::ListDamaged | Maintenance::Reclaim(..) => {}
+            Maintenance::ForgetGaps
+            | Maintenance::ListDamaged
+            | Maintenance::Scrub(_)
+            | Maintenance::Reclaim(..) => {}
         }
         if let Some(result) = result {
             self.outputs.push_back(Output::Maintenance(id, result));
@@ -190,6 +204,8 @@ impl Node {
                 for checkpoint in self.buffers.finish_flush(&flush) {
                     self.start(Work::Checkpoint(checkpoint));
                 }
+                let scrubs = std::mem::take(&mut self.flushing_for);
+                self.begin_scrubs(scrubs);
             }
             Outcome::WatermarksSaved(save) => {
                 self.watermarks.finish_save(&save, fitted);
@@ -251,16 +267,36 @@ impl Node {
             self.start(Work::Commit(commit));
         }
         if !may_grow {
-            return;
+            // The flush may never come, and the deletions that would make room must not queue behind these.
+            let scrubs = self.flushing_for.drain(..).chain(self.awaiting_flush.drain(..)).collect();
+            return self.begin_scrubs(scrubs);
         }
         let overdue =
             self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
-        if let Some(flush) = self.buffers.start_flush(overdue) {
-            self.once_synced(self.job(Work::Flush(flush)));
+        if !self.buffers.is_flushing() {
+            let scrubs = std::mem::take(&mut self.awaiting_flush);
+            match self.buffers.start_flush(overdue, scrubs.iter().map(|&(_, key)| key)) {
+                Some(flush) => {
+                    self.flushing_for = scrubs;
+                    self.once_synced(self.job(Work::Flush(flush)));
+                }
+                None => self.begin_scrubs(scrubs),
+            }
         }
         if let Some(preparation) = self.journal.start_preparing(self.buffers.oldest_pin()) {
             self.start(Work::Prepare(preparation));
         }
+    }
+
+    fn begin_scrubs(&mut self, scrubs: Vec<(MaintenanceId, Key)>) {
+        for (id, key) in scrubs {
+            self.begin_task(id, Maintenance::Scrub(key));
+        }
+    }
+
+    /// A gap in the journal may have held entries of any generation from before this start.
+    fn may_have_lost(&self, key: Key) -> bool {
+        self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation)
     }
 
     fn finish_forgetting(&mut self) {

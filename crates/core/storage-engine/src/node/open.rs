@@ -72,6 +72,8 @@ impl Node {
             connections: BTreeMap::new(),
             awaiting_sync: VecDeque::new(),
             awaiting_save: Vec::new(),
+            awaiting_flush: Vec::new(),
+            flushing_for: Vec::new(),
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
             journal_is_blocked: false,
@@ -120,7 +122,7 @@ fn replay(
         if is_used { &mut segments.used } else { &mut segments.unused }.push(segment);
         segments.newest = segment;
         // On a full disk the buffers keep it all, which the journal's size bounds.
-        while has_room && let Some(mut flush) = buffers.start_flush(None) {
+        while has_room && let Some(mut flush) = buffers.start_flush(None, std::iter::empty()) {
             has_room = fitted(flush.run(archive, disk))?;
             for checkpoint in buffers.finish_flush(&flush) {
                 checkpoint.run(archive, disk)?;

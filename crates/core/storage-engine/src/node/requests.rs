@@ -135,9 +135,7 @@ impl Node {
         if let Some(buffer) = buffer {
             buffer.add_to(&mut tail);
         }
-        // A gap in the journal may have held entries of any generation from before this start.
-        tail.is_damaged =
-            self.gaps_through.is_some() && !self.replica.postdates_start(key.shard, key.generation);
+        tail.is_damaged = self.may_have_lost(key);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
             Output::Reply(from, tail.into_reply(fence, watermark))
         } else {

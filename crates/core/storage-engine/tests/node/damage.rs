@@ -170,3 +170,32 @@ fn entries_cut_off_a_file_do_not_come_back_when_it_grows_again() {
     assert_eq!(rig.unreadable(KEY, 1, 0..kept), []);
     assert!(rig.fence(KEY).damaged);
 }
+
+#[test]
+fn a_scrub_vouches_only_for_what_is_intact_on_the_disk() {
+    for has_room in [true, false] {
+        let mut rig = Rig::new();
+        rig.fill(KEY, 1, 0..3);
+        for name in rig.disk.names("journal-") {
+            rig.disk.tamper(&name, |bytes| bytes.fill(0));
+        }
+        rig.disk.capacity.set((!has_room).then(|| rig.disk.used_bytes()));
+        let vouched_for = rig.held(Maintenance::Scrub(KEY), 1);
+        assert_eq!(vouched_for, Vec::from_iter(has_room.then_some((0, 3))));
+        let unreadable = rig.after_power_cut(0).unreadable(KEY, 1, 0..3);
+        assert_eq!(unreadable.is_empty(), has_room);
+    }
+}
+
+#[test]
+fn a_survey_admits_that_a_damaged_file_may_have_held_more() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..3);
+    let admits_loss = |rig: &mut Rig| {
+        rig.task(Maintenance::Scrub(KEY));
+        matches!(rig.task(Maintenance::Survey(KEY)), MaintenanceResult::Inventory(held) if held.admits_loss)
+    };
+    assert!(!admits_loss(&mut rig));
+    rig.disk.rot(".data", &entry(KEY, 1, 2).payload.bytes);
+    assert!(admits_loss(&mut rig));
+}

@@ -119,11 +119,26 @@ pub async fn scrub(key: Key, names: Vec<&NodeName>, nodes: &Nodes) -> Held {
     scrubs.join_all().await.into_iter().flatten().collect()
 }
 
-/// The seats of an open generation whose entries could not be seen: their nodes did not answer, or no longer
-/// have the disk that took them.
-pub fn unseen_seats(open: &OpenGeneration, held: &Held, nodes: &Nodes) -> SeatSet {
-    let is_seen = |seat: &Seat| held.contains_key(&seat.node) && !nodes[&seat.node].has_lost(seat.disk);
-    (0..open.seats.len()).filter(|&at| open.seats[at].as_ref().is_some_and(|seat| !is_seen(seat))).collect()
+/// The seats of an open generation whose entries could not all be seen: their nodes did not answer, no longer have the
+/// disk that took them, or admit that they may have lost some, as they would to a recovery.
+pub async fn unseen_seats(shard: ShardId, open: &OpenGeneration, held: &Held, nodes: &Nodes) -> SeatSet {
+    let path = format!("/admits-loss/{}", open.key(shard));
+    let is_seen = async |seat: &Seat| {
+        let Some(node) = nodes.get(&seat.node).filter(|_| held.contains_key(&seat.node)) else {
+            return false;
+        };
+        let page = fetch(node, &path, SCRUB_PATIENCE).await.ok();
+        !node.has_lost(seat.disk) && page.and_then(|page| transport::json::decode(page).ok()) == Some(false)
+    };
+    let mut unseen = SeatSet::EMPTY;
+    for (at, seat) in open.seats.iter().enumerate() {
+        if let Some(seat) = seat
+            && !is_seen(seat).await
+        {
+            unseen.insert(at);
+        }
+    }
+    unseen
 }
 
 /// The write sets in which enough seats are `unseen` to have confirmed an entry that no other seat has.

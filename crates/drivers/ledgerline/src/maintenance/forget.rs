@@ -139,6 +139,8 @@ fn describe_risk(name: &str, Key { shard, generation, .. }: Key, reliance: &Reli
     }
     if !reliance.unseen.is_empty() {
         let unseen = listed(&reliance.unseen);
-        println!("  These should have copies too, but do not answer or have lost their disks: {unseen}.");
+        println!(
+            "  These should have copies too, but do not answer, or have lost or damaged disks: {unseen}."
+        );
     }
 }

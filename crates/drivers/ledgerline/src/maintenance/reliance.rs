@@ -61,7 +61,8 @@ async fn survey_shard(
     if let Some(open) = seats::open_generation(&etcd, shard).await?.filter(is_seated) {
         let names = open.seats.iter().flatten().map(|seat| &seat.node).collect();
         let held = copies::scrub(open.key(shard), names, &others).await;
-        found.insert(open.key(shard), of_open(&open, &node, &held, &others, replication));
+        let unseen = copies::unseen_seats(shard, &open, &held, &others).await;
+        found.insert(open.key(shard), of_open(&open, &node, &held, unseen, &others, replication));
     }
     let names_it = |closed: &ClosedGeneration| closed.named().any(|named| named.node == node);
     for Scrubbed { key, record, held } in copies::scrub_shard(etcd, others, shard, names_it).await? {
@@ -98,13 +99,13 @@ fn of_open(
     open: &OpenGeneration,
     node: &str,
     held: &Held,
+    unseen: SeatSet,
     others: &Nodes,
     replication: Replication,
 ) -> Reliance {
     let so_far = copies::as_if_closed(open, held);
     let mut reliance = so_far.map(|closed| of_closed(&closed, node, held, replication)).unwrap_or_default();
     reliance.is_open = true;
-    let unseen = copies::unseen_seats(open, held, others);
     let blind_spots = copies::blind_spots(open, replication, unseen);
     for (at, seat) in open.seats.iter().enumerate() {
         let Some(seat) = seat else { continue };

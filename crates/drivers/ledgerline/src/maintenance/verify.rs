@@ -66,8 +66,8 @@ pub fn run(access: &Access) -> Result<()> {
         let unverified: Vec<_> = shards.iter().filter_map(|shard| shard.unverified).collect();
         ensure!(
             unverified.is_empty(),
-            "{} open generations could not be checked, because too many of their seats are down or have lost \
-             their disks: {}",
+            "{} open generations could not be checked, because too many of their seats are down, or have lost \
+             or damaged disks: {}",
             unverified.len(),
             listed(unverified.iter().take(EXAMPLES_MAX))
         );
@@ -115,7 +115,7 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     let (key, replication) = (open.key(shard), etcd.settings().replication);
     let names = || open.seats.iter().flatten().map(|seat| &seat.node).collect();
     let held = copies::scrub(key, names(), nodes).await;
-    let unseen = copies::unseen_seats(&open, &held, nodes);
+    let unseen = copies::unseen_seats(shard, &open, &held, nodes).await;
     findings.unverified = (!copies::blind_spots(&open, replication, unseen).is_empty()).then_some(key);
     if let Some(so_far) = copies::as_if_closed(&open, &held) {
         let mut counts = count(&so_far, &held, replication);
