@@ -113,3 +113,15 @@ fn a_seat_that_has_found_damage_is_no_reason_to_forget_another() {
     ["storage-1", "storage-2"].iter().for_each(|node| cluster.start(node));
     assert_not_forgotten(&cluster, "storage-0", &["storage-1"]);
 }
+
+#[test]
+fn a_dead_node_can_be_forgotten_although_its_replacement_has_its_address() {
+    let mut cluster = Cluster::up(&format!("{SHAPE} --storage 3"));
+    cluster.produce("topic", &["a"]);
+    cluster.kill("storage-0");
+    cluster.wipe("storage-0");
+    cluster.configure("storage-0", "name=replacement");
+    cluster.start("storage-0");
+    eventually("it is forgotten", || cluster.operate("storage forget storage-0 --yes").0);
+    assert_mentions(&cluster.operate("storage forget replacement --yes").1, &["is running"]);
+}

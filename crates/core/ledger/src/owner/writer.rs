@@ -332,6 +332,12 @@ impl Writer {
         self.replication.write_sets().map(|set| set.iter().map(of).sum()).min().unwrap_or(0)
     }
 
+    /// Whether some seat's node is out of reach, so that a recovery might have to wait for it.
+    pub fn has_absent_seat(&self, env: &Env) -> bool {
+        let is_absent = |seat: &Seat| env.nodes.get(&seat.node).and_then(Node::occupant).is_none();
+        self.generation.seats.iter().flatten().any(is_absent)
+    }
+
     /// Whether every write set has an ack quorum of seats at least this healthy.
     pub fn has_quorums_of(&self, health: Health, env: &Env) -> bool {
         let seats = (0..self.progress.len()).filter(|&seat| self.seat_health(seat, env) >= health).collect();

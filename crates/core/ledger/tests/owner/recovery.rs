@@ -139,6 +139,20 @@ fn a_seat_that_is_back_on_an_old_disk_cannot_deny_an_entry() {
 }
 
 #[test]
+fn no_takeover_waits_for_a_node_that_died_long_ago() {
+    let mut cluster = Cluster::serving();
+    cluster.kill("c");
+    cluster.append("old", "x");
+    cluster.wait(90_000);
+    cluster.hold("old", &["a", "b", META]);
+    cluster.start("a");
+    cluster.claim("new");
+    cluster.wait(10_000);
+    assert!(cluster.is_serving("new"), "{}", cluster.obstacle("new"));
+    assert_eq!(cluster.history("new"), ["x"]);
+}
+
+#[test]
 fn a_dead_seat_is_waited_for_until_an_operator_declares_it_lost() {
     let mut cluster = with_x_on(&["a", "b"]);
     cluster.kill("b");

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use ledger::reconcile::Gap;
-use ledger::{Key, LedgerId, NodeName, StorageState};
+use ledger::{Key, LedgerId, NodeName, StorageRecord, StorageState};
 use metadata::{Client, cluster};
 
 use super::reliance::{self, Reliance};
@@ -66,7 +66,16 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 async fn ensure_down(etcd: &Client, name: &str) -> Result<()> {
-    match check_liveness(&storage_node(etcd, name).await?).await {
+    let node = storage_node(etcd, name).await?;
+    let (nodes, present) = (cluster::storage_nodes(etcd).await?, cluster::present_nodes(etcd).await?);
+    let host = |node: &StorageRecord| node.address.rsplit_once(':').map(|(host, _)| host.to_owned());
+    let has_its_port =
+        |other: &StorageRecord| host(other) == host(&node) && other.http_port == node.http_port;
+    if !present.contains(name) && present.iter().filter_map(|other| nodes.get(other)).any(has_its_port) {
+        // Whatever answers there is its replacement.
+        return Ok(());
+    }
+    match check_liveness(&node).await {
         Liveness::Answers => bail!("{name} is running; to take it out of service, use `storage drain`"),
         Liveness::Silent if cluster::present_nodes(etcd).await?.contains(name) => {
             bail!(
