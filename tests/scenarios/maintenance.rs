@@ -1,6 +1,6 @@
 //! The maintenance commands look before they reassure.
 
-use crate::harness::{Cluster, assert_mentions, eventually};
+use crate::harness::{Cluster, assert_mentions, eventually, http};
 
 const SHAPE: &str = "--meta 1 --brokers 1 --shards 1 --set storage:repair_after_seconds=3600";
 
@@ -124,4 +124,17 @@ fn a_dead_node_can_be_forgotten_although_its_replacement_has_its_address() {
     cluster.start("storage-0");
     eventually("it is forgotten", || cluster.operate("storage forget storage-0 --yes").0);
     assert_mentions(&cluster.operate("storage forget replacement --yes").1, &["is running"]);
+}
+
+#[test]
+fn a_node_has_not_caught_up_until_it_has_filled_the_seats_that_were_left_empty() {
+    let mut cluster =
+        Cluster::init(&format!("{SHAPE} --storage 3 --set storage:repair_bytes_per_second=1000000"));
+    cluster.start_all_with_spares(&["storage-0"]);
+    cluster.produce_megabytes("topic", 3);
+    cluster.start("storage-0");
+    let port = cluster.http_port("storage-0");
+    eventually("it has caught up", || http(port, "GET /caught-up", &["Host: 127.0.0.1"], "").status == 200);
+    let seats = [cluster.open_seats(), cluster.closed_seats()].concat();
+    assert!(seats.iter().all(|seats| seats.contains(&"storage-0".to_owned())), "{seats:?}");
 }

@@ -41,6 +41,8 @@ pub const IMPASSES: &str = "/ledgerline/impasse/";
 const CLOSED: &str = "/ledgerline/closed/";
 const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
+/// The closed generations that have an empty seat, each with the nodes in its other seats.
+pub const VACANCIES: &str = "/ledgerline/vacant/";
 
 /// Whether a list under this prefix can be long. The others are one namespace's usage or watchers.
 pub fn grows_with_the_cluster(prefix: &str) -> bool {
@@ -150,6 +152,10 @@ pub fn seat(node: &str, key: Key) -> String {
     format!("{}{:010}/{:020}/{}", seats_of(node), key.shard.0, key.generation.0, key.tenure)
 }
 
+pub fn vacancy(shard: ShardId, generation: GenerationId) -> String {
+    format!("{VACANCIES}{:010}/{:020}", shard.0, generation.0)
+}
+
 /// The inverse of [`seat`], for this node's keys alone.
 pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
     let (shard, rest) = key.strip_prefix(&seats_of(node))?.split_once('/')?;
@@ -184,6 +190,7 @@ mod tests {
         golden.value("closed", closed(id, generation));
         golden.value("lineage", tenure(id, key.tenure));
         golden.value("seat", seat("storage-0", key));
+        golden.value("vacancy", vacancy(id, generation));
         golden.value("schema", schema("fleet/eu/trucks", 7));
         golden.value("last stripe", usage("fleet/eu", records::usage::STRIPES - 1));
         golden.value("loads", loads_of("broker-0"));

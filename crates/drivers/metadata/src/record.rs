@@ -51,4 +51,5 @@ records! {
     "watchers" => Census,
     "impasse" => impasse::Record,
     "barrier, clock, seat" => (),
+    "vacant" => Vec<ledger::NodeName>,
 }

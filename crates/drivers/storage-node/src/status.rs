@@ -45,11 +45,13 @@ impl NodeStatus {
 
 /// Rolling maintenance waits for this before it takes the next node down.
 async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
-    let progress = status.serving.get().map(|(.., reconciling)| reconciling.progress()).unwrap_or_default();
-    if progress.caught_up {
+    let reconciling = status.serving.get().map(|(.., reconciling)| reconciling);
+    let progress = reconciling.map(|reconciling| reconciling.progress()).unwrap_or_default();
+    if reconciling.is_some_and(|reconciling| reconciling.is_caught_up()) {
         return (StatusCode::OK, "caught up\n".to_owned());
     }
-    let reason = "or some still name an earlier disk or incarnation of this node";
+    let reason =
+        "or some still name an earlier disk or incarnation of this node, or have an empty seat for it";
     let text = format!("not caught up: {} generations are behind, {reason}\n", progress.behind);
     (StatusCode::SERVICE_UNAVAILABLE, text)
 }

@@ -5,6 +5,7 @@ mod link;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ pub struct Reconciling {
     incarnation: Incarnation,
     tuning: Tuning,
     report: Mutex<Report>,
+    /// Since it was reconciled, the node has found no empty seat that it could fill.
+    has_filled_vacancies: AtomicBool,
 }
 
 struct Report {
@@ -63,6 +66,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
         tasks: server.tasks(),
         incarnation: seat.incarnation,
         tuning: config.reconciler(),
+        has_filled_vacancies: false.into(),
         report: Mutex::new(Report {
             progress: Progress { is_joining: true, ..Progress::default() },
             last_task: Instant::now(),
@@ -88,11 +92,26 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
     server.spawn("reconcile", move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(gather(news, NEWS_DELAY, driver.inputs.clone()));
+        runtime.spawn(await_vacancies(driver.shared.clone(), driver.etcd.clone(), driver.name.clone()));
         let Err(error) = runtime.block_on(driver.run(inbox));
         runtime.shutdown_background();
         Err(error)
     })?;
     Ok(shared)
+}
+
+/// Waits until the generations that were opened without this node have their copies. It comes after the reconciler's
+/// own catching up, so that a seat which cannot be filled holds up no scrub.
+async fn await_vacancies(shared: Arc<Reconciling>, etcd: metadata::Client, name: NodeName) {
+    while !shared.progress().caught_up {
+        tokio::time::sleep(shared.tuning.retry() / 4).await;
+    }
+    let mut pause = shared.tuning.retry();
+    while metadata::seats::has_vacancy_for(&etcd, &name).await.unwrap_or(true) {
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(16 * shared.tuning.retry());
+    }
+    shared.has_filled_vacancies.store(true, Relaxed);
 }
 
 /// Passes news on to the reconciler. News of a generation waits for `delay`, and takes along all that has come
@@ -215,6 +234,11 @@ impl Reconciling {
         self.report().progress
     }
 
+    /// Whether no generation lacks a copy because this node was away, so that another may be taken down.
+    pub fn is_caught_up(&self) -> bool {
+        self.progress().caught_up && self.has_filled_vacancies.load(Relaxed)
+    }
+
     /// False if the disk has hung. The node then lets its lease end, so that others plan and repair in its place.
     pub fn is_healthy(&self) -> bool {
         self.report().last_task.elapsed() < HUNG_AFTER + Duration::from_secs(self.tuning.sweep_every_seconds)
@@ -232,7 +256,7 @@ impl Reconciling {
         gauge(
             "caught_up",
             "1 once every generation from before this start is reconciled",
-            progress.caught_up.into(),
+            self.is_caught_up().into(),
         );
         gauge("closed_generations", "Closed generations that name this node", progress.generations);
         gauge("generations_behind", "Closed generations of which it may lack entries", progress.behind);
