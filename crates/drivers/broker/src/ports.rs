@@ -166,7 +166,8 @@ impl Peers for Ports<'_> {
 
     fn disconnect(&mut self, link: LinkId) {
         if let Some(id) = self.wiring.links.remove(&link) {
-            self.network.close(id);
+            // A late append, with the close behind it, would tell the node that this broker has just died.
+            self.network.abort(id);
         }
     }
 

@@ -149,6 +149,14 @@ impl<T> Network<T> {
         Some(connection.state)
     }
 
+    /// Closes, and has the kernel drop what is unsent, which it would otherwise deliver up to minutes later.
+    pub fn abort(&mut self, id: ConnectionId) {
+        if let Some(socket) = self.connections.get(id).and_then(|connection| connection.socket.as_ref()) {
+            _ = socket2::SockRef::from(socket).set_linger(Some(Duration::ZERO));
+        }
+        self.close(id);
+    }
+
     fn remove(&mut self, id: ConnectionId) -> Option<Connection<T>> {
         self.connections.remove(id).inspect(|connection| self.strangers.leave(connection.stranger))
     }

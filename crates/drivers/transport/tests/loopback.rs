@@ -134,3 +134,21 @@ fn only_a_stream_of_unhurried_frames_waits_and_a_hurried_one_ends_the_wait() {
     network.write(sender, |output| output.push(0));
     assert_eq!(left_after(&mut network, 0, hour), 0);
 }
+
+#[test]
+fn what_an_aborted_connection_had_not_sent_is_never_delivered() {
+    let (mut network, address) = listening();
+    let mut caller = TcpStream::connect(address).unwrap();
+    let socket = loop {
+        network.wait(None).unwrap();
+        if let Some(Event::Incoming(socket)) = network.next_event() {
+            break socket;
+        }
+    };
+    let id = network.adopt(socket, ());
+    network.write(id, |output| output.resize(20 << 20, 0));
+    network.flush();
+    network.abort(id);
+    let ending = std::io::copy(&mut caller, &mut std::io::sink());
+    assert_eq!(ending.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+}
