@@ -93,6 +93,9 @@ impl Status for NodeStatus {
         let waiting_for =
             || format!("waiting for {}", self.waiting_for.lock().expect("a panic ends the process"));
         let (.., reconciling) = self.serving.get().ok_or_else(waiting_for)?;
+        if !reconciling.is_healthy() {
+            return Err("the disk has stopped answering, so other nodes will copy what this one holds".into());
+        }
         if reconciling.progress().is_joining {
             return Err("waiting for the other storage nodes to note this new one; if too few of them are \
                         running, see `ledgerline cluster skip-absent`"

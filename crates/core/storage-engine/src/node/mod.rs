@@ -11,6 +11,7 @@ mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::protocol::{Class, Reply, Room, Status};
 use ledger::replica::Replica;
@@ -29,6 +30,7 @@ use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, Maintenanc
 
 /// The node stops reading appends when this many outputs wait for the disk, however few bytes they stand for.
 const AWAITING_SYNC_MAX: usize = 1 << 16;
+const COMMIT_HUNG_AFTER: Duration = Duration::from_secs(20);
 
 /// Everything that a storage node decides, apart from repair. A driver calls it under one lock, and then
 /// [polls](Node::poll) it.
@@ -56,6 +58,8 @@ pub struct Node {
     flushing_for: Vec<(MaintenanceId, Key)>,
     outputs: VecDeque<Output>,
     announced_room: Room,
+    /// When the commit that is under way began.
+    committing_since: Option<Time>,
     /// The last commit found no room.
     journal_is_blocked: bool,
     /// Replay found a gap in this segment or an earlier one.
@@ -90,6 +94,11 @@ impl Node {
         !self.journal.is_backlogged()
             && self.awaiting_sync.len() + self.awaiting_save.len() < AWAITING_SYNC_MAX
             && (has_room || self.status().room == Room::None)
+    }
+
+    /// Whether one commit of the journal has taken so long that the disk must have hung.
+    pub fn is_hung(&self, now: Time) -> bool {
+        self.committing_since.is_some_and(|since| now - since >= COMMIT_HUNG_AFTER)
     }
 
     /// A connection has closed. If an owner was writing on it, the watchers are told at once.
@@ -191,6 +200,7 @@ impl Node {
         }
         match outcome {
             Outcome::Committed(commit) => {
+                self.committing_since = None;
                 self.stats.journal_syncs += 1;
                 self.stats.journal_bytes_written += commit.bytes();
                 self.buffers.journal_advanced(commit.bytes());
@@ -264,6 +274,7 @@ impl Node {
         if (may_grow || !self.journal_is_blocked)
             && let Some(commit) = self.journal.start_commit()
         {
+            self.committing_since = Some(self.now);
             self.start(Work::Commit(commit));
         }
         if !may_grow {

@@ -76,6 +76,7 @@ impl Node {
             flushing_for: Vec::new(),
             outputs: VecDeque::new(),
             announced_room: Room::Ample,
+            committing_since: None,
             journal_is_blocked: false,
             gaps_through: (segments.gaps > 0).then_some(segments.newest),
             forgetting: None,

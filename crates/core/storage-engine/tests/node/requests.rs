@@ -48,6 +48,19 @@ fn a_stuck_journal_holds_up_no_barrier_and_stops_the_intake() {
 }
 
 #[test]
+fn a_node_is_hung_from_twenty_seconds_into_a_commit_until_that_ends() {
+    let mut rig = Rig::new();
+    let began = rig.now;
+    let after = |seconds| began + std::time::Duration::from_secs(seconds);
+    assert!(!rig.node.is_hung(after(100)));
+    rig.send_append(KEY, entries(KEY, 1, 0..1), vec![], 0);
+    rig.settle_but(&[storage_engine::Queue::Journal]);
+    assert_eq!([19, 20].map(|seconds| rig.node.is_hung(after(seconds))), [false, true]);
+    rig.settle();
+    assert!(!rig.node.is_hung(after(100)));
+}
+
+#[test]
 fn a_stuck_flush_stops_the_intake() {
     let mut rig = Rig::new();
     let stopped = (0..200).any(|id| {

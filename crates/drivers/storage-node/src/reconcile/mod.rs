@@ -241,7 +241,10 @@ impl Reconciling {
 
     /// False if the disk has hung. The node then lets its lease end, so that others plan and repair in its place.
     pub fn is_healthy(&self) -> bool {
-        self.report().last_task.elapsed() < HUNG_AFTER + Duration::from_secs(self.tuning.sweep_every_seconds)
+        // Some tasks never touch the disk, so they alone would not show it.
+        !self.hub.call(|core, now| core.node.is_hung(now))
+            && self.report().last_task.elapsed()
+                < HUNG_AFTER + Duration::from_secs(self.tuning.sweep_every_seconds)
     }
 
     pub fn presence(&self) -> Presence {
