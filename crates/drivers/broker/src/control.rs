@@ -24,7 +24,7 @@ use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, memory, threads, watchdog};
+use crate::{Config, Error, aside, memory, threads, watchdog};
 
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -68,6 +68,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
         fatal = catalogue.client().fatal() => return Err(fatal.into()),
         Some(error) = failure.recv() => return Err(error),
         () = watchdog::until_a_lane_is_lost(|| overview.has_hung_lane()) => return Err(Error::HungLane),
+        never = aside::while_cut_off(&overview, &membership) => match never {},
         () = until_handed_over => {}
     }
     shutdown::leave(membership).await;

@@ -4,6 +4,7 @@
 //! crosses no thread. One more thread, the control thread, speaks to etcd and serves HTTP. What clients ask
 //! of the catalogue and of the admin API runs on two threads of its own.
 
+mod aside;
 mod config;
 mod control;
 mod error;

@@ -1,6 +1,6 @@
 //! The broker as the control thread sees it: the lanes' reports, and its own place in the metadata.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use lane::LaneStats;
@@ -24,8 +24,8 @@ struct State {
     following: bool,
     registered: bool,
     leaving: bool,
-    /// The other brokers that could take this one's shards.
-    heirs: BTreeSet<NodeName>,
+    /// The other brokers that could take this one's shards, each with the URL at which it says whether it is ready.
+    heirs: BTreeMap<NodeName, String>,
 }
 
 impl Overview {
@@ -53,7 +53,9 @@ impl Overview {
                     state.registered = record.as_ref().map(|record| record.incarnation) == state.incarnation;
                 }
                 Change::Broker(name, Some(record)) if !record.leaving => {
-                    state.heirs.insert(name.clone());
+                    state
+                        .heirs
+                        .insert(name.clone(), format!("http://{}:{}/ready", record.host, record.http_port));
                 }
                 Change::Broker(name, _) => {
                     state.heirs.remove(name);
@@ -70,6 +72,14 @@ impl Overview {
     pub fn has_heir(&self) -> bool {
         let state = self.state();
         state.following && !state.heirs.is_empty()
+    }
+
+    /// Where to ask the heirs whether they are ready, if some lane is linked to too few storage nodes for a write.
+    pub fn heirs_if_cut_off(&self) -> Vec<String> {
+        let state = self.state();
+        let is_cut_off =
+            state.lanes.iter().any(|lane| lane.report().lane.storage_nodes_up < state.ack_quorum);
+        state.heirs.values().filter(|_| is_cut_off).cloned().collect()
     }
 
     pub fn has_hung_lane(&self) -> bool {

@@ -21,6 +21,7 @@ pub struct Membership {
     name: NodeName,
     listing: Listing,
     leaving: Arc<AtomicBool>,
+    stands_aside: Arc<AtomicBool>,
     runtime: Handle,
     requests: Arc<Semaphore>,
 }
@@ -35,14 +36,25 @@ impl Client {
     ) -> Result<Membership, Fatal> {
         let leaving = Arc::new(AtomicBool::new(false));
         let (first, is_leaving) = (record.clone(), leaving.clone());
+        let stands_aside = Arc::new(AtomicBool::new(false));
+        let is_aside = stands_aside.clone();
         let current = move || {
             // A broker that is leaving renews its record even when it is unhealthy, so that the others learn of it.
             let leaving = is_leaving.load(Ordering::Relaxed);
-            (leaving || healthy()).then(|| BrokerRecord { leaving, ..record.clone() })
+            let is_aside = is_aside.load(Ordering::Relaxed);
+            (leaving || healthy()).then(|| BrokerRecord { leaving: leaving || is_aside, ..record.clone() })
         };
         let listing = Listing::start(self, key::broker(&name), first, current).await?;
         let requests = Arc::new(Semaphore::new(REQUESTS_MAX));
-        Ok(Membership { client: self.clone(), name, listing, leaving, runtime: Handle::current(), requests })
+        Ok(Membership {
+            client: self.clone(),
+            name,
+            listing,
+            leaving,
+            stands_aside,
+            runtime: Handle::current(),
+            requests,
+        })
     }
 }
 
@@ -70,6 +82,12 @@ impl Membership {
     /// Asks the other brokers to take this one's shards.
     pub fn set_leaving(&self) {
         self.leaving.store(true, Ordering::Relaxed);
+        self.listing.update_now();
+    }
+
+    /// Has the others take this broker's shards, and give it none, until it is called with false.
+    pub fn stand_aside(&self, is_aside: bool) {
+        self.stands_aside.store(is_aside, Ordering::Relaxed);
         self.listing.update_now();
     }
 
