@@ -1,6 +1,7 @@
 # A reader that starts again after a seek by time
 
-**Verdict.** The Java client asks for it, Pulsar does the same, and we leave it. **This stands.** The steps below repeat it.
+**Verdict.** The Java client asks for it, Pulsar does the same, and we left it. **This was overturned**: other clients skip messages for the same
+reason, and [a reader's place is now saved](bugs/reader-loses-its-place.md).
 
 Under repeated moves of its topic, a reader twice began again from the first message after a seek by time. We suspected the broker, which
 keeps a reader's place only in memory.

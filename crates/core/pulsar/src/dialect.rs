@@ -57,16 +57,25 @@ impl Dialect {
         let none = Habits::default();
         let official = Habits { counts_reconnections: true, closes_for_good: true, ..none };
         match self {
-            Self::Java => Habits { needs_quiet_before_eviction: true, ..official },
-            Self::Cpp => Habits { starts_afresh_when_attached: true, ..official },
+            Self::Java => {
+                Habits { needs_quiet_before_eviction: true, keeps_permit_of_start: true, ..official }
+            }
+            Self::Cpp => {
+                Habits { keeps_permit_of_start: true, starts_afresh_when_attached: true, ..official }
+            }
             Self::Go => Habits {
                 overtakes_sends: true,
+                misplaces_readers: true,
                 dies_of_a_refused_send: true,
                 starts_afresh_when_attached: true,
                 ..official
             },
-            Self::PulsarRs => Habits { restamps_resends: true, acks_by_index: true, ..none },
-            Self::Plain => Habits { ignores_eviction: true, acks_by_index: true, ..none },
+            Self::PulsarRs => {
+                Habits { restamps_resends: true, acks_by_index: true, repeats_first_subscribe: true, ..none }
+            }
+            Self::Plain => {
+                Habits { ignores_eviction: true, acks_by_index: true, repeats_first_subscribe: true, ..none }
+            }
             Self::Unknown => none,
         }
     }
@@ -86,6 +95,24 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
     GO_BEFORE_0_17.iter().any(|prefix| connect.client_version.starts_with(prefix)).then_some(
         "this release of pulsar-client-go doubles and loses messages when it resends them; publish with 0.17.0 or later",
     )
+}
+
+/// Whether these are the names that Go's client or pulsar-rs draws for a reader.
+pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
+    let is_gos = |drawn: &str| drawn.len() == 5 && drawn.bytes().all(|it| it.is_ascii_lowercase());
+    (is_gos(consumer) && subscription.strip_prefix("reader-").is_some_and(is_gos))
+        || is_drawn_by_pulsar_rs(subscription)
+}
+
+/// It draws eight letters or digits. Any that look like a word, perhaps with a number, are more likely somebody's choice.
+fn is_drawn_by_pulsar_rs(subscription: &str) -> bool {
+    subscription.strip_prefix("sub_").is_some_and(|drawn| {
+        let stem = drawn.trim_end_matches(|it: char| it.is_ascii_digit());
+        let has = |kind: fn(&u8) -> bool| stem.as_bytes().iter().skip(1).any(kind);
+        drawn.len() == 8
+            && drawn.bytes().all(|it| it.is_ascii_alphanumeric())
+            && (has(u8::is_ascii_digit) || has(u8::is_ascii_uppercase))
+    })
 }
 
 fn release(version: &str) -> impl Iterator<Item = u32> {

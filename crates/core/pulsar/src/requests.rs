@@ -14,6 +14,7 @@ use topics::{
     SubscriptionKind,
 };
 
+use crate::dialect::are_random_names;
 use crate::events::schema_response;
 use crate::expected::Expected;
 
@@ -251,6 +252,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         key_ranges: chosen.map(|keys| keys.hash_ranges.iter().map(|range| range.start..=range.end).collect()),
         allows_disorder: kind == SubscriptionKind::KeyShared
             && keys.is_some_and(|keys| keys.allow_out_of_order),
+        has_random_name: are_random_names(&request.subscription, &request.consumer_name),
         name: request.consumer_name,
         subscription: request.subscription,
         subscription_properties: pairs(request.subscription_properties).collect(),

@@ -67,6 +67,8 @@ pub enum Record {
     Postponed(SubscriptionId, Vec<SavedStretch>),
     /// In a snapshot, follows `Checkpoint`. A name that a later checkpoint mentions has had a producer since.
     Aged(SavedAges),
+    /// A reader's place, or that it has none any more.
+    Place(ReaderKey, Option<SavedPlace>),
 }
 
 /// Where a topic begins, once its older ledgers have been trimmed.
@@ -164,6 +166,39 @@ pub struct SavedEntry {
     /// The keyed hash of its bytes.
     #[serde(with = "postcard::fixint::le")]
     pub fingerprint: u64,
+}
+
+/// Stands for a reader within its topic. It is the fingerprint, under a key of zeros, of the subject of its token, the
+/// names of its subscription and of its consumer, and that consumer's id, encoded like a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReaderKey(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Where a reader is.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedPlace {
+    /// Where it last asked to start, unless it has sought since to a place that it cannot name.
+    pub asked: Option<SavedAsk>,
+    /// The id of the request in which it asked.
+    pub request_id: u64,
+    /// The offset at which that request, or the seek, put it.
+    pub origin: u64,
+    /// It has acked every entry before this offset.
+    pub floor: u64,
+    /// For how long it has been away, at least.
+    pub away_seconds: u64,
+    /// Whether its first request named a message id.
+    pub began_at_id: bool,
+}
+
+/// Where a reader has asked to start.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum SavedAsk {
+    /// At the oldest entry.
+    Earliest,
+    /// After the newest.
+    Latest,
+    /// At the message id with this ledger and entry.
+    Id(i64, i64),
 }
 
 /// Stands for a subscription within its topic.

@@ -182,6 +182,9 @@ impl Checker {
         );
         let offered = unacked_in(&message.ack_set).unwrap_or(stored.all_messages());
         let permitted_at = attachment.spend(topic, offered.count_ones());
+        if offered == 1 && self.official.contains(&line.socket) {
+            attachment.allow_for_discard(self.now, position);
+        }
         let subscription = attachment.subscription.clone().map(|id| &self.subscriptions[&(index, id)]);
         if let Some(subscription) = subscription {
             let id = &attachment.subscription;
@@ -278,6 +281,9 @@ impl Checker {
             Asked::Subscribe { consumer_id } => {
                 let attachment = self.attachments.get_mut(&(line.socket, consumer_id)).expect("it was noted");
                 attachment.attached_at = Some(now);
+                if let Some((_, since)) = self.careers.get_mut(&(attachment.topic, consumer_id)) {
+                    since.get_or_insert(now);
+                }
                 let (topic, id) = (attachment.topic, attachment.subscription.clone());
                 if let Some(subscription) = id.and_then(|id| self.subscriptions.get_mut(&(topic, id))) {
                     subscription.created_at.get_or_insert(now);

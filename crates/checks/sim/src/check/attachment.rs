@@ -24,6 +24,10 @@ pub struct Attachment {
     pub kind: SubType,
     start: Start,
     pub requested_at: Step,
+    /// When the same consumer first asked. A reader of the latest keeps the place that it was given then.
+    pub first_requested_at: Step,
+    /// When the same consumer was first told that it was attached, if that was earlier and it has not closed since.
+    pub first_attached_at: Option<Step>,
     pub attached_at: Option<Step>,
     /// Unspent permits, oldest first, with the step at which each lot arrived.
     permits: VecDeque<(Step, u32)>,
@@ -61,6 +65,8 @@ impl Attachment {
             kind: if has_waived_order { SubType::Shared } else { subscribe.sub_type() },
             start,
             requested_at: now,
+            first_requested_at: now,
+            first_attached_at: None,
             attached_at: None,
             permits: VecDeque::new(),
             debt: 0,
@@ -110,6 +116,14 @@ impl Attachment {
         }
         self.debt += messages;
         granted_at
+    }
+
+    /// Java's reader may discard the entry at which it starts, and keep the permit. If that was its last, it is due another.
+    pub fn allow_for_discard(&mut self, now: Step, position: Position) {
+        let is_start = matches!(self.start, Start::At(start) if start == position);
+        if self.subscription.is_none() && is_start && self.permits.is_empty() {
+            self.grant(now, 1);
+        }
     }
 
     /// The latest entry that a delivery overtakes although it is still owed: any earlier one if the
@@ -165,7 +179,7 @@ impl Attachment {
     pub fn is_too_old(&self, stored: &Stored) -> bool {
         self.subscription.is_none()
             && matches!(self.start, Start::Latest)
-            && stored.logged_at < self.requested_at
+            && stored.logged_at < self.first_requested_at
     }
 
     pub fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
@@ -179,7 +193,10 @@ impl Attachment {
             }
             (None, Start::Earliest) => true,
             (None, Start::At(start)) => stored.position >= start,
-            (None, Start::Latest) => self.attached_at.is_some_and(|attached| stored.written_at > attached),
+            (None, Start::Latest) => self
+                .first_attached_at
+                .or(self.attached_at)
+                .is_some_and(|attached| stored.written_at > attached),
         }
     }
 }

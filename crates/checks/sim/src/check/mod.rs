@@ -92,6 +92,8 @@ pub struct Checker {
     producers: BTreeMap<u64, usize>,
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
+    /// By topic and consumer id: when it first asked to attach, and since when it has been attached without closing.
+    careers: BTreeMap<(usize, u64), (Step, Option<Step>)>,
     rivals: Rivals,
     /// The message that each id has named, in any topic.
     named: FxHashMap<(i64, i64), Bytes>,
@@ -134,6 +136,7 @@ impl Checker {
             producers: BTreeMap::new(),
             publishers: BTreeMap::new(),
             attachments: BTreeMap::new(),
+            careers: BTreeMap::new(),
             names: BTreeMap::new(),
             official: BTreeSet::new(),
             is_by_number: scenario.is_by_number,

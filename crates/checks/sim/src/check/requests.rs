@@ -40,7 +40,14 @@ impl Checker {
                 }
             }
             Command::Ack(ack) => self.on_ack(socket, ack),
-            Command::CloseConsumer(close) => self.rivals.leave(socket, close.consumer_id),
+            Command::CloseConsumer(close) => {
+                self.rivals.leave(socket, close.consumer_id);
+                if let Some(attachment) = self.attachments.get(&(socket, close.consumer_id))
+                    && let Some((_, since)) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
+                {
+                    *since = None;
+                }
+            }
             Command::Redeliver(request) => {
                 let attachment =
                     self.attachments.get_mut(&(socket, request.consumer_id)).expect("it has attached");
@@ -127,7 +134,10 @@ impl Checker {
                 .entry((topic, subscribe.subscription.clone()))
                 .or_insert_with(|| Subscription::new(self.now, &self.topics[topic], at_latest));
         }
-        self.attachments.insert((socket, consumer_id), Attachment::new(self.now, topic, subscribe));
+        let mut attachment = Attachment::new(self.now, topic, subscribe);
+        (attachment.first_requested_at, attachment.first_attached_at) =
+            *self.careers.entry((topic, consumer_id)).or_insert((self.now, None));
+        self.attachments.insert((socket, consumer_id), attachment);
         self.await_answer(socket, subscribe.request_id, Asked::Subscribe { consumer_id });
     }
 

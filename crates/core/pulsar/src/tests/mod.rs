@@ -21,6 +21,7 @@ mod names;
 mod non_persistent;
 mod operator;
 mod options;
+mod places;
 mod publishing;
 mod random;
 mod readers;

@@ -33,8 +33,8 @@ fn a_reader_starts_at_its_id_or_at_the_next_entry() {
         assert!(rig.received(A).into_iter().eq(first..5), "{start:?}");
         rig.disconnect(A);
     }
-    rig.consume(A, Subscribe { start_rollback_seconds: 2, ..reader(MessageId::LATEST) }, 10);
-    assert_eq!(rig.received(A), [3, 4]);
+    rig.consume(B, Subscribe { start_rollback_seconds: 2, ..reader(MessageId::LATEST) }, 10);
+    assert_eq!(rig.received(B), [3, 4]);
 }
 
 #[test]

@@ -19,6 +19,12 @@ pub struct Habits {
     pub acks_by_index: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.
     pub dies_of_a_refused_send: bool,
+    /// A reader that reconnects repeats its first subscribe, whatever it has read, and its request ids begin anew.
+    pub repeats_first_subscribe: bool,
+    /// A reader that reconnects with entries queued asks to start one entry too late, but not if it has to ask again.
+    pub misplaces_readers: bool,
+    /// A reader that discards the entry at which it starts does not give that entry's permit back.
+    pub keeps_permit_of_start: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

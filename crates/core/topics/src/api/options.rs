@@ -73,9 +73,11 @@ pub enum Access {
 pub struct ConsumerOptions {
     /// The subscription's name. It is created if it is new.
     pub subscription: String,
+    /// Whether the client is known to have drawn its names at random, so that no other consumer will ever have them.
+    pub has_random_name: bool,
     /// How the subscription shares entries among its consumers.
     pub kind: SubscriptionKind,
-    /// A reader's subscription is not durable: it lives only in this broker's memory.
+    /// A reader's subscription is not durable: it ends with its last consumer.
     pub durable: bool,
     /// Where a new subscription starts.
     pub start: StartAt,
@@ -123,7 +125,7 @@ impl SubscriptionKind {
 }
 
 /// Where a new subscription starts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartAt {
     /// At the oldest entry that is kept.
     Earliest,

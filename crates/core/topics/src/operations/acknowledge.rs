@@ -2,7 +2,7 @@
 
 use ledger::log::Log;
 
-use super::detach;
+use super::{detach, readers};
 use crate::api::{
     Ack, Address, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId, Redeliver,
     Refusal, RefusalKind,
@@ -11,17 +11,31 @@ use crate::entries::generation_of;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::subscription::ACK_SET_WORDS_MAX;
+use crate::subscription::{ACK_SET_WORDS_MAX, Opening};
 use crate::topic::Intake;
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
-pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u32) {
+pub fn flow(
+    shard: &mut Shard,
+    handle: Handle,
+    key: SubscriptionKey,
+    permits: u32,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
     if !consumer.welcomed && consumer.habits.starts_afresh_when_attached {
         return;
     }
+    if let Some(Opening::AskAgain) = consumer.opening {
+        if consumer.welcomed {
+            let address = consumer.address;
+            detach::evict(shard, address, cx);
+        }
+        return;
+    }
+    consumer.has_begun = consumer.welcomed;
     consumer.permits.grant(permits, &shard.pending);
     if subscription.oldest_unsent() < chain.end() {
         shard.agenda.wake(key.ledger);
@@ -117,6 +131,9 @@ fn apply_ack(
     }
     if has_work || topic.producers.intake == Intake::Closed {
         shard.agenda.wake(topic.ledger);
+    }
+    if !durable {
+        readers::note_ack(shard, key, handle, cx);
     }
     if is_any_dropped {
         probe::reached("ack: refused for want of memory");

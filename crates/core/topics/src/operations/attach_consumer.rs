@@ -4,6 +4,7 @@ use budget::Limit;
 use ledger::WallTime;
 use ledger::log::Log;
 
+use super::readers::Arrival;
 use super::{create, detach};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
@@ -44,6 +45,18 @@ pub fn admit_consumer(
     let properties =
         Properties::new(pairs).map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
+    let reader = Arrival::of(attach, request, cx.shared);
+    if let Some(reader) = &reader {
+        let topic = &mut shard.table[ledger];
+        reader.check_drained(topic)?;
+        let is_kept = |it: &&Subscription| !it.durable && it.consumers.is_empty() && !it.is_shared();
+        if let Some(kept) = topic.subscriptions.named(&request.subscription).filter(is_kept)
+            && !reader.may_be_awaited(topic)
+        {
+            let key = SubscriptionKey { ledger, id: kept.id };
+            create::remove_subscription(shard, key, cx);
+        }
+    }
     let topic = &shard.table[ledger];
     if request.reads_compacted && !topic.name.is_persistent() {
         return Err(RefusalKind::NotAllowed
@@ -72,20 +85,27 @@ pub fn admit_consumer(
         }
         None => {
             topic.check_room_for_subscription(&request.subscription, demand, cx.shared)?;
-            let start = start_of(request, &topic.entries.chain);
+            let search = (request.rollback_seconds > 0 && !request.durable).then(|| {
+                let time = cx.now.wall.0.saturating_sub(request.rollback_seconds.saturating_mul(1000));
+                Search::for_rollback(WallTime(time), &topic.entries)
+            });
+            let chain = &topic.entries.chain;
+            let asked = search.as_ref().map_or(start_of(request, chain), |search| search.earliest(chain));
+            let resumed = reader.as_ref().and_then(|reader| reader.resumption(topic, asked));
+            let start = resumed.unwrap_or(asked);
             let key =
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
-            if request.rollback_seconds > 0 && !request.durable {
-                let time = cx.now.wall.0.saturating_sub(request.rollback_seconds.saturating_mul(1000));
-                let search = Search::for_rollback(WallTime(time), &shard.table[ledger].entries);
-                shard.table.subscription(key).0.search = Some(search);
-            }
+            shard.table.subscription(key).0.search = search.filter(|_| resumed.is_none());
             key
         }
     };
 
     create::adopt_properties(shard, key, properties, cx);
-    Ok((key, Consumer::new(attach.address, request, ranges, partition, unacked_max)))
+    let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
+    if let Some(reader) = reader {
+        reader.settle(shard, key, &mut consumer, cx);
+    }
+    Ok((key, consumer))
 }
 
 /// Adds a consumer that has been admitted to its subscription.

@@ -3,7 +3,7 @@
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
-use super::create;
+use super::{create, readers};
 use crate::api::{Address, Attachment, ClientId, Event, Events, RefusalKind};
 use crate::log::{Action, Confirmation};
 use crate::shard::Shard;
@@ -80,6 +80,12 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
         names.note_close(producer.name, cx.shared.connections.habits(address.client));
         is_final = true;
     }
+    if let Some(handle) = shard.roster.get(address)
+        && let Some(key) = cx.shared.attachments.subscription_of(handle)
+        && shard.table.subscription(key).0.consumer(handle).has_begun
+    {
+        readers::forget(shard, key, handle, cx);
+    }
     detach(shard, address, cx);
     if is_final {
         cx.shared.connections.on_producer_closed(address);
@@ -123,6 +129,9 @@ pub fn unsubscribe(
         return;
     }
     evict_some(shard, key, |other| other != address, cx);
+    if let Some(handle) = shard.roster.get(address) {
+        readers::forget(shard, key, handle, cx);
+    }
     detach(shard, address, cx);
     create::remove_subscription(shard, key, cx);
     shard.writer.when_durable(Action::Emit(address, Event::Done(request_id)));
@@ -155,10 +164,11 @@ fn remove_consumers(
     leaves: impl Fn(Address) -> bool,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Vec<Consumer> {
-    let subscription = shard.table.subscription(key).0;
-    if !subscription.addresses().any(&leaves) {
+    if !shard.table.subscription(key).0.addresses().any(&leaves) {
         return Vec::new();
     }
+    readers::note_departure(shard, key, |consumer| leaves(consumer.address), cx);
+    let subscription = shard.table.subscription(key).0;
     let was_active = subscription.active();
     if subscription.addresses().all(&leaves) {
         subscription.note_postponed(&cx.shared.tuning);

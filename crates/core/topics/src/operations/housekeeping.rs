@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::Retention;
 
-use super::{create, retention};
+use super::{create, readers, retention};
 use crate::api::Events;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -77,6 +77,7 @@ impl Housekeeper {
             let policy = cx.shared.policies.retention_of(&topic.name);
             topic.review_ttl(&cx.shared.policies);
             drop_lost_readers(shard, ledger, cx);
+            readers::review(shard, ledger, elapsed, cx);
             save_postponed(shard, ledger, cx);
             review_producers(shard, ledger, elapsed, cx);
             if let Some(policy) = policy {

@@ -14,6 +14,7 @@ pub mod log_events;
 pub mod operator;
 pub mod peek;
 pub mod publish;
+pub mod readers;
 pub mod report;
 pub mod requests;
 pub mod retention;

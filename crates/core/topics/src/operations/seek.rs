@@ -6,8 +6,8 @@
 use ledger::WallTime;
 use ledger::log::Log;
 
-use super::detach;
-use crate::api::{Address, Event, Events, RefusalKind, SeekTarget};
+use super::{detach, readers};
+use crate::api::{Address, Event, Events, MessageId, RefusalKind, SeekTarget};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
@@ -41,7 +41,7 @@ pub fn seek(
                 Err(next) => (next, [].as_slice()),
             };
             subscription.search = None;
-            move_cursor(shard, key, offset, unacked, asker, cx);
+            move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
         }
         SeekTarget::Time(time) => search_for(shard, key, *time, asker),
         SeekTarget::Entry(_) | SeekTarget::Missing => {
@@ -69,6 +69,7 @@ pub fn finish_search(
         Some(asker) => move_cursor(shard, key, offset, &[], asker, cx),
         None => {
             subscription.reset(offset);
+            readers::note_start(shard, key, cx);
             shard.agenda.wake(key.ledger);
         }
     }
@@ -83,9 +84,26 @@ pub fn move_cursor(
     asker: Asker,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    move_knowingly(shard, key, offset, unacked, asker, None, cx);
+}
+
+/// `known` is the id that the client has sought to, which it will name when it comes back.
+fn move_knowingly(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    offset: Offset,
+    unacked: &[i64],
+    asker: Asker,
+    known: Option<MessageId>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     subscription.kept_until = cx.now.time + RECONNECTION;
     detach::evict_consumers(shard, key, cx);
+    for (reader, names_ids) in places {
+        readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
+    }
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);
     subscription.unsent_since_seek = offset;

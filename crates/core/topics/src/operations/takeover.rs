@@ -118,6 +118,9 @@ impl Phase {
             for subscription in topic.subscriptions.iter_mut() {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }
+            if topic.places.len() > 0 {
+                topic.places.charge_to(&cx.shared.budgets.fixed.account(topic.name.namespace()));
+            }
             if topic.entries.restore_lost_times() {
                 shard.writer.touch(topic.ledger, cx.now);
             }

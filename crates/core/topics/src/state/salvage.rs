@@ -68,6 +68,7 @@ pub fn gather<'a>(
                 Record::Trimmed(_)
                 | Record::Checkpoint { .. }
                 | Record::Aged(_)
+                | Record::Place(..)
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated
@@ -165,6 +166,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.checkpoint = topic.entries.chain.end();
         topic.entries.timeline = Timeline::default();
         topic.producers.names.forget_entries();
+        topic.places.rewind(topic.entries.chain.start().offset);
         topic
             .subscriptions
             .iter_mut()

@@ -6,8 +6,10 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 use smol_str::SmolStr;
 
 use super::key_ranges::KeyRanges;
+use super::opening::Opening;
 use super::permits::Permits;
 use crate::api::{Address, ConsumerOptions, Habits, Handle};
+use crate::stored::ReaderKey;
 
 #[derive(Debug)]
 pub struct Consumer {
@@ -39,6 +41,14 @@ pub struct Consumer {
     pub ranges: KeyRanges,
     /// Whether it takes a key at once, while the key's former consumer still holds older messages.
     pub allows_disorder: bool,
+    /// Where its place is saved, if it is a reader.
+    pub place: Option<ReaderKey>,
+    /// Whether it is a reader that will not say how far it has come when it attaches again.
+    pub is_forgetful: bool,
+    /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
+    pub has_begun: bool,
+    /// What its first deliveries wait for.
+    pub opening: Option<Opening>,
     seed: u64,
 }
 
@@ -67,6 +77,10 @@ impl Consumer {
             has_refused_all: false,
             ranges,
             allows_disorder: request.allows_disorder,
+            place: None,
+            is_forgetful: false,
+            has_begun: false,
+            opening: None,
             seed: hash(&request.name),
         }
     }

@@ -114,7 +114,11 @@ impl Subscription {
         loop {
             let offset = self.cursor.next_unacked(self.next);
             self.fetcher.window.drop_before(offset, &mut round.cx.shared.stats.read_bytes);
-            if offset >= round.chain.end() || self.is_clogged(round) || round.is_spent() {
+            if self.awaits_opening(round)
+                || offset >= round.chain.end()
+                || self.is_clogged(round)
+                || round.is_spent()
+            {
                 return;
             }
             let Some(anyone) = self.pick_consumer(None, round) else { return };

@@ -9,7 +9,7 @@ use super::fetch::Fetcher;
 use super::round::Round;
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Event, Events};
-use crate::entries::{CachedEntry, Candidates, Entries, Offset};
+use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
 use crate::stored::SubscriptionId;
 
@@ -62,6 +62,11 @@ impl Search {
     /// A reader's start at a time of the broker's own clock. Publish times decide only within one span of the timeline.
     pub fn for_rollback(time: WallTime, entries: &Entries) -> Box<Self> {
         Self::among(entries.timeline.first_stored(time), time, None)
+    }
+
+    /// It will end no earlier than this.
+    pub fn earliest(&self, chain: &Chain) -> Offset {
+        self.candidates.start.clamp(chain.start().offset, chain.end())
     }
 
     /// Carries the search on as far as the entries at hand allow. Returns the offset once it is found.

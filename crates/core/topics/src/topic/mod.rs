@@ -2,6 +2,7 @@
 
 mod meter;
 mod obstacle;
+mod places;
 mod producers;
 mod retention;
 mod room;
@@ -14,6 +15,8 @@ use records::TopicName;
 
 use self::meter::Meter;
 pub use self::obstacle::Obstacle;
+use self::places::Places;
+pub use self::places::{PLACE_BYTES, Place};
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
 pub use self::retention::{ROLL_BYTES_MIN, expired_links, is_outgrown, overdue, skipping_limit};
@@ -48,6 +51,7 @@ pub struct Topic {
     pub entries: Entries,
     pub producers: Producers,
     pub subscriptions: Subscriptions,
+    pub places: Places,
     pub meter: Meter,
     /// Its time to live, as of the last [review](Self::review_ttl).
     pub ttl_seconds: Option<u64>,
@@ -68,6 +72,7 @@ impl Topic {
             entries: Entries::default(),
             producers: Producers::default(),
             subscriptions: Subscriptions::default(),
+            places: Places::default(),
             meter: Meter::default(),
             ttl_seconds: None,
             ttl_edition: 0,

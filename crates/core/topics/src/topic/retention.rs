@@ -104,5 +104,6 @@ fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
         .subscriptions
         .iter()
         .map(|each| each.cursor.floor().max(if each.durable { 0 } else { beyond_limits }));
-    floors.min().unwrap_or(Offset::MAX)
+    let awaited = topic.places.awaited_floors().map(|floor| floor.max(beyond_limits));
+    floors.chain(awaited).min().unwrap_or(Offset::MAX)
 }

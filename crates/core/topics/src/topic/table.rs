@@ -8,6 +8,7 @@ use records::TopicName;
 use rustc_hash::FxHashMap;
 
 use super::meter::Meter;
+use super::places::Places;
 use super::producers::Producers;
 use super::{Life, Topic};
 use crate::entries::Chain;
@@ -94,6 +95,7 @@ impl Table {
         let topic = &mut self[ledger];
         topic.life = Life::Dying;
         topic.producers = Producers::default();
+        topic.places = Places::default();
         topic.subscriptions.own_unacked_max = None;
     }
 

@@ -1,0 +1,231 @@
+//! A reader keeps its place through any reconnection, and a stranger is not given it.
+
+use pulsar_wire::{
+    Ack, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError, Subscribe,
+};
+use records::Retention;
+use topics::ClientId;
+
+use super::rig::*;
+
+const JAVA: &str = "Pulsar-Java-v4.2.4";
+const GO: &str = "Pulsar-Go-v0.21.0";
+const PULSAR_RS: &str = "pulsar-rs-v6.9.1";
+
+fn rig_for(version: &str) -> Rig {
+    let mut rig = Rig::new();
+    for client in [A, B, C] {
+        rig.greet(
+            client,
+            &Connect { client_version: version.into(), protocol_version: 21, ..Connect::default() },
+        );
+    }
+    rig
+}
+
+fn nth(request_id: u64, start: MessageId) -> Subscribe {
+    Subscribe { request_id, ..reader(start) }
+}
+
+/// What a reader is sent at once.
+fn read(rig: &mut Rig, client: ClientId, request: Subscribe) -> Vec<u64> {
+    rig.consume(client, request, 100);
+    rig.received(client)
+}
+
+fn take(rig: &mut Rig, client: ClientId, ids: &[MessageId]) -> Vec<u64> {
+    rig.tell(client, Ack { request_id: None, ..ack(ids) });
+    rig.wait(100);
+    rig.received(client)
+}
+
+#[test]
+fn a_reader_of_the_latest_misses_nothing_while_it_is_away() {
+    let faults: [fn(&mut Rig); 3] = [
+        Rig::crash,
+        |rig| rig.disconnect(A),
+        |rig| {
+            rig.disconnect(A);
+            (0..30).for_each(|_| rig.wait(60_000));
+            rig.crash();
+        },
+    ];
+    for fault in faults {
+        let mut rig = rig_for(JAVA);
+        rig.fill(1);
+        assert_eq!(read(&mut rig, A, nth(5, MessageId::LATEST)), [0; 0]);
+        fault(&mut rig);
+        rig.fill(2);
+        assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [1, 2]);
+    }
+}
+
+#[test]
+fn a_reader_keeps_the_place_of_a_seek_by_time() {
+    // Java's client then asks for the earliest message, and C++'s names none.
+    for start_message_id in [Some(MessageId::EARLIEST), None] {
+        let again = |request_id| Subscribe {
+            start_message_id,
+            initial_position: InitialPosition::Latest.into(),
+            ..nth(request_id, MessageId::EARLIEST)
+        };
+        let mut rig = rig_for(JAVA);
+        rig.fill(1);
+        rig.wait(1_000);
+        read(&mut rig, A, nth(1, MessageId::EARLIEST));
+        rig.ask(A, Seek { publish_time: Some(rig.now.wall.0), ..Seek::default() });
+        rig.fill(1);
+        for (client, request_id) in [(B, 3), (C, 5)] {
+            rig.crash();
+            assert_eq!(read(&mut rig, client, again(request_id)), [1]);
+        }
+    }
+}
+
+#[test]
+fn a_reader_that_began_in_the_past_does_not_count_back_again() {
+    let mut rig = rig_for(JAVA);
+    let request = |request_id| Subscribe { start_rollback_seconds: 2, ..nth(request_id, MessageId::LATEST) };
+    rig.fill(1);
+    rig.wait(10_000);
+    rig.fill(1);
+    rig.consume(A, request(1), 0);
+    rig.wait(10_000);
+    rig.crash();
+    assert_eq!(read(&mut rig, B, request(2)), [1]);
+}
+
+#[test]
+fn a_new_reader_with_old_names_starts_where_it_asks() {
+    let other_id = Subscribe { consumer_id: 1, ..nth(9, MessageId::EARLIEST) };
+    for stranger in [nth(5, MessageId::EARLIEST), nth(1 << 60, MessageId::EARLIEST), other_id] {
+        let mut rig = rig_for(JAVA);
+        rig.fill(2);
+        read(&mut rig, A, nth(5, MessageId::EARLIEST));
+        rig.ask(A, Seek { publish_time: Some(u64::MAX), ..Seek::default() });
+        let consumer_id = stranger.consumer_id;
+        rig.ask(B, stranger);
+        rig.tell(B, pulsar_wire::Flow { consumer_id, permits: 10 });
+        rig.settle();
+        assert_eq!(rig.received(B), [0, 1]);
+    }
+}
+
+#[test]
+fn a_close_ends_a_place_unless_it_gives_up_on_an_attach() {
+    let mut rig = rig_for(JAVA);
+    read(&mut rig, A, nth(1, MessageId::LATEST));
+    rig.crash();
+    rig.fill(1);
+    rig.ask(B, nth(2, MessageId::LATEST));
+    rig.ask(B, CloseConsumer::default());
+    assert_eq!(read(&mut rig, B, nth(4, MessageId::LATEST)), [0]);
+    rig.ask(B, CloseConsumer::default());
+    rig.crash();
+    assert_eq!(read(&mut rig, C, nth(6, MessageId::LATEST)), [0; 0]);
+}
+
+#[test]
+fn pulsar_rs_goes_on_after_its_acks() {
+    use InitialPosition::{Earliest, Latest};
+    // Under a chosen name it may be an application that has restarted, which must miss nothing.
+    for (name, position, first) in [
+        ("sub_x7KqPa2m", Earliest, 2),
+        ("sub_x7KqPa2m", Latest, 2),
+        ("sub_payments", Latest, 2),
+        ("sub_payments", Earliest, 0),
+    ] {
+        let request = Subscribe {
+            subscription: name.into(),
+            start_message_id: None,
+            initial_position: position.into(),
+            ..reader(MessageId::EARLIEST)
+        };
+        let mut rig = rig_for(PULSAR_RS);
+        read(&mut rig, A, request.clone());
+        let ids = rig.fill(4);
+        take(&mut rig, A, &ids[..2]);
+        rig.crash();
+        assert!(read(&mut rig, B, request).into_iter().eq(first..4), "{name} at {position:?}");
+    }
+}
+
+#[test]
+fn retention_waits_for_a_reader_that_is_away_but_not_for_ever() {
+    let mut rig = rig_for(JAVA);
+    let nothing = Retention { age_seconds: Some(0), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(nothing));
+    rig.consume(A, nth(1, MessageId::EARLIEST), 0);
+    let ids = rig.fill(3);
+    rig.crash();
+    rig.wait(60_000);
+    assert_eq!(read(&mut rig, B, nth(2, ids[0])), [0, 1, 2]);
+    for _ in 0..10 {
+        rig.crash();
+        (0..8).for_each(|_| rig.wait(5_000));
+    }
+    assert_eq!(rig.stored(), [0; 0]);
+}
+
+#[test]
+fn the_places_of_readers_that_have_gone_are_charged_and_bounded() {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.subscriptions_per_topic = 10);
+    rig.produce(B, producer("p"));
+    let mut held = vec![rig.shared.budgets.stats().fixed_bytes];
+    for consumer_id in 0..30 {
+        rig.ask(A, Subscribe { consumer_id, ..reader(MessageId::LATEST) });
+        rig.disconnect(A);
+        held.push(rig.shared.budgets.stats().fixed_bytes);
+    }
+    assert!(held[0] < held[1] && held[10] == held[30], "{held:?}");
+    rig.wait(7 * 3_600_000);
+    assert!(rig.shared.budgets.stats().fixed_bytes <= held[0]);
+}
+
+#[test]
+fn gos_reader_gets_one_entry_at_a_time_until_its_application_has_taken_one() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(5);
+    assert_eq!(read(&mut rig, A, nth(1, ids[0])), [0]);
+    assert_eq!(take(&mut rig, A, &ids[..1]), [1]);
+    assert_eq!(take(&mut rig, A, &ids[1..2]), [2, 3, 4]);
+}
+
+#[test]
+fn gos_reader_is_asked_twice_where_it_goes_on() {
+    for (subscription, is_refused) in [("reader-qwxyz", true), ("audit", false)] {
+        let request = |request_id, start| Subscribe {
+            subscription: subscription.into(),
+            consumer_name: "kjhgf".into(),
+            ..nth(request_id, start)
+        };
+        let mut rig = rig_for(GO);
+        let ids = rig.fill(5);
+        read(&mut rig, A, request(1, MessageId::EARLIEST));
+        take(&mut rig, A, &ids[..1]);
+        rig.crash();
+        let heard = rig.ask(B, request(2, ids[1]));
+        if is_refused {
+            assert_eq!(error_in(&heard), Some(ServerError::ServiceNotReady));
+        } else {
+            rig.flow(B, 100);
+            assert!(matches!(rig.heard(B)[..], [Command::CloseConsumer(_)]));
+        }
+        assert_eq!(read(&mut rig, B, request(3, ids[0])), [0]);
+    }
+}
+
+#[test]
+fn the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards() {
+    for is_discarded in [true, false] {
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(3);
+        rig.consume(A, nth(1, ids[0]), 1);
+        assert_eq!(rig.received(A), [0]);
+        if !is_discarded {
+            take(&mut rig, A, &ids[..1]);
+        }
+        rig.wait(1_000);
+        assert!(rig.received(A).into_iter().eq(is_discarded.then_some(1)));
+    }
+}

@@ -1,0 +1,278 @@
+//! Keeping a reader's place through any reconnection.
+//!
+//! A reader that asks for the same start as the last time has learnt nothing since, so it goes on from its saved
+//! place. But no client says that it is returning, and an application that restarts may use its old names. A
+//! stranger that is put back would get messages that it did not ask for, and one that is put forward would miss some.
+//! So the second takes better evidence than the first.
+
+use std::time::Duration;
+
+use ledger::LedgerId;
+use ledger::log::Log;
+
+use crate::api::{
+    Attach, Attachment, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt,
+};
+use crate::deduplication::HashKey;
+use crate::entries::Offset;
+use crate::settings::RECONNECTION;
+use crate::shard::Shard;
+use crate::shared::{Context, Shared, SubscriptionKey};
+use crate::stored::ReaderKey;
+use crate::subscription::{Consumer, Opening};
+use crate::topic::{PLACE_BYTES, Place, Topic};
+
+/// A client's request ids rise by less than this between two attaches. Java's begin at a random number.
+const REQUESTS_BETWEEN_MAX: u64 = 1 << 48;
+
+/// A reader that asks to attach.
+pub struct Arrival<'a> {
+    attach: &'a Attach,
+    request: &'a ConsumerOptions,
+    habits: Habits,
+    key: ReaderKey,
+}
+
+impl<'a> Arrival<'a> {
+    /// `None` unless it is a reader, of a topic that has a past.
+    pub fn of(attach: &'a Attach, request: &'a ConsumerOptions, shared: &Shared) -> Option<Self> {
+        if request.durable || !attach.topic.is_persistent() {
+            return None;
+        }
+        let (Attachment::Producer(id) | Attachment::Consumer(id)) = attach.address.attachment;
+        let subject = shared.connections.subject(attach.address.client);
+        let names = (subject.as_str(), &request.subscription, &request.name, id);
+        let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
+        let key = ReaderKey(HashKey([0; 16]).fingerprint(&[&names]).0);
+        Some(Self { attach, request, habits: shared.connections.habits(attach.address.client), key })
+    }
+
+    /// Its place, unless that is more likely another reader's.
+    fn place<'t>(&self, topic: &'t Topic) -> Option<&'t Place> {
+        topic.places.get(self.key).filter(|place| {
+            let requests = self.attach.request_id.wrapping_sub(place.request_id);
+            match self.habits.repeats_first_subscribe {
+                _ if place.client == Some(self.attach.address.client) => true,
+                true => self.request.has_random_name || place.away < RECONNECTION,
+                false => (1..REQUESTS_BETWEEN_MAX).contains(&requests),
+            }
+        })
+    }
+
+    /// Whether it may take over a subscription that was kept for the reader that sought. A client that repeats its
+    /// first subscribe may come back from a seek under a new id.
+    pub fn may_be_awaited(&self, topic: &Topic) -> bool {
+        self.habits.repeats_first_subscribe || self.place(topic).is_some()
+    }
+
+    /// Whether its client will never name a message that it has read.
+    fn is_forgetful(&self) -> bool {
+        self.habits.repeats_first_subscribe || !matches!(self.request.start, StartAt::Id(_))
+    }
+
+    /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly.
+    pub fn check_drained(&self, topic: &mut Topic) -> Result<(), Refusal> {
+        if self.may_be_misplaced(topic)
+            && self.place(topic).is_some_and(|place| self.surely_owns(place))
+            && let Some(place) = topic.places.edit(self.key)
+        {
+            place.is_drained = true;
+            return Err(RefusalKind::TryAgain.because("say once more where this reader is to go on"));
+        }
+        Ok(())
+    }
+
+    fn surely_owns(&self, place: &Place) -> bool {
+        place.client == Some(self.attach.address.client) || self.request.has_random_name
+    }
+
+    fn may_be_misplaced(&self, topic: &Topic) -> bool {
+        self.opens_slowly(topic) && self.place(topic).is_some_and(|place| !place.is_drained)
+    }
+
+    fn opens_slowly(&self, topic: &Topic) -> bool {
+        self.habits.misplaces_readers
+            && !self.is_forgetful()
+            && self.place(topic).is_none_or(|place| place.began_at_id)
+    }
+
+    /// Where it goes on, if that is not simply at the offset that it has `asked` for.
+    pub fn resumption(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
+        let start = self.request.start;
+        // A client whose seek has failed may have forgotten its start, and "the latest" is all that it then says.
+        let is_uninformed =
+            |place: &&Place| start == StartAt::Latest || place.asked.is_none_or(|earlier| earlier == start);
+        let place = self.place(topic).filter(is_uninformed)?;
+        let offset = match self.is_forgetful() {
+            true if self.surely_owns(place) => place.floor,
+            true if self.habits.repeats_first_subscribe => place.floor.min(asked),
+            true => place.floor.min(asked.max(place.origin)),
+            false => place.origin,
+        };
+        let chain = &topic.entries.chain;
+        Some(offset.clamp(chain.start().offset, chain.end()))
+    }
+
+    /// Saves its place, now that it has a subscription. Its attach is answered only once that is durable.
+    pub fn settle(
+        &self,
+        shard: &mut Shard,
+        key: SubscriptionKey,
+        consumer: &mut Consumer,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
+        let floor = shard.table.subscription(key).0.cursor.floor();
+        let topic = &mut shard.table[key.ledger];
+        let start = self.request.start;
+        // A refusal would end a first subscribe, so one that may be a new reader is let in, and then sent away.
+        let is_provisional = self.may_be_misplaced(topic);
+        consumer.place = Some(self.key);
+        consumer.is_forgetful = self.is_forgetful();
+        if let StartAt::Id(id) = start {
+            let named = topic.entries.chain.find(id.ledger, id.entry);
+            if is_provisional {
+                consumer.opening = Some(Opening::AskAgain);
+            } else if self.opens_slowly(topic) {
+                // It discards what comes before its id, even after a seek to an earlier time.
+                let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
+                consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
+            } else if self.habits.keeps_permit_of_start {
+                consumer.opening = named.ok().map(Opening::at);
+            }
+        }
+        let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
+        let account = cx.shared.budgets.fixed.account(topic.name.namespace());
+        let is_full = topic.places.len() >= cx.shared.tuning.budgets.subscriptions_per_topic
+            || !account.admits(PLACE_BYTES);
+        if is_full && topic.places.get(self.key).is_none() {
+            topic.places.forget_oldest();
+        }
+        let place = Place {
+            asked: Some(start),
+            request_id: self.attach.request_id,
+            origin: floor,
+            floor,
+            away: Duration::ZERO,
+            began_at_id,
+            subscription: Some(key.id),
+            client: Some(self.attach.address.client),
+            is_drained: is_provisional,
+            charge: Some(account.charge(PLACE_BYTES)),
+        };
+        topic.places.insert(self.key, place);
+        shard.writer.touch(key.ledger, cx.now);
+    }
+}
+
+/// Changes the places of those of a subscription's consumers that `picks` chooses.
+fn edit_places(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    picks: impl Fn(&Consumer) -> bool,
+    cx: &mut Context<impl Log, impl Events>,
+    edit: impl Fn(&mut Place, Offset),
+) {
+    let Topic { subscriptions, places, .. } = &mut shard.table[key.ledger];
+    let Some(subscription) = subscriptions.with_id(key.id).filter(|it| !it.durable) else { return };
+    for consumer in subscription.consumers.iter().filter(|consumer| picks(consumer)) {
+        if let Some(place) = consumer.place.and_then(|reader| places.edit(reader)) {
+            edit(place, subscription.cursor.floor());
+            shard.writer.touch(key.ledger, cx.now);
+        }
+    }
+}
+
+/// Saves an ack at once, if the reader has no other way to tell the next owner of it.
+pub fn note_ack(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let picks = |consumer: &Consumer| consumer.handle == handle && consumer.is_forgetful;
+    edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
+}
+
+/// Call it before the consumers that `leaves` picks are removed.
+pub fn note_departure(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    leaves: impl Fn(&Consumer) -> bool,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    edit_places(shard, key, leaves, cx, |place, floor| {
+        place.floor = floor;
+        place.subscription = None;
+    });
+}
+
+/// Moves the places of a subscription's readers, which must still be attached, to where its cursor is.
+pub fn note_start(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
+    edit_places(
+        shard,
+        key,
+        |_| true,
+        cx,
+        |place, floor| {
+            place.origin = floor;
+            place.floor = floor;
+        },
+    );
+}
+
+/// The places of a subscription's consumers, each with whether its client names the ids that it knows.
+pub fn places_of(shard: &mut Shard, key: SubscriptionKey) -> Vec<(ReaderKey, bool)> {
+    let consumers = shard.table.subscription(key).0.consumers.iter();
+    consumers.filter_map(|consumer| Some((consumer.place?, !consumer.is_forgetful))).collect()
+}
+
+/// Moves a place after a seek. `known` is the id that the reader will name, if it has sought to one.
+pub fn note_seek(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    reader: ReaderKey,
+    offset: Offset,
+    known: Option<MessageId>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some(place) = shard.table[ledger].places.edit(reader) else { return };
+    place.asked = known.map(StartAt::Id);
+    place.origin = offset;
+    place.floor = offset;
+    place.is_drained = true;
+    shard.writer.touch(ledger, cx.now);
+}
+
+/// Forgets the place of a reader that has ended for good.
+pub fn forget(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(reader) = shard.table.subscription(key).0.consumer(handle).place {
+        shard.table[key.ledger].places.forget(reader);
+        shard.writer.touch(key.ledger, cx.now);
+    }
+}
+
+/// Saves how far the attached readers have come, and ages the others.
+pub fn review(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    elapsed: Duration,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Topic { name, subscriptions, places, .. } = &mut shard.table[ledger];
+    if places.len() == 0 {
+        return;
+    }
+    let has_room = cx.shared.budgets.fixed.account(name.namespace()).admits(PLACE_BYTES);
+    let memory = Duration::from_secs(if has_room { cx.shared.tuning.producer_memory_seconds } else { 0 });
+    places.review(elapsed, memory.max(RECONNECTION), |id| {
+        subscriptions.with_id(id).expect("an attached reader has a subscription").cursor.floor()
+    });
+    if places.has_changes() {
+        shard.writer.touch(ledger, cx.now);
+    }
+}

@@ -1,0 +1,92 @@
+//! The first deliveries to a reader, which some clients mishandle.
+//!
+//! Go's client holds one entry apart from its queue. When it reconnects it drops both, and asks to go on at the queue's
+//! first entry. Asked again, it names the last message that its application took, which is right if there is one. So
+//! until an ack shows that there is, the reader gets one entry at a time, and its queue stays empty.
+//!
+//! The Java and C++ clients discard the entry at which a reader starts, unless it is inclusive, and keep its permit. If
+//! that was the only one, they wait for ever. A permit that is given back at once could overfill a reader that has no
+//! queue. But such a reader grants one only while its application waits, and so acks whatever it has not discarded.
+
+use std::time::Duration;
+
+use ledger::Time;
+use ledger::log::Log;
+
+use super::Subscription;
+use super::round::Round;
+use crate::api::Events;
+use crate::entries::{CachedEntry, Offset};
+
+/// Clients send their acks ten times a second.
+const ACK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a reader's first deliveries wait for.
+#[derive(Clone, Copy, Debug)]
+pub enum Opening {
+    /// It gets none. Once it grants permits, and so is ready to hear it, it is told to attach again.
+    AskAgain,
+    /// Each entry from `wanted` on must be acked before the next is sent. The ack of one from `proof` on ends that.
+    OneAtATime { wanted: Offset, proof: Offset, sent: Option<Offset> },
+    /// The client may discard the entry at `start`, and is taken to have done so if nothing has come of it `until` then.
+    MayDiscard { start: Offset, until: Option<Time> },
+}
+
+impl Opening {
+    /// The entry that the reader has named may be acked because it was discarded, which proves nothing.
+    pub fn one_at_a_time(wanted: Offset, is_named: bool) -> Self {
+        Self::OneAtATime { wanted, proof: wanted + u64::from(is_named), sent: None }
+    }
+
+    pub fn at(start: Offset) -> Self {
+        Self::MayDiscard { start, until: None }
+    }
+}
+
+impl Subscription {
+    /// Whether the consumer that is served must ack an entry before it gets another.
+    #[inline]
+    pub(super) fn awaits_opening(&mut self, round: &mut Round<impl Log, impl Events>) -> bool {
+        if self.durable || self.is_shared() {
+            return false;
+        }
+        let Some(consumer) = self.consumers.get_mut(self.current) else { return false };
+        let is_taken = |offset| self.cursor.is_acked(offset) || self.cursor.ack_set(offset).is_some();
+        match consumer.opening {
+            // An entry that the reader has given back must be sent again before it can be acked.
+            Some(Opening::OneAtATime { sent: Some(sent), .. }) if !is_taken(sent) => {
+                return self.next > sent;
+            }
+            Some(Opening::OneAtATime { proof, sent: Some(sent), .. }) if sent >= proof => {
+                consumer.opening = None
+            }
+            Some(Opening::MayDiscard { start, until: Some(until) }) => {
+                if self.cursor.is_acked(start) || consumer.permits.total() > 0 {
+                    consumer.opening = None;
+                } else if until <= round.cx.now.time {
+                    consumer.opening = None;
+                    consumer.permits.grant(1, round.pending);
+                } else {
+                    round.wake_after(until - round.cx.now.time);
+                }
+            }
+            Some(_) | None => {}
+        }
+        false
+    }
+
+    /// Call it when an entry is sent to the consumer that is served.
+    #[inline]
+    pub(super) fn note_opening(&mut self, taker: usize, offset: Offset, entry: &CachedEntry, now: Time) {
+        let Some(opening) = &mut self.consumers[taker].opening else { return };
+        // A chunk is not acked before its message is whole, and neither is a batch of which a part is left out.
+        let is_whole = !entry.summary.is_chunk && self.cursor.ack_set(offset).is_none();
+        match opening {
+            Opening::OneAtATime { wanted, sent, .. } if offset >= *wanted && is_whole => *sent = Some(offset),
+            Opening::MayDiscard { start, until } if offset == *start && entry.summary.messages() == 1 => {
+                *until = Some(now + ACK_PATIENCE)
+            }
+            Opening::AskAgain | Opening::OneAtATime { .. } | Opening::MayDiscard { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The places of a topic's readers.
+//!
+//! A reader's subscription ends with its connection, and the reader says again where it wants to start. But one that has
+//! had no message can only repeat "the latest", and some clients never say anything else. So the state ledger has a
+//! place for each reader. It also keeps retention off what a reader that is away has yet to read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use budget::{Account, Charge};
+
+use crate::api::{ClientId, MessageId, StartAt};
+use crate::entries::Offset;
+use crate::settings::{RECONNECTION, STORED_BYTE};
+use crate::stored::{ReaderKey, SavedAsk, SavedPlace, SubscriptionId};
+
+/// A place in memory, and in a snapshot.
+pub const PLACE_BYTES: usize = 2 * size_of::<Place>() + 48 * STORED_BYTE;
+
+/// What is known of one reader.
+#[derive(Debug)]
+pub struct Place {
+    /// Where it last asked to start. `None` after a seek whose outcome it cannot name.
+    pub asked: Option<StartAt>,
+    /// The id of the request in which it asked.
+    pub request_id: u64,
+    /// Where that request, or the seek, put it.
+    pub origin: Offset,
+    /// It has acked everything before this.
+    pub floor: Offset,
+    /// For how long it has been away while its topic had an owner.
+    pub away: Duration,
+    /// Whether its first request named a message id, as a reader's does and a consumer's does not.
+    pub began_at_id: bool,
+    /// Its subscription, while it is attached.
+    pub subscription: Option<SubscriptionId>,
+    /// Its connection, if that was to this owner.
+    pub client: Option<ClientId>,
+    /// Whether its client has nothing queued, because it has sought, or has been refused, since its last delivery.
+    pub is_drained: bool,
+    /// What its namespace pays. It has none while the state ledger is being loaded.
+    pub charge: Option<Charge>,
+}
+
+/// One topic's places.
+#[derive(Debug, Default)]
+pub struct Places {
+    by_key: BTreeMap<ReaderKey, Place>,
+    /// Those that have changed, or have gone, since the last commit.
+    unsaved: BTreeSet<ReaderKey>,
+}
+
+impl Places {
+    pub fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn get(&self, key: ReaderKey) -> Option<&Place> {
+        self.by_key.get(&key)
+    }
+
+    /// A place that is about to change, and so goes into the next commit.
+    pub fn edit(&mut self, key: ReaderKey) -> Option<&mut Place> {
+        let place = self.by_key.get_mut(&key)?;
+        self.unsaved.insert(key);
+        Some(place)
+    }
+
+    pub fn insert(&mut self, key: ReaderKey, place: Place) {
+        self.by_key.insert(key, place);
+        self.unsaved.insert(key);
+    }
+
+    pub fn forget(&mut self, key: ReaderKey) {
+        if self.by_key.remove(&key).is_some() {
+            self.unsaved.insert(key);
+        }
+    }
+
+    /// Forgets the reader that has been away for longest, if any is away.
+    pub fn forget_oldest(&mut self) {
+        let absent = self.by_key.iter().filter(|(_, place)| place.subscription.is_none());
+        if let Some((&key, _)) = absent.max_by_key(|(_, place)| place.away) {
+            self.forget(key);
+        }
+    }
+
+    /// Brings the attached readers' floors up to date, and forgets those that have been away for `memory`.
+    pub fn review(
+        &mut self,
+        elapsed: Duration,
+        memory: Duration,
+        mut floor_of: impl FnMut(SubscriptionId) -> Offset,
+    ) {
+        // An absence is saved as it grows, or moves of the topic could make it last for ever.
+        let stage = |away: Duration| (away.min(RECONNECTION).as_secs() / 10, away.as_secs() / 600);
+        self.by_key.retain(|&key, place| {
+            let before = (place.floor, stage(place.away));
+            match place.subscription {
+                Some(id) => place.floor = floor_of(id),
+                None => place.away += elapsed,
+            }
+            let stays = place.away < memory;
+            if !stays || before != (place.floor, stage(place.away)) {
+                self.unsaved.insert(key);
+            }
+            stays
+        });
+    }
+
+    /// The floors of the readers that may be on their way back.
+    pub fn awaited_floors(&self) -> impl Iterator<Item = Offset> {
+        let is_awaited = |place: &&Place| place.subscription.is_none() && place.away < RECONNECTION;
+        self.by_key.values().filter(is_awaited).map(|place| place.floor)
+    }
+
+    /// Puts them all back to `start`, because their offsets are in doubt.
+    pub fn rewind(&mut self, start: Offset) {
+        for place in self.by_key.values_mut() {
+            place.origin = start;
+            place.floor = start;
+        }
+    }
+
+    /// Charges for those that were loaded, whether or not there is room.
+    pub fn charge_to(&mut self, account: &Account) {
+        self.by_key.values_mut().for_each(|place| place.charge = Some(account.charge(PLACE_BYTES)));
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    /// What has changed since the last call.
+    pub fn take_changes(&mut self) -> impl Iterator<Item = (ReaderKey, Option<SavedPlace>)> {
+        std::mem::take(&mut self.unsaved).into_iter().map(|key| (key, self.get(key).map(Place::save)))
+    }
+
+    pub fn save_all(&self) -> impl Iterator<Item = (ReaderKey, SavedPlace)> {
+        self.by_key.iter().map(|(&key, place)| (key, place.save()))
+    }
+
+    pub fn load(&mut self, key: ReaderKey, saved: Option<SavedPlace>) {
+        match saved {
+            Some(saved) => self.by_key.insert(key, Place::load(saved)),
+            None => self.by_key.remove(&key),
+        };
+    }
+}
+
+impl Place {
+    fn save(&self) -> SavedPlace {
+        let Self { request_id, origin, floor, began_at_id, .. } = *self;
+        let asked = self.asked.map(|start| match start {
+            StartAt::Earliest => SavedAsk::Earliest,
+            StartAt::Latest => SavedAsk::Latest,
+            StartAt::Id(id) => SavedAsk::Id(id.ledger, id.entry),
+        });
+        SavedPlace { asked, request_id, origin, floor, away_seconds: self.away.as_secs(), began_at_id }
+    }
+
+    fn load(SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id }: SavedPlace) -> Self {
+        let asked = asked.map(|saved| match saved {
+            SavedAsk::Earliest => StartAt::Earliest,
+            SavedAsk::Latest => StartAt::Latest,
+            SavedAsk::Id(ledger, entry) => StartAt::Id(MessageId { ledger, entry }),
+        });
+        Self {
+            asked,
+            request_id,
+            origin,
+            floor,
+            away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
+            began_at_id,
+            subscription: None,
+            client: None,
+            is_drained: false,
+            charge: None,
+        }
+    }
+}

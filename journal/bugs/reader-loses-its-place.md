@@ -1,0 +1,26 @@
+# A reader lost its place when it reconnected
+
+**How it showed.** After a broker was killed, 3 to 8 of 8 Python readers that had opened at the latest message, or had sought to a time, missed an
+acknowledged message. Java's began again at the first message after a seek to a time. A reader of pulsar-rs missed 998 of 3,000 messages after an
+unload. `ledgerline consume --latest` skipped too. A reader that was behind the retention went from message 99 to 1000 after a takeover.
+
+**Cause.** A reader's place was only in its broker's memory, and the reader was trusted to name it again. But the protocol tells a client no place
+until it has had a message, and pulsar-rs always repeats its first subscribe. A new owner also knew of no reader, and trimmed at its first flush.
+
+**Fix.** The state ledger has a place for each reader (`topic/places.rs`, `operations/readers.rs`), which is durable before its attach or its seek is
+answered. A reader that asks for the same start again goes on from there. Retention waits two minutes for one that is away.
+
+No client says that it is returning, so a place belongs to the token's subject, the two names and the consumer's id together. Its reader must
+also come on the same connection, or with a somewhat higher request id than before, which an application that restarts does not. pulsar-rs
+counts requests by connection, so it is put forward only if its subscription's name is one that the client has drawn at random.
+
+A place ends when its reader closes, or after six hours. It is charged to the namespace. A topic has no more places than it may have
+subscriptions, unless all are attached, and the longest absence makes room. A namespace that is out of memory keeps them for two minutes.
+
+**Cost.** A new record in the state ledger, of about 30 bytes. A reader's attach waits for a commit instead of a barrier. A reader that moves on
+writes its place every five seconds, and pulsar-rs's as often as a durable consumer.
+
+**What cannot be told apart.** An application on pulsar-rs that restarts under a chosen name sends the very bytes of a reader that reconnects.
+One wants the start that it names and the other its place, so both get whichever is earlier.
+
+**Tests.** `pulsar/src/tests/places.rs`. The simulator used to demand the gap, and now holds a reader of the latest to its first attach.
