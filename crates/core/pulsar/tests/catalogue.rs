@@ -55,6 +55,13 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
+        let mut rig = Self::starting();
+        rig.feed(Input::Cluster(lane::Input::Change(Change::Following(true))));
+        rig
+    }
+
+    /// It has heard nothing from the metadata store yet.
+    fn starting() -> Self {
         let replication = Replication::new(1, 1, 1).unwrap();
         let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication };
         let me = Owner { name: "me".into(), incarnation: Incarnation(1) };
@@ -65,7 +72,6 @@ impl Rig {
             port: Port::default(),
             now: Now::default(),
         };
-        rig.feed(Input::Cluster(lane::Input::Change(Change::Following(true))));
         rig.feed(Input::ClientOpened(CLIENT));
         rig.send(Connect::default());
         rig.port.sent.clear();
@@ -157,4 +163,17 @@ fn a_question_that_waited_its_turn_does_not_delay_failover() {
     let (id, _) = rig.port.questions.remove(0);
     rig.feed(Input::Cluster(lane::Input::Catalogue(id, Some(Answer::Partitions(0)))));
     assert_eq!(rig.server.lane.stats().failover_delay, Duration::ZERO);
+}
+
+#[test]
+fn a_lane_that_has_just_started_does_not_call_a_topic_plain() {
+    let mut rig = Rig::starting();
+    for (answer, told) in [(None, None), (Some(Answer::Partitions(4)), Some(4))] {
+        rig.send(PartitionedMetadata { topic: "t".into(), ..Default::default() });
+        assert_eq!(rig.port.sent, []);
+        let (id, _) = rig.port.questions.remove(0);
+        rig.feed(Input::Cluster(lane::Input::Catalogue(id, answer)));
+        let Some(Command::PartitionedMetadataResponse(response)) = rig.port.sent.pop() else { panic!() };
+        assert_eq!(response.error.is_none().then_some(response.partitions), told);
+    }
 }

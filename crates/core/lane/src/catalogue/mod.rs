@@ -42,6 +42,8 @@ pub struct Catalogue {
     next_admission: AdmissionId,
     /// Whether the lane was following the metadata store at the last flush.
     was_following: bool,
+    /// Whether it ever was. Until then it has not seen the partitioned topics, and says nothing from memory.
+    has_followed: bool,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
 }
@@ -60,6 +62,7 @@ impl Catalogue {
             admissions: BTreeMap::new(),
             next_admission: AdmissionId(0),
             was_following: false,
+            has_followed: false,
             watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
         }
@@ -103,13 +106,14 @@ impl Catalogue {
             out.peers().catalogue(id, question);
         }
         let is_following = cluster.directory.is_following();
+        self.has_followed |= is_following;
         if std::mem::replace(&mut self.was_following, is_following) && !is_following {
             // In the catalogue's queue they would wait for each timeout ahead of them, and keep clients from attaching.
             self.inquiries.recall_partitions();
         }
         while let Some(inquiry) = self.inquiries.next() {
             match inquiry.asker {
-                Asker::Client { client, request_id } if !is_following => {
+                Asker::Client { client, request_id } if !is_following && self.has_followed => {
                     self.inquiries.finish(&inquiry);
                     self.respond(client, request_id, &inquiry.question, None, out);
                 }
@@ -170,7 +174,7 @@ impl Catalogue {
         answer: Option<Answer>,
         out: &mut impl Protocol,
     ) {
-        let answer = answer.or_else(|| self.last_seen(question));
+        let answer = answer.or_else(|| self.last_seen(question).filter(|_| self.has_followed));
         out.respond(client, Response::Catalogue(request_id, question, answer));
         self.release_reads(client, out);
     }

@@ -90,6 +90,32 @@ async fn a_namespace_decides_what_first_use_creates() {
 }
 
 #[tokio::test]
+async fn using_a_partitions_name_creates_nothing() {
+    let store = store();
+    let partition = format!("{TOPIC}-partition-1");
+    for has_plain_namesake in [false, true] {
+        if has_plain_namesake {
+            topics::create(&store, TOPIC, 0).await.unwrap();
+        }
+        assert!(!admits(&store, &partition, true).await);
+        assert!(topics::partitions(&store, &partition, true).await.is_err());
+    }
+    assert_eq!(listed(&store, "harbor/east").await, [TOPIC]);
+}
+
+#[tokio::test]
+async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions() {
+    let store = store();
+    namespaces::create(&store, "harbor/east").await.unwrap();
+    let rule = Some(records::AutoCreation { is_allowed: true, partitions: 4 });
+    namespaces::update_policies(&store, "harbor/east", |policies| policies.auto_creation = rule)
+        .await
+        .unwrap();
+    assert!(!admits(&store, TOPIC, true).await);
+    assert_eq!(topics::partitions(&store, TOPIC, false).await, Ok(4));
+}
+
+#[tokio::test]
 async fn schemas_get_versions_and_an_incompatible_one_is_refused() {
     let store = store();
     let id = json!({"name": "id", "type": "int"});

@@ -1,5 +1,6 @@
 //! Which topics exist. A name is either a plain topic's or a partitioned one's, never both, and a
-//! partition has no record of its own.
+//! partition has no record of its own. Nor does one come into being by being used, or a deleted topic's clients
+//! would bring it back in pieces.
 
 use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
@@ -99,7 +100,8 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
         let AutoCreation { is_allowed: auto_create, partitions: auto_partitions } =
             standing.policies.auto_creation();
         let partition_of = partition_of(topic);
-        if may_create && auto_create && (auto_partitions == 0 || partition_of.is_some()) {
+        let may_create = may_create && auto_create && partition_of.is_none();
+        if may_create && auto_partitions == 0 {
             return Ok(0);
         }
         if let Some((parent, index)) = partition_of
@@ -107,7 +109,7 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
         {
             return Ok(0);
         }
-        if !(may_create && auto_create) {
+        if !may_create {
             return Err(missing(topic));
         }
         try_create(store, topic, auto_partitions).await?;
@@ -125,6 +127,7 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
     }
     loop {
         let standing = Standing::of(store, topic).await?;
+        let rule = standing.policies.auto_creation();
         let exists = match standing.count() {
             Some(0) => true,
             Some(count) => {
@@ -133,8 +136,9 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
                 );
                 return Err(Refusal::Conflict(message).into());
             }
-            None if *may_create && standing.policies.auto_creation().is_allowed => {
-                try_create(store, topic, 0).await?
+            // A broker without the store may have called it plain, but the namespace decides what it becomes.
+            None if *may_create && rule.is_allowed && partition_of(topic).is_none() => {
+                try_create(store, topic, rule.partitions).await? && rule.partitions == 0
             }
             None => return Err(missing(topic)),
         };
