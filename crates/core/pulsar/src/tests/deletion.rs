@@ -122,3 +122,22 @@ fn a_new_topic_does_not_inherit_a_time_to_live_with_its_ledger_id() {
     rig.wait(2_000);
     assert_eq!(rig.unacked(), [0]);
 }
+
+#[test]
+fn a_seek_to_a_deleted_namesakes_id_skips_nothing() {
+    let mut rig = Rig::new();
+    let old = rig.fill(3)[2];
+    run(&mut rig, Verb::Delete);
+    rig.heard(FILLER);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    rig.produce(B, producer("p"));
+    (0..3).for_each(|number| drop(rig.ask(B, send("p", number))));
+    rig.ask(
+        A,
+        pulsar_wire::Seek {
+            message_id: Some(pulsar_wire::AckId::new(old.ledger, old.entry)),
+            ..Default::default()
+        },
+    );
+    assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 3);
+}

@@ -148,3 +148,18 @@ fn a_place_within_a_batch_outlives_its_owner() {
         rig.crash();
     }
 }
+
+#[test]
+fn another_topics_id_moves_no_subscription() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    let own = rig.fill(3)[2];
+    let id = MessageId { ledger: own.ledger + (1 << 40), entry: own.entry };
+    for verb in [
+        Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() },
+        Verb::Subscribe { name: "audit".into(), start: id, properties: [].into() },
+    ] {
+        assert!(matches!(run(&mut rig, verb), Outcome::Refused(_)));
+    }
+    assert_eq!(report(&mut rig).unwrap().subscriptions[0].backlog, 3);
+}

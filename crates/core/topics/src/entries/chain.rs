@@ -78,6 +78,11 @@ impl Chain {
         generation_of(ledger).is_some_and(|generation| ledger != self.ledger_number(generation))
     }
 
+    /// Whether it has a tag at all, and that is another topic's. Java's helper drops the tag, and the latest id has none.
+    pub fn names_another_topic(&self, ledger: i64) -> bool {
+        ledger >> GENERATION_BITS > 0 && ledger != MessageId::LATEST.ledger && self.is_foreign(ledger)
+    }
+
     /// A generation, as message ids name it.
     pub fn ledger_number(&self, generation: GenerationId) -> i64 {
         ledger_number(self.tag, generation)

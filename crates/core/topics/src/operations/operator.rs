@@ -9,7 +9,7 @@ use records::TopicName;
 use super::{create, detach, peek, report, seek};
 use crate::api::admin::{self, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
-use crate::entries::Offset;
+use crate::entries::{Chain, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
@@ -82,7 +82,7 @@ fn apply_verb(
         Verb::SeekId { name, id: to, unacked } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let chain = &shard.table[key.ledger].entries.chain;
-            let offset = chain.offset_from(to.ledger, to.entry);
+            let offset = place_of(to, chain)?;
             let is_there = chain.find(to.ledger, to.entry) == Ok(offset);
             seek::move_cursor(
                 shard,
@@ -120,6 +120,14 @@ fn apply_verb(
         }
     }
     Ok(Some(Outcome::Done))
+}
+
+/// Another topic's id says nothing of this one's messages, and taking it at its word would skip some, if it has any.
+fn place_of(id: MessageId, chain: &Chain) -> Result<Offset, Outcome> {
+    if chain.names_another_topic(id.ledger) && !chain.links().is_empty() {
+        return Err(Outcome::Refused(format!("{id} is the id of a message in another topic or partition")));
+    }
+    Ok(chain.offset_from(id.ledger, id.entry))
 }
 
 fn key_of(shard: &Shard, ledger: LedgerId, name: &str) -> Result<SubscriptionKey, Outcome> {
@@ -160,7 +168,7 @@ fn subscribe(
     }
     topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
-    let start = topic.entries.chain.offset_from(start.ledger, start.entry);
+    let start = place_of(start, &topic.entries.chain)?;
     let key = create::create_subscription(shard, ledger, name, true, start, cx);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())

@@ -36,10 +36,9 @@ pub fn seek(
             refuse(cx.shared.budgets.out_of_memory(reason));
         }
         SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => {
-            let (offset, unacked) = match chain.find(part.id.ledger, part.id.entry) {
-                Ok(offset) => (offset, part.unacked.as_slice()),
-                Err(next) => (next, [].as_slice()),
-            };
+            let offset = chain.offset_from(part.id.ledger, part.id.entry);
+            let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
+            let unacked = if is_there { part.unacked.as_slice() } else { &[] };
             subscription.search = None;
             move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
         }
