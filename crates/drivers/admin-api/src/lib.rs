@@ -31,7 +31,7 @@ use axum::routing::any;
 
 pub use self::api::{Api, Broker};
 pub use self::failure::Failure;
-pub use self::path::escape;
+pub use self::path::{escape, escape_subscription};
 use self::route::Routes;
 
 /// The routes under `/admin` and `/lookup`.

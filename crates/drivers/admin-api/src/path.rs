@@ -1,10 +1,14 @@
 //! The names in a request's path, checked by the same rules as a client's.
+//!
+//! Stock libraries escape a name in several ways, and a name that is misread is another topic's or subscription's.
+//! Java writes a space as `+`, as in a form, and escapes a subscription twice where it follows a topic.
 
 use std::collections::BTreeMap;
 
-use axum::extract::{FromRequestParts, Path};
+use axum::extract::{FromRequestParts, MatchedPath};
+use axum::http::header::USER_AGENT;
 use axum::http::request::Parts;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use records::TopicName;
 
 use crate::failure::Failure;
@@ -40,10 +44,10 @@ impl Names {
 impl<S: Send + Sync> FromRequestParts<S> for Names {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
-        let Path(parameters) = Path::<BTreeMap<String, String>>::from_request_parts(parts, state)
-            .await
-            .map_err(Failure::malformed)?;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
+        let agent = parts.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
+        let parameters = parameters(route, parts.uri.path(), agent.unwrap_or_default())?;
         let [tenant, namespace, topic] =
             ["tenant", "namespace", "topic"].map(|name| parameters.get(name).map_or("_", String::as_str));
         let domain = parameters.get("domain").map_or("persistent", String::as_str);
@@ -56,8 +60,65 @@ impl<S: Send + Sync> FromRequestParts<S> for Names {
     }
 }
 
+/// The segments of `path` that stand where `route` has a name in braces, as the library `agent` meant them.
+fn parameters(route: &str, path: &str, agent: &str) -> Result<BTreeMap<String, String>, Failure> {
+    // Go's admin library has no name unless its program gives it one. It leaves a `+` as it is, and escapes every
+    // subscription twice.
+    let is_go = agent == "None" || agent.starts_with("pulsar-admin-go") || agent.starts_with("pulsarctl");
+    let follows_topic = route.contains("{topic}");
+    let mut parameters = BTreeMap::new();
+    for (pattern, segment) in route.split('/').zip(path.split('/')) {
+        let Some(name) = pattern.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')) else { continue };
+        let value = match (name, is_go, follows_topic) {
+            ("topic", false, _) | ("subscription", false, false) => unescape_form(segment)?,
+            ("subscription", false, true) | ("subscription", true, false) => {
+                unescape_form(&unescape(segment)?)?
+            }
+            ("subscription", true, true) => unescape(&unescape(segment)?)?,
+            _ => unescape(segment)?,
+        };
+        parameters.insert(name.to_owned(), value);
+    }
+    Ok(parameters)
+}
+
+fn unescape(text: &str) -> Result<String, Failure> {
+    Ok(percent_decode_str(text).decode_utf8().map_err(Failure::malformed)?.into_owned())
+}
+
+fn unescape_form(text: &str) -> Result<String, Failure> {
+    unescape(&text.replace('+', " "))
+}
+
 /// Makes a name fit to be one segment of a path.
 pub fn escape(name: &str) -> impl std::fmt::Display {
     const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
     utf8_percent_encode(name, RESERVED)
+}
+
+/// The same for a subscription that follows its topic.
+pub fn escape_subscription(name: &str) -> String {
+    escape(&escape(name).to_string()).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_read_as_each_library_writes_it() {
+        const NAME: &str = "a b+c:d%";
+        let (of_topic, of_namespace) = ("/{topic}/{subscription}", "/{subscription}");
+        let own = format!("/{}/{}", escape(NAME), escape_subscription(NAME));
+        for (agent, route, path) in [
+            ("Pulsar-Java-v4.0.0", of_topic, "/a+b%2Bc%3Ad%25/a%2Bb%252Bc%253Ad%2525"),
+            ("Pulsar-Java-v4.0.0", of_namespace, "/a+b%2Bc%3Ad%25"),
+            ("None", of_topic, "/a%20b+c:d%25/a%2520b+c:d%2525"),
+            ("None", of_namespace, "/a+b%252Bc%253Ad%2525"),
+            ("", of_topic, &own),
+        ] {
+            let read = parameters(route, path, agent).unwrap();
+            assert!(!read.is_empty() && read.values().all(|name| name == NAME), "{agent} {path}: {read:?}");
+        }
+    }
 }

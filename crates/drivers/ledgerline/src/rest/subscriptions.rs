@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use admin_api::escape;
+use admin_api::escape_subscription;
 use anyhow::Result;
 use records::TopicName;
 use serde_json::{Value, json};
@@ -63,7 +63,7 @@ pub struct Subscription {
 
 impl Subscription {
     fn path(&self, rest: &str) -> String {
-        format!("{}/subscription/{}{rest}", route_of(&self.topic), escape(&self.name))
+        format!("{}/subscription/{}{rest}", route_of(&self.topic), escape_subscription(&self.name))
     }
 }
 
