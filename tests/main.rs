@@ -15,6 +15,7 @@ mod scenarios {
     mod commands;
     mod console;
     mod deduplication;
+    mod deletion;
     mod disk_faults;
     mod formats;
     mod hostile;

@@ -65,6 +65,9 @@ impl<P: Protocol> Attaching<'_, P> {
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
             if is_known && attach.schema.is_none() {
                 self.pass(shard, waiting, None);
+            } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
+                self.shards.withdraw(shard, attach.address, self.now, self.out);
+                waiting.refuse(refusal, self.out);
             } else if self.shards.routes.add(attach.address, shard).is_some() {
                 let usage = match attach.role {
                     Role::Producer(_) => SchemaUse::Write,

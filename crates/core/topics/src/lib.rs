@@ -44,11 +44,13 @@ mod topics;
 
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Delivery,
-    EntryPart, Event, Events, Habits, Handle, Labels, LastId, MessageId, ProducerAttached, ProducerOptions,
-    Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId, StartAt, SubscriptionKind, admin,
+    EntryPart, Event, Events, Habits, Handle, Labels, LastId, MessageId, NAME_BYTES_MAX, ProducerAttached,
+    ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId, StartAt,
+    SubscriptionKind, admin,
 };
 pub use self::connections::Connections;
 pub use self::entries::generation_of;
+pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{

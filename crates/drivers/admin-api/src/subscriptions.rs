@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ::topics::MessageId;
 use ::topics::admin::{Outcome, TopicReport, Verb};
+use ::topics::{MessageId, NAME_BYTES_MAX};
 use axum::Json;
 use axum::http::StatusCode;
 use ledger::WallTime;
@@ -126,6 +126,19 @@ fn bits(set: Range<u32>) -> Vec<i64> {
 async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position>>) -> Done {
     let properties = position.as_mut().and_then(|position| position.properties.take()).unwrap_or_default();
     ::topics::Properties::of(&properties).map_err(Failure::refused)?;
+    if names.get::<String>("subscription")?.len() > NAME_BYTES_MAX {
+        return Err(Failure::refused(format!("a subscription's name has {NAME_BYTES_MAX} bytes at most")));
+    }
+    // All that can refuse the request comes before the topic is created. In a new topic, every id means its start.
+    let Start { id, unacked } = match position {
+        Some(position) => match position.resolve(&api, &names).await {
+            Err(Failure { status: StatusCode::NOT_FOUND, .. }) => {
+                Start { id: MessageId::EARLIEST, unacked: Vec::new() }
+            }
+            start => start?,
+        },
+        None => Start { id: MessageId::LATEST, unacked: Vec::new() },
+    };
     let topic = &*names.topic.path();
     if topics::partitions(&api.store, topic, true).await? == 0 {
         topics::admit(
@@ -134,10 +147,6 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
         )
         .await?;
     }
-    let Start { id, unacked } = match position {
-        Some(position) => position.resolve(&api, &names).await?,
-        None => Start { id: MessageId::LATEST, unacked: Vec::new() },
-    };
     apply(&api, &names, Verb::Subscribe { name: names.get("subscription")?, start: id, properties }).await?;
     if unacked.is_empty() {
         return DONE;

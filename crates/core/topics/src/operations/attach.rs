@@ -4,7 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, detach, rivals};
-use crate::api::{Access, Attach, Event, Events, Handle, Role};
+use crate::api::{Access, Attach, Event, Events, Handle, Refusal, Role};
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;
@@ -16,6 +16,14 @@ use crate::topic::Obstacle;
 const ATTACHMENT_BYTES: usize = 400;
 /// The least that an attach costs, in steps.
 const ATTACH_STEPS: usize = 4;
+
+/// Refuses an attach that no topic would take. The lane asks before it has the catalogue list a new topic.
+pub fn validate(attach: &Attach, shared: &Shared) -> Result<(), Refusal> {
+    match &attach.role {
+        Role::Producer(options) => attach_producer::validate(attach, options, shared),
+        Role::Consumer(options) => attach_consumer::validate(attach, options).map(drop),
+    }
+}
 
 /// Attaches a producer or a consumer, and creates its topic if that is new.
 pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {

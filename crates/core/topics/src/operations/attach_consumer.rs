@@ -35,15 +35,7 @@ pub fn admit_consumer(
 ) -> Result<(SubscriptionKey, Consumer), Obstacle> {
     // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
     detach::remove_attachment(shard, attach.address, cx);
-    validate(request)?;
-    let ranges = request
-        .key_ranges
-        .as_deref()
-        .map_or(Ok(KeyRanges::default()), KeyRanges::new)
-        .map_err(|error| RefusalKind::KeysUnavailable.because(error.to_string()))?;
-    let pairs = request.subscription_properties.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-    let properties =
-        Properties::new(pairs).map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
+    let (ranges, properties) = validate(attach, request)?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     let reader = Arrival::of(attach, request, cx.shared);
     if let Some(reader) = &reader {
@@ -58,11 +50,6 @@ pub fn admit_consumer(
         }
     }
     let topic = &shard.table[ledger];
-    if request.reads_compacted && !topic.name.is_persistent() {
-        return Err(RefusalKind::NotAllowed
-            .because("read_compacted is set, but a non-persistent topic has no past to read")
-            .into());
-    }
     let existing = topic.subscriptions.named(&request.subscription);
     if !properties.is_empty() && existing.is_none_or(|subscription| subscription.properties.is_empty()) {
         cx.shared.budgets.admit(
@@ -147,14 +134,27 @@ pub fn welcome_consumer(
     shard.agenda.wake(key.ledger);
 }
 
-fn validate(request: &ConsumerOptions) -> Result<(), Obstacle> {
+/// Checks all that does not depend on the topic's state.
+pub fn validate(attach: &Attach, request: &ConsumerOptions) -> Result<(KeyRanges, Properties), Refusal> {
     if request.subscription.is_empty() || request.subscription.len().max(request.name.len()) > NAME_BYTES_MAX
     {
         let message =
             format!("a subscription needs a name, and names may have {NAME_BYTES_MAX} bytes at most");
-        return Err(RefusalKind::NotAllowed.because(message).into());
+        return Err(RefusalKind::NotAllowed.because(message));
     }
-    Ok(())
+    let ranges = request
+        .key_ranges
+        .as_deref()
+        .map_or(Ok(KeyRanges::default()), KeyRanges::new)
+        .map_err(|error| RefusalKind::KeysUnavailable.because(error.to_string()))?;
+    let pairs = request.subscription_properties.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+    let properties =
+        Properties::new(pairs).map_err(|error| RefusalKind::NotAllowed.because(error.to_string()))?;
+    if request.reads_compacted && !attach.topic.is_persistent() {
+        let message = "read_compacted is set, but a non-persistent topic has no past to read";
+        return Err(RefusalKind::NotAllowed.because(message));
+    }
+    Ok((ranges, properties))
 }
 
 /// Checks that a consumer can join those that a subscription has.

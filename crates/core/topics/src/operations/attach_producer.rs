@@ -13,7 +13,7 @@ use crate::api::{
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Demand, Party, Producer};
+use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
 use crate::stored::Record;
 use crate::topic::{AccessGrant, Obstacle};
 
@@ -48,6 +48,16 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
     true
 }
 
+/// Checks all that does not depend on the topic's state.
+pub fn validate(attach: &Attach, request: &ProducerOptions, shared: &Shared) -> Result<(), Refusal> {
+    let names = [&request.name, &request.initial_subscription];
+    if names.into_iter().flatten().any(|name| name.len() > NAME_BYTES_MAX) {
+        return Err(RefusalKind::NotAllowed.because(format!("names may have {NAME_BYTES_MAX} bytes at most")));
+    }
+    let encryption = shared.policies.check_encryption(&attach.topic, request.encrypts);
+    encryption.map_err(|message| RefusalKind::NotAllowed.because(message))
+}
+
 /// Checks a producer, and gives it a name and the access that it asks for.
 pub fn admit_producer(
     shard: &mut Shard,
@@ -62,18 +72,11 @@ pub fn admit_producer(
         Some((ledger, shard.table[ledger].producers.names.get(producer.name)?.text.clone()))
     });
     detach::remove_attachment(shard, address, cx);
-    let names = [&request.name, &request.initial_subscription];
-    if names.into_iter().flatten().any(|name| name.len() > NAME_BYTES_MAX) {
-        return Err(RefusalKind::NotAllowed
-            .because(format!("names may have {NAME_BYTES_MAX} bytes at most"))
-            .into());
-    }
+    validate(attach, request, cx.shared)?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     if let Some(name) = request.initial_subscription.as_deref() {
         shard.table[ledger].check_room_for_subscription(name, Demand::New, cx.shared)?;
     }
-    let encryption = cx.shared.policies.check_encryption(&shard.table[ledger].name, request.encrypts);
-    encryption.map_err(|message| RefusalKind::NotAllowed.because(message))?;
     let retention = cx.shared.policies.retention_of(&shard.table[ledger].name);
     shard.table[ledger].producers.check_intake(request)?;
     shard.table[ledger].check_backlog(retention.unwrap_or_default())?;
