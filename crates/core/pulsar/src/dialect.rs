@@ -55,7 +55,8 @@ impl Dialect {
     /// What the topics may assume of it.
     pub fn habits(self) -> Habits {
         let none = Habits::default();
-        let official = Habits { counts_reconnections: true, closes_for_good: true, ..none };
+        let official =
+            Habits { counts_reconnections: true, closes_for_good: true, dates_chunks_alike: true, ..none };
         match self {
             Self::Java => {
                 Habits { needs_quiet_before_eviction: true, keeps_permit_of_start: true, ..official }
@@ -79,6 +80,14 @@ impl Dialect {
             Self::Unknown => none,
         }
     }
+}
+
+/// What the topics may assume of the client that sent `connect`.
+pub fn habits_of(connect: &Connect) -> Habits {
+    let dialect = Dialect::of(connect);
+    // Older releases of Java's client announce nothing but their number.
+    let may_be_old_java = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
+    Habits { drops_chunks_below_its_ack: dialect == Dialect::Java || may_be_old_java, ..dialect.habits() }
 }
 
 /// Whether the client gives up on a first subscribe that is told to try again, unless its consumer is also closed.

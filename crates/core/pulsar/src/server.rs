@@ -13,7 +13,7 @@ use topics::Request;
 use topics::admin::{Outcome, RequestId};
 
 use crate::authorisation::Judgement;
-use crate::dialect::{Dialect, bar_to_publishing, ignores_try_again};
+use crate::dialect::{bar_to_publishing, habits_of, ignores_try_again};
 use crate::events::{Wire, url};
 use crate::port::{Clients, Input};
 use crate::requests::{Parsed, parse};
@@ -194,12 +194,7 @@ impl Server {
         session.is_connected = true;
         session.bar_to_publishing = bar_to_publishing(connect);
         session.subscribing = ignores_try_again(connect).then(Box::default);
-        self.lane.client_identified(
-            client,
-            &connect.client_version,
-            Dialect::of(connect).habits(),
-            session.subject(),
-        );
+        self.lane.client_identified(client, &connect.client_version, habits_of(connect), session.subject());
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),

@@ -64,6 +64,8 @@ pub struct TopicTuning {
     pub receipts_per_ping: u32,
     /// How long a producer may stay away and still have its resends recognised, and its sequence number kept.
     pub producer_memory_seconds: u64,
+    /// How long the retention waits for the next chunk of a message before it takes the earlier ones. The send then fails.
+    pub chunk_pause_seconds: u64,
     /// How often retention is applied.
     pub retention_interval_millis: u64,
     /// A shard rolls this often, beyond the first few times, in order to delete less than a megabyte.
@@ -90,6 +92,7 @@ impl Default for TopicTuning {
             probe_millis: 3_000,
             unread_receipts_max: 1 << 22,
             receipts_per_ping: 32,
+            chunk_pause_seconds: 600,
             producer_memory_seconds: 6 * 3600,
             retention_interval_millis: 5_000,
             small_roll_seconds: 1800,

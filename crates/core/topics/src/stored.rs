@@ -69,6 +69,28 @@ pub enum Record {
     Aged(SavedAges),
     /// A reader's place, or that it has none any more.
     Place(ReaderKey, Option<SavedPlace>),
+    /// The chunked messages that lack their last chunk at the checkpoint. It replaces the last such list.
+    Uploads(Vec<SavedUpload>),
+    /// Stretches from a first chunk to a last chunk in a later ledger, the end included. It replaces the last such list.
+    Crossings(Vec<Range<u64>>),
+}
+
+/// A chunked message that lacks its last chunk.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedUpload {
+    /// The fingerprint of its uuid, under a key of zeros.
+    #[serde(with = "postcard::fixint::le")]
+    pub uuid: u64,
+    /// That of the chunk that must come next.
+    pub index: u32,
+    /// How many chunks it has.
+    pub count: u32,
+    /// Its whole size.
+    pub bytes: u32,
+    /// That of its latest chunk.
+    pub publish_time: u64,
+    /// The offset of its first chunk.
+    pub first: u64,
 }
 
 /// Where a topic begins, once its older ledgers have been trimmed.

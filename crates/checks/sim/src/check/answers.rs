@@ -6,7 +6,7 @@ use pulsar_wire::{Command, Message, MessageId, ProducerSuccess, SendReceipt, Sub
 
 use super::attachment::unacked_in;
 use super::duplicates::is_same;
-use super::{Asked, Checker, Publisher, Step, ensure, position_of, violated};
+use super::{Asked, Checker, Publisher, Step, ensure, is_early_chunk, position_of, violated};
 use crate::network::Socket;
 
 /// Who speaks, and to whom.
@@ -23,6 +23,11 @@ impl Checker {
         let shard = self.topic_in(socket, command).map(|topic| self.topics[topic].shard);
         if let Some(shard) = shard {
             self.check_history(broker, shard, command);
+        }
+        if let (Command::Message(message), Some(body)) = (command, body)
+            && body.metadata().is_ok_and(|metadata| is_early_chunk(&metadata))
+        {
+            return self.on_early_chunk(line, message, body);
         }
         if let (Command::Message(message), Some(body)) = (command, body)
             && let Some(index) = self.topic_in(socket, command)
@@ -181,7 +186,14 @@ impl Checker {
             "{name}: {position:?} is delivered with other bytes than were stored"
         );
         let offered = unacked_in(&message.ack_set).unwrap_or(stored.all_messages());
-        let permitted_at = attachment.spend(topic, offered.count_ones());
+        let assembly = std::mem::take(&mut attachment.assembly);
+        assembly.check(topic, ordinal, message.message_id);
+        let permitted_at = if stored.chunks.is_empty() {
+            attachment.spend(topic, offered.count_ones())
+        } else {
+            attachment.pay(1);
+            assembly.permitted_at
+        };
         if offered == 1 && self.official.contains(&line.socket) {
             attachment.allow_for_discard(self.now, position);
         }

@@ -6,6 +6,7 @@ use ledger::Position;
 use message::key_slot;
 use pulsar_wire::{HashRange, InitialPosition, Message, MessageId, SubType, Subscribe};
 
+use super::chunks::Assembly;
 use super::subscription::{Messages, Subscription};
 use super::topic::{Ordinal, Stored, Topic, position_of};
 use super::{Step, ensure, violated};
@@ -31,8 +32,9 @@ pub struct Attachment {
     pub attached_at: Option<Step>,
     /// Unspent permits, oldest first, with the step at which each lot arrived.
     permits: VecDeque<(Step, u32)>,
-    /// Permits overspent on a batch.
+    /// Permits overspent on a batch, or on the later chunks of a message.
     debt: u32,
+    pub assembly: Assembly,
     epoch: Option<u64>,
     /// Everything before this was delivered here since the last rewind, or did not have to be.
     next: Ordinal,
@@ -70,6 +72,7 @@ impl Attachment {
             attached_at: None,
             permits: VecDeque::new(),
             debt: 0,
+            assembly: Assembly::default(),
             epoch: None,
             next: 0,
             delivered: BTreeSet::new(),
@@ -103,10 +106,15 @@ impl Attachment {
     }
 
     /// Pays for a delivery, and returns when the permit that let it go had arrived.
-    pub fn spend(&mut self, topic: &Topic, mut messages: u32) -> Step {
+    pub fn spend(&mut self, topic: &Topic, messages: u32) -> Step {
         let Some(&(granted_at, _)) = self.permits.front() else {
             violated!(RightAnswer, "{}: a delivery has no permit", topic.name)
         };
+        self.pay(messages);
+        granted_at
+    }
+
+    pub fn pay(&mut self, mut messages: u32) {
         while let Some((_, lot)) = self.permits.front_mut().filter(|_| messages > 0) {
             let spent = messages.min(*lot);
             (*lot, messages) = (*lot - spent, messages - spent);
@@ -115,7 +123,6 @@ impl Attachment {
             }
         }
         self.debt += messages;
-        granted_at
     }
 
     /// Java's reader may discard the entry at which it starts, and keep the permit. If that was its last, it is due another.
@@ -149,7 +156,8 @@ impl Attachment {
             SubType::Shared => false,
         };
         let is_owed = |&earlier: &Ordinal| self.is_owed(subscription, earlier, &topic.log[earlier]);
-        let overtaken = (self.next..ordinal).rev().filter(must_precede).find(is_owed);
+        let owed = (self.next..ordinal).filter(must_precede).filter(is_owed);
+        let overtaken = owed.map(|earlier| topic.beginning_of(earlier)).max();
         match self.kind {
             SubType::KeyShared => drop(self.delivered.insert(ordinal)),
             _ => self.next = self.next.max(ordinal + 1),
@@ -183,7 +191,7 @@ impl Attachment {
     }
 
     pub fn is_owed(&self, subscription: Option<&Subscription>, ordinal: Ordinal, stored: &Stored) -> bool {
-        if stored.trimmed {
+        if stored.trimmed || !stored.is_message {
             return false;
         }
         match (subscription, self.start) {

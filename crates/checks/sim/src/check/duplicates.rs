@@ -32,8 +32,13 @@ impl Patience {
 
     /// Whether it can have run out between these true times.
     pub fn runs_out(&self, since: u64, until: u64) -> bool {
+        self.has_lasted(self.millis, since, until)
+    }
+
+    /// Whether a broker can have counted this many true milliseconds between these true times.
+    pub fn has_lasted(&self, millis: u64, since: u64, until: u64) -> bool {
         let leaps = self.leaps.iter().filter(|(at, _)| (since..=until).contains(at));
-        until + leaps.map(|(_, millis)| millis).sum::<u64>() >= since + self.millis
+        until + leaps.map(|(_, millis)| millis).sum::<u64>() >= since + millis
     }
 }
 

@@ -6,6 +6,7 @@
 mod admin;
 mod answers;
 mod attachment;
+mod chunks;
 mod duplicates;
 mod histories;
 mod label;
@@ -27,11 +28,12 @@ use ledger::protocol::Append;
 use ledger::{
     ClosedGeneration, EntryId, Epoch, GenerationId, Incarnation, Key, LedgerId, Payload, Position, ShardId,
 };
-use message::Body;
+use message::{Body, Metadata};
 use pulsar_wire::MessageId;
 use rustc_hash::FxHashMap;
 
 use self::attachment::Attachment;
+pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;
 use self::histories::Histories;
 pub use self::histories::Recollection;
@@ -44,6 +46,7 @@ pub use self::topic::position_of;
 use self::topic::{Ordinal, Topic};
 pub use self::violation::{Promise, Violation};
 pub(crate) use self::violation::{ensure, violated};
+use crate::clock::Clock;
 use crate::network::Socket;
 use crate::scenario::Scenario;
 
@@ -107,6 +110,8 @@ pub struct Checker {
     is_by_number: bool,
     /// Unless it only holds producers back.
     retention: Option<Retention>,
+    /// If there is a retention, the least true time after which it may take the chunks of an unfinished message.
+    chunk_pause: Option<u64>,
     /// The closed generations' records, as they stand.
     closed: BTreeMap<Key, ClosedGeneration>,
     /// An operator has accepted a loss of these shards' disks, so their true logs and cursors are no longer known.
@@ -140,6 +145,9 @@ impl Checker {
             names: BTreeMap::new(),
             official: BTreeSet::new(),
             is_by_number: scenario.is_by_number,
+            chunk_pause: scenario.retention.map(|_| {
+                Clock::least_true_millis(scenario.tuning.topics.chunk_pause_seconds * 1000, scenario.has_skew)
+            }),
             closed: BTreeMap::new(),
             forgiven: BTreeSet::new(),
             rehearsers: Vec::new(),
@@ -258,7 +266,9 @@ impl Checker {
             topic.name,
             body.metadata()
         );
-        if must_stay {
+        // A replicator's last chunk is stored whatever precedes it.
+        let is_message = |it: Metadata| !is_early_chunk(&it) && (it.chunk.is_none() || !it.is_replicated);
+        if must_stay && body.metadata().is_ok_and(is_message) {
             topic.receipts_since.extend(position_of(id.ledger, id.entry));
         }
     }
@@ -278,12 +288,13 @@ impl Checker {
         self.topics[topic].check_rising(id.ledger);
     }
 
-    /// The topic's last entry, unless it has none left.
+    /// The topic's last message, unless it has none left.
     pub fn end_of(&self, topic: usize) -> Option<Position> {
         let topic = &self.topics[topic];
         topic
             .log
-            .last()
+            .iter()
+            .rfind(|last| last.is_message)
             .filter(|last| !last.trimmed)
             .map(|last| last.position)
             .or(topic.receipts_since.last().copied())

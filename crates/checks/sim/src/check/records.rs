@@ -100,8 +100,10 @@ impl Checker {
         if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| left < limit) {
             return Err(format!("that would leave only {left} bytes"));
         }
+        let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
+        let log = self.topics[index].log.iter_mut().enumerate();
         for (ordinal, stored) in
-            self.topics[index].log[..end].iter_mut().enumerate().filter(|(_, stored)| !stored.trimmed)
+            log.filter(|(ordinal, stored)| !stored.trimmed && is_touched(*ordinal, stored))
         {
             let mut subscriptions = self
                 .subscriptions
@@ -110,7 +112,11 @@ impl Checker {
             if let Some(((_, name), _)) = subscriptions.find(|(_, each)| each.protects(ordinal, stored)) {
                 return Err(format!("{name} has not acked {:?}", stored.position));
             }
-            stored.trimmed = true;
+            if ordinal < end {
+                (stored.trimmed, stored.trimmed_at) = (true, self.now);
+            } else {
+                stored.is_message = false;
+            }
         }
         Ok(())
     }

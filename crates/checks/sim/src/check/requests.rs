@@ -148,7 +148,14 @@ impl Checker {
         for id in &ack.ids {
             let ordinal =
                 position_of(id.ledger, id.entry).and_then(|at| self.topics[attachment.topic].find(at));
-            let ordinal = ordinal.expect("a client acks what it was given");
+            // It may give up a message's first chunk, whose id may be a stand-in.
+            let Some(ordinal) = ordinal else {
+                assert!(
+                    ack.ack_type() == AckType::Individual && ack.request_id.is_none(),
+                    "a client acks what it was given"
+                );
+                continue;
+            };
             if ack.ack_type() == AckType::Cumulative {
                 covered.extend((0..ordinal).map(|earlier| (earlier, Messages::MAX)));
             }

@@ -70,7 +70,7 @@ impl Subscription {
     pub fn owed(&self, ordinal: Ordinal, stored: &Stored) -> Messages {
         let is_before_start =
             self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created);
-        if is_before_start || stored.expired || stored.written_at < self.skipped_at {
+        if !stored.is_message || is_before_start || stored.expired || stored.written_at < self.skipped_at {
             return 0;
         }
         stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)
@@ -82,7 +82,8 @@ impl Subscription {
     pub fn protects(&self, ordinal: Ordinal, stored: &Stored) -> bool {
         let came_later =
             self.created_at.is_some_and(|created| stored.written_at > created.max(self.sought_at));
-        let is_reached = self.first_delivered.is_some_and(|first| first <= ordinal);
+        let beginning = stored.chunks.first().copied().unwrap_or(ordinal);
+        let is_reached = self.first_delivered.is_some_and(|first| first <= beginning);
         (came_later || is_reached) && self.owed(ordinal, stored) != 0
     }
 

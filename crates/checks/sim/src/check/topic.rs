@@ -12,7 +12,7 @@ use pulsar_wire::MessageId;
 use super::duplicates::Patience;
 use super::ledgers::{Chain, Ledgers};
 use super::sender::{Numbers, Sender};
-use super::{Label, Step, ensure, violated};
+use super::{Label, Step, ensure, is_early_chunk, violated};
 
 /// An entry's index in the true log.
 pub type Ordinal = usize;
@@ -31,6 +31,12 @@ pub struct Stored {
     /// A true time by which it was stored, as far as the present owner can know.
     pub dated_millis: u64,
     pub trimmed: bool,
+    /// When it was seen to be trimmed.
+    pub trimmed_at: Step,
+    /// Whether it is owed to anyone. A chunk is only if it is the last of its message, and the others are in the topic.
+    pub is_message: bool,
+    /// For a last chunk, the others.
+    pub chunks: Vec<Ordinal>,
     /// It has outlived the time to live, so it may count as acked.
     pub expired: bool,
 }
@@ -130,6 +136,11 @@ impl Topic {
         self.log.iter_mut().for_each(|stored| stored.expired = stored.written_millis < millis);
     }
 
+    /// The first entry of the message that ends at `ordinal`.
+    pub fn beginning_of(&self, ordinal: Ordinal) -> Ordinal {
+        self.log[ordinal].chunks.first().copied().unwrap_or(ordinal)
+    }
+
     pub fn find(&self, position: Position) -> Option<Ordinal> {
         self.log.binary_search_by_key(&position, |stored| stored.position).ok()
     }
@@ -216,6 +227,18 @@ impl Topic {
             );
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
             self.check_sender(&metadata, &written.payload, position, written.millis);
+            let chunks = if is_early_chunk(&metadata) { None } else { self.chunks_before(&metadata) };
+            let kept = || chunks.iter().flatten().map(|&chunk| &self.log[chunk]);
+            ensure!(
+                is_early_chunk(&metadata)
+                    || metadata.is_replicated
+                    || (chunks.is_some()
+                        && kept().all(|chunk| !chunk.trimmed || written.at < chunk.trimmed_at)),
+                NeverLost,
+                "{}: {position:?} is a last chunk, and is stored without the others",
+                self.name
+            );
+            let is_message = chunks.is_some() && kept().all(|chunk| !chunk.trimmed);
             self.log.push(Stored {
                 position,
                 payload: written.payload.clone(),
@@ -228,6 +251,9 @@ impl Topic {
                 logged_at: now,
                 dated_millis,
                 trimmed: false,
+                trimmed_at: 0,
+                is_message,
+                chunks: chunks.unwrap_or_default(),
                 expired: written.millis < self.expired_before,
             });
         }

@@ -11,8 +11,8 @@ use pulsar_wire::{
     Redeliver, Seek, SubType, Subscribe, Unsubscribe,
 };
 
-use super::{Session, Wish};
-use crate::check::position_of;
+use super::{Kind, Session, Wish};
+use crate::check::{ensure, is_early_chunk, position_of};
 use crate::env::Env;
 
 #[derive(Clone, Debug)]
@@ -69,6 +69,8 @@ pub struct Consumer {
     reached: Option<Position>,
     /// An entry to seek to some day.
     bookmark: Option<Held>,
+    /// Its last cumulative ack on this attachment, unless it has asked for redelivery.
+    acked_through: (i64, i64),
     is_seeking: bool,
     is_winding_down: bool,
 }
@@ -100,6 +102,7 @@ impl Consumer {
             start: if at_latest { MessageId::LATEST } else { MessageId::EARLIEST },
             reached: None,
             bookmark: None,
+            acked_through: (-1, -1),
             is_seeking: false,
             is_winding_down: false,
         }
@@ -149,6 +152,7 @@ impl Consumer {
     pub(super) fn on_attached(&mut self, session: &mut Session) -> Wish {
         self.queue.clear();
         self.neglected.clear();
+        self.acked_through = (-1, -1);
         (self.permits_owed, self.is_seeking) = (0, false);
         session.send(Flow { consumer_id: session.id, permits: self.plan.queue_size });
         Wish::Stay
@@ -178,6 +182,9 @@ impl Consumer {
             probe::reached("client: discards a delivery from before its rewind");
             return self.refund(session, unacked.count_ones());
         }
+        if is_early_chunk(&metadata) {
+            return self.on_early_chunk(session, id);
+        }
         let held = Held { id, messages, unacked, publish_time: metadata.publish_time };
         self.queue.push_back(held);
         self.start = MessageId::new(id.ledger, id.entry);
@@ -188,6 +195,21 @@ impl Consumer {
         if self.is_winding_down {
             self.work(session);
         }
+    }
+
+    /// Clients give its permit back at once, and ack it if the rest is long in coming.
+    fn on_early_chunk(&mut self, session: &mut Session, id: MessageId) {
+        ensure!(
+            session.links.kind != Kind::Java || (id.ledger, id.entry) > self.acked_through,
+            NeverLost,
+            "Java's client would throw away the chunk {id:?}, since it has acked {:?}",
+            self.acked_through
+        );
+        if self.plan.subscription.is_some() && session.dice.chance(self.plan.habits.skip) {
+            let ids = vec![AckId::new(id.ledger, id.entry)];
+            session.send(Ack { consumer_id: session.id, ids, ..Default::default() });
+        }
+        self.refund(session, 1);
     }
 
     pub(super) fn tick(&mut self, session: &mut Session) -> Wish {
@@ -242,6 +264,7 @@ impl Consumer {
         }
         if is_cumulative {
             ids.drain(..ids.len().saturating_sub(1));
+            self.acked_through = ids.first().map_or(self.acked_through, |id| (id.ledger, id.entry));
         }
         if !ids.is_empty() {
             let ack_type = if is_cumulative { AckType::Cumulative } else { AckType::Individual }.into();
@@ -264,6 +287,7 @@ impl Consumer {
         let ids: Vec<_> = self.neglected.drain(..).map(|held| held.id).collect();
         if self.is_ordered() && self.plan.subscription.is_some() {
             self.epoch += 1;
+            self.acked_through = (-1, -1);
             session.send(Redeliver { consumer_id, ids: Vec::new(), consumer_epoch: Some(self.epoch) });
             let dropped = self.queue.drain(..).map(|held| held.unacked.count_ones()).sum();
             self.refund(session, dropped);

@@ -78,6 +78,20 @@ struct Pending {
     times_forgotten: u32,
 }
 
+/// What all the chunks of a message have in common.
+#[derive(Clone, Copy)]
+struct Draft {
+    send: SendMessage,
+    chunks: u32,
+    /// That of its first chunk.
+    serial: Serial,
+    key: u8,
+    /// An index into the plan's origins.
+    origin: Option<usize>,
+    millis: u64,
+    deliver_at: Option<i64>,
+}
+
 /// One run of the application.
 #[derive(Default)]
 struct Instance {
@@ -89,8 +103,8 @@ struct Instance {
     next_sequence_id: u64,
     overtaken_ids: Vec<u64>,
     next_serial: Serial,
-    /// Chunks that other messages may pass, as when several threads send: each with its index and count.
-    unsent_chunks: VecDeque<(SendMessage, u32, u32)>,
+    /// Chunks that other messages may pass, as when several threads send, each with its index.
+    unsent_chunks: VecDeque<(Draft, u32)>,
     pending: VecDeque<Pending>,
     /// The last message, if it may be published again.
     latest: Option<Pending>,
@@ -285,8 +299,18 @@ impl Producer {
             is_chunk: chunks > 1,
             ..Default::default()
         };
-        self.enqueue(session, (send, 0, chunks));
-        self.instance.unsent_chunks.extend((1..chunks).map(|index| (send, index, chunks)));
+        let (dice, millis, origins) = (&mut session.dice, wall_millis(session.env), self.plan.origins.len());
+        let draft = Draft {
+            send,
+            chunks,
+            serial: self.instance.next_serial,
+            key: dice.within(0..=KEYS - 1),
+            origin: (origins > 0 && !is_pulsar_rs).then(|| dice.index(origins)),
+            millis,
+            deliver_at: dice.chance(self.plan.delay).then(|| (millis + dice.scale(1..=2_000)) as i64),
+        };
+        self.enqueue(session, (draft, 0));
+        self.instance.unsent_chunks.extend((1..chunks).map(|index| (draft, index)));
         while session.dice.chance(0.8)
             && let Some(chunk) = self.instance.unsent_chunks.pop_front()
         {
@@ -309,33 +333,39 @@ impl Producer {
         true
     }
 
-    fn enqueue(&mut self, session: &mut Session, (send, index, count): (SendMessage, u32, u32)) {
-        let Session { dice, env, links, .. } = session;
+    fn enqueue(&mut self, session: &mut Session, (draft, index): (Draft, u32)) {
+        let Session { dice, env, .. } = session;
         let instance = &mut self.instance;
-        let (key, uuid) = ([dice.within(0..=KEYS - 1)], send.sequence_id.to_le_bytes());
-        let now = wall_millis(env);
-        let origin = dice.pick_from(&self.plan.origins).filter(|_| links.kind != Kind::PulsarRs);
+        let Draft { send, chunks: count, deliver_at, .. } = draft;
+        let sender = instance.sender.expect("it has attached");
+        let origin = draft.origin.map(|origin| &self.plan.origins[origin]);
+        let producer_name = origin.map(|(name, _)| name).or(instance.name.as_ref()).expect("it has attached");
+        let (key, uuid) = ([draft.key], format!("{producer_name}-{}", send.sequence_id));
         let metadata = Metadata {
-            producer_name: origin.map(|(name, _)| name).or(instance.name.as_ref()).expect("it has attached"),
+            producer_name,
             is_replicated: origin.is_some_and(|&(_, is_replicated)| is_replicated),
             sequence_id: send.sequence_id,
             highest_sequence_id: send.highest_sequence_id,
-            publish_time: now.saturating_add_signed(self.plan.clock_error),
-            deliver_at: dice.chance(self.plan.delay).then(|| (now + dice.scale(1..=2_000)) as i64),
+            publish_time: draft.millis.saturating_add_signed(self.plan.clock_error),
+            deliver_at,
             batch_size: send.num_messages.map(|size| size as u32),
             partition_key: Some(&key),
-            chunk: (count > 1).then_some(Chunk { uuid: &uuid, index, count }),
+            chunk: (count > 1).then_some(Chunk { uuid: uuid.as_bytes(), index, count }),
+            chunked_bytes: if count > 1 {
+                (u32::from(sender) + 1) << 16 | u32::from(draft.serial)
+            } else {
+                0
+            },
             ..Default::default()
         };
         let length = dice.scale(1..=self.plan.payload_bytes_max) as usize;
-        let sender = instance.sender.expect("it has attached");
         let label = Label::new(self.plan.topic, sender, instance.next_serial, instance.topic_epoch);
         let payload = lay_out(label.before(&dice.bytes(length)), metadata.batch_size);
         instance.next_serial += 1;
         let (body, times_forgotten) =
             (Body::compose(&metadata, &payload), env.checker.times_forgotten(self.plan.topic));
         let pending = Pending { send, body, since: env.now(), times_forgotten };
-        instance.latest = Some(pending.clone());
+        instance.latest = (count == 1).then(|| pending.clone());
         instance.pending.push_back(pending);
     }
 
@@ -399,6 +429,14 @@ impl Producer {
                 );
             }
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
+            // Java's client fails the chunk at once. The others resend it until it times out.
+            Command::SendError(error) if error.message.contains("chunk") && self.expired == 0 => {
+                let refused = self.instance.pending.pop_front().expect("it is the oldest");
+                let label = Label::of(&refused.body.bytes).expect("every send has a label");
+                session.env.checker.on_chunk_refused(self.plan.topic, &refused.body);
+                session.env.checker.on_abandon(self.plan.topic, label.sender, label.serial + 1);
+                return Wish::Reattach;
+            }
             Command::SendError(_) => return Wish::Reattach,
             _ => {}
         }

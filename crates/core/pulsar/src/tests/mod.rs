@@ -3,6 +3,7 @@
 mod attaching;
 mod behind;
 mod budgets;
+mod chunks;
 mod claims;
 mod clocks;
 mod consuming;

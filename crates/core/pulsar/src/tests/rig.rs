@@ -12,7 +12,7 @@ use pulsar_wire::{
 };
 
 use super::log::MemoryLog;
-use crate::dialect::Dialect;
+use crate::dialect::{Dialect, habits_of};
 pub use crate::events::Wire;
 use crate::port::Clients;
 use crate::requests::{Parsed, parse};
@@ -153,7 +153,7 @@ impl Rig {
     }
 
     pub fn greet(&mut self, client: ClientId, connect: &pulsar_wire::Connect) {
-        self.shared.connections.on_connected(client, &connect.client_version, Dialect::of(connect).habits());
+        self.shared.connections.on_connected(client, &connect.client_version, habits_of(connect));
         self.greetings.insert(client, connect.clone());
     }
 

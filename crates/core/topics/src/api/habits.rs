@@ -25,6 +25,10 @@ pub struct Habits {
     pub misplaces_readers: bool,
     /// A reader that discards the entry at which it starts does not give that entry's permit back.
     pub keeps_permit_of_start: bool,
+    /// All the chunks of a message have one publish time, which tells them from a namesake's.
+    pub dates_chunks_alike: bool,
+    /// A consumer throws away a chunk whose id is not above its last cumulative ack, although the message's id is.
+    pub drops_chunks_below_its_ack: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

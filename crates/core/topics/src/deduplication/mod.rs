@@ -25,6 +25,7 @@ mod name;
 mod names;
 mod naming;
 mod numbers;
+mod piece;
 mod saved;
 mod session;
 mod stragglers;
@@ -35,6 +36,7 @@ pub use self::fingerprint::HashKey;
 pub use self::name::NameId;
 pub use self::names::{Names, Stamp, Verdict};
 pub use self::naming::Naming;
+pub use self::piece::Piece;
 
 /// What makes a send a duplicate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -279,6 +279,11 @@ impl Names {
         verdict
     }
 
+    /// The send that has just been judged new is refused after all. Its producer must be detached.
+    pub fn retract(&mut self, id: NameId) {
+        self.edit(id, |name| name.unconfirmed -= 1);
+    }
+
     /// Remembers an entry that has been confirmed at `offset`.
     pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, rule: Rule) {
         let Some(name) = self.all.get_mut(&id) else { return };

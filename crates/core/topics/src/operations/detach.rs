@@ -182,6 +182,7 @@ fn remove_consumers(
     if subscription.consumers.is_empty() {
         subscription.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
         subscription.drop_delays(&mut cx.shared.stats);
+        subscription.drop_chunks();
         if !subscription.durable && subscription.kept_until <= cx.now.time {
             create::remove_subscription(shard, key, cx);
         }

@@ -12,8 +12,8 @@ use records::TopicName;
 
 use super::{attach_producer, detach};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
-use crate::deduplication::{Rule, Verdict};
-use crate::entries::{CachedEntry, Summary, body_of};
+use crate::deduplication::{Piece, Rule, Verdict};
+use crate::entries::{CachedEntry, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish, Resend};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies, Producer};
@@ -57,6 +57,19 @@ pub fn publish(
     }
     match topic.producers.names.judge(name, &metadata, &body, topic.producers.rule, &cx.shared.tuning) {
         Verdict::New(stamp) => {
+            if let Some(piece) = Piece::of(&metadata) {
+                let uploads = topic.producers.uploads.get_or_insert_default();
+                let is_dated_alike = cx.shared.connections.habits(address.client).dates_chunks_alike;
+                // A replicator may start again in the middle of a message, and would never get past a refusal.
+                if !metadata.is_replicated && uploads.would_break(piece, is_dated_alike) {
+                    probe::reached("publish: a chunk is refused for want of an earlier one");
+                    topic.producers.names.retract(name);
+                    let message = "an earlier chunk of this message is missing, perhaps because it timed out; \
+                                   send the whole message again";
+                    return fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
+                }
+                uploads.append(piece);
+            }
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };
             append(shard, publish, body, cx);
         }
@@ -150,8 +163,12 @@ pub fn published(
     let topic = &mut shard.table[publish.ledger];
     topic.meter.totals.messages_in += u64::from(summary.messages());
     topic.meter.totals.bytes_in += body.bytes.len() as u64;
+    let chunk = summary.is_chunk.then(|| body.clone());
     let offset =
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
+    if let Some(chunk) = chunk {
+        topic.note_chunk(offset, &metadata_of(&chunk), &mut cx.shared.budgets);
+    }
     topic.producers.names.store(publish.name, offset, publish.stamp, topic.producers.rule);
     topic.producers.names.receipt_sent(
         publish.name,

@@ -14,7 +14,7 @@ use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::Record;
-use crate::topic::{expired_links, is_outgrown, skipping_limit};
+use crate::topic::{expired_links, is_outgrown, skipping_limit, unwanted_end};
 
 /// Acks what has expired, also where no consumer is attached. Readers are spared: they may
 /// see whatever the retention keeps, acked or not.
@@ -73,6 +73,7 @@ pub fn apply_retention(
     retention: Retention,
     cx: &mut Context<impl Log, impl Events>,
 ) -> u64 {
+    tidy_uploads(shard, ledger, retention, cx);
     let topic = &shard.table[ledger];
     let last_closed = cx.log.closed().last().map_or(GenerationId(0), |generation| generation.id);
     let links = topic.entries.chain.links();
@@ -85,6 +86,25 @@ pub fn apply_retention(
         trim(shard, ledger, Start { generation: last.generation.next(), offset: last.end }, cx);
     }
     expired_bytes
+}
+
+/// A chunked message whose last chunk never comes must not hold up the retention for good.
+fn tidy_uploads(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    retention: Retention,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    if topic.producers.uploads.is_none() {
+        return;
+    }
+    let unwanted_end = unwanted_end(topic, retention, cx.now.wall);
+    let uploads = topic.producers.uploads.get_or_insert_default();
+    if uploads.tidy(topic.entries.chain.start().offset, unwanted_end, &cx.shared.tuning, cx.now.time) {
+        shard.writer.touch(ledger, cx.now);
+    }
+    uploads.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()));
 }
 
 fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {

@@ -69,6 +69,7 @@ impl Phase {
             let metadata = metadata_of(&body);
             topic.entries.replay(offset, &metadata);
             topic.producers.names.replay(offset, &metadata, &body);
+            topic.note_chunk(offset, &metadata, &mut cx.shared.budgets);
         }
         shard.writer.touch(topic.ledger, cx.now);
         replay_from(shard, ledger, next, cx);

@@ -69,6 +69,8 @@ pub fn gather<'a>(
                 | Record::Checkpoint { .. }
                 | Record::Aged(_)
                 | Record::Place(..)
+                | Record::Uploads(_)
+                | Record::Crossings(_)
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated
@@ -167,6 +169,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.timeline = Timeline::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);
+        topic.producers.uploads.iter_mut().for_each(|uploads| uploads.load(Vec::new()));
         topic
             .subscriptions
             .iter_mut()

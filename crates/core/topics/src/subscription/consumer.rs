@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, Hash};
 use rustc_hash::{FxBuildHasher, FxHashSet};
 use smol_str::SmolStr;
 
+use super::chunks::Parcel;
 use super::key_ranges::KeyRanges;
 use super::opening::Opening;
 use super::permits::Permits;
@@ -49,6 +50,8 @@ pub struct Consumer {
     pub has_begun: bool,
     /// What its first deliveries wait for.
     pub opening: Option<Opening>,
+    /// The chunked message that it is being sent.
+    pub(super) parcel: Option<Box<Parcel>>,
     seed: u64,
 }
 
@@ -81,6 +84,7 @@ impl Consumer {
             is_forgetful: false,
             has_begun: false,
             opening: None,
+            parcel: None,
             seed: hash(&request.name),
         }
     }

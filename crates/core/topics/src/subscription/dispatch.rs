@@ -38,11 +38,15 @@ impl Subscription {
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;
         let is_quiet = round.is_moving && self.needs_quiet();
-        if !is_quiet && !self.waits_for_renewal(round) && self.send_parked(round) {
-            self.send_due(round);
-            self.send_new(round);
-            // Some that have only just been held back may be due already.
-            self.send_due(round);
+        if !is_quiet && !self.waits_for_renewal(round) {
+            self.send_parcels(round);
+            if self.send_parked(round) {
+                self.send_due(round);
+                self.send_new(round);
+                // Some that have only just been held back may be due already.
+                self.send_due(round);
+            }
+            self.read_for_parcels(round);
         }
         // An ack may make room for what is parked, and so may any other subscription.
         self.sharing.may_unpark |= std::mem::take(&mut round.has_full_window);
@@ -95,11 +99,12 @@ impl Subscription {
                 continue;
             }
             self.sharing.unpark(offset);
-            if self.skip_lost(offset, &entry, round) {
-                // That frees memory, so one that was passed over may now have to go first.
-                from = 0;
-            } else {
+            if !self.pass_over(offset, &entry, round) {
                 self.send(taker, offset, slot, &entry, round);
+            }
+            if entry.is_lost() || entry.summary.is_chunk {
+                // That may free memory, so one that was passed over may now have to go first.
+                from = 0;
             }
             round.steps += self.steps_for(&entry);
             if round.is_spent() {
@@ -113,7 +118,9 @@ impl Subscription {
     fn send_new(&mut self, round: &mut Round<impl Log, impl Events>) {
         loop {
             let offset = self.cursor.next_unacked(self.next);
-            self.fetcher.window.drop_before(offset, &mut round.cx.shared.stats.read_bytes);
+            let is_spare = self.chunks.is_some() && !round.cx.shared.are_reads_tight();
+            let wanted = if is_spare { self.oldest_wanted(offset) } else { offset };
+            self.fetcher.window.drop_before(wanted, &mut round.cx.shared.stats.read_bytes);
             if self.awaits_opening(round)
                 || offset >= round.chain.end()
                 || self.is_clogged(round)
@@ -141,7 +148,7 @@ impl Subscription {
             }
             self.next = offset + 1;
             round.steps += self.steps_for(&entry);
-            if self.skip_lost(offset, &entry, round) || self.is_filtered_out(&entry) {
+            if self.pass_over(offset, &entry, round) || self.is_filtered_out(&entry) {
                 continue;
             }
             let slot = self.slot_of(&entry);
@@ -153,7 +160,7 @@ impl Subscription {
         }
     }
 
-    /// An entry whose time has passed still waits for those that were due before it, such as its earlier chunks.
+    /// An entry whose time has passed still waits for those that were due before it.
     fn must_wait(&self, entry: &CachedEntry, now: WallTime) -> bool {
         let due = entry.summary.deliver_at;
         let is_behind = || self.delays.as_ref().is_some_and(|delays| delays.is_behind(now));

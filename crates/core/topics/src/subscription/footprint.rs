@@ -103,7 +103,8 @@ impl Subscription {
 
     #[inline]
     fn loan_bytes(&self) -> usize {
-        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES)
+        let chunks = self.chunks.as_ref().map_or(0, |chunks| chunks.bytes());
+        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES + chunks)
             .next_multiple_of(STEP_BYTES)
     }
 

@@ -14,6 +14,7 @@ use ledger::Time;
 use ledger::log::Log;
 
 use super::Subscription;
+use super::chunks::piece_of;
 use super::round::Round;
 use crate::api::Events;
 use crate::entries::{CachedEntry, Offset};
@@ -80,7 +81,8 @@ impl Subscription {
     pub(super) fn note_opening(&mut self, taker: usize, offset: Offset, entry: &CachedEntry, now: Time) {
         let Some(opening) = &mut self.consumers[taker].opening else { return };
         // A chunk is not acked before its message is whole, and neither is a batch of which a part is left out.
-        let is_whole = !entry.summary.is_chunk && self.cursor.ack_set(offset).is_none();
+        let is_whole =
+            piece_of(entry).is_none_or(|piece| piece.is_last()) && self.cursor.ack_set(offset).is_none();
         match opening {
             Opening::OneAtATime { wanted, sent, .. } if offset >= *wanted && is_whole => *sent = Some(offset),
             Opening::MayDiscard { start, until } if offset == *start && entry.summary.messages() == 1 => {

@@ -59,7 +59,7 @@ impl Subscription {
             delays.due.remove(&offset);
             delays.released.insert(offset);
             round.steps += self.steps_for(&entry);
-            if !self.skip_lost(offset, &entry, round) {
+            if !self.pass_over(offset, &entry, round) {
                 self.send_or_park(anyone, offset, slot, &entry, round);
             }
         }

@@ -12,8 +12,7 @@ use super::loans::Loans;
 use crate::api::Handle;
 use crate::entries::Offset;
 
-/// What ties entries to one consumer: their key, or in a Shared subscription the message that they are
-/// chunks of.
+/// What ties entries to one consumer: their key, in a Key_Shared subscription.
 pub type Slot = Option<u16>;
 
 /// A key slot with entries in play.
@@ -58,6 +57,10 @@ impl Sharing {
     /// Whether an entry is lent or parked.
     pub fn is_pending(&self, offset: Offset) -> bool {
         self.lent.get(offset).is_some() || self.parked.contains_key(&offset)
+    }
+
+    pub fn is_lent_to(&self, offset: Offset, consumer: Handle) -> bool {
+        self.lent.get(offset).is_some_and(|&(borrower, _)| borrower == consumer)
     }
 
     /// How many entries have a count of redeliveries.

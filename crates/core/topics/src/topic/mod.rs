@@ -8,9 +8,11 @@ mod retention;
 mod room;
 mod subscriptions;
 mod table;
+mod uploads;
 
 use budget::Limit;
 use ledger::{LedgerId, ShardId, WallTime};
+use message::Metadata;
 use records::TopicName;
 
 use self::meter::Meter;
@@ -19,14 +21,17 @@ use self::places::Places;
 pub use self::places::{PLACE_BYTES, Place};
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
-pub use self::retention::{ROLL_BYTES_MIN, expired_links, is_outgrown, overdue, skipping_limit};
+pub use self::retention::{
+    ROLL_BYTES_MIN, expired_links, is_outgrown, overdue, skipping_limit, unwanted_end,
+};
 pub use self::room::TopicBudget;
 use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
+use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
-use crate::shared::{BusyTopic, Demand, Laggard, Policies, Shared, SubscriptionKey, TopTen};
+use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Policies, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -84,6 +89,15 @@ impl Topic {
     pub fn has_cached_entries(&self) -> bool {
         let mut fetchers = self.subscriptions.iter().flat_map(|each| each.fetchers());
         !self.entries.tail.is_empty() || fetchers.any(|fetcher| !fetcher.window.is_empty())
+    }
+
+    /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
+    pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata, budgets: &mut Budgets) {
+        if let Some(piece) = Piece::of(metadata).filter(|_| self.life == Life::Live) {
+            let uploads = self.producers.uploads.get_or_insert_default();
+            uploads.confirm(piece, offset, &self.entries.chain);
+            uploads.settle(|| budgets.fixed.account(self.name.namespace()));
+        }
     }
 
     /// Whether it may have a subscription of this name.

@@ -1,6 +1,7 @@
 //! A topic's producers: their names, and who may publish. That is many at once, one alone, or nobody any more.
 
 use super::obstacle::Obstacle;
+use super::uploads::Uploads;
 use crate::api::{Access, Address, ProducerOptions, Refusal, RefusalKind};
 use crate::deduplication::{NameId, Names, Rule};
 use crate::shared::Shared;
@@ -23,6 +24,8 @@ pub struct Producers {
     pub names: Names,
     /// What the topic's policies call a duplicate, as of the last attach or housekeeping.
     pub rule: Rule,
+    /// Boxed, since most topics never have a chunk.
+    pub uploads: Option<Box<Uploads>>,
     pub intake: Intake,
     /// It rises whenever a new producer gets exclusive access.
     pub exclusive_epoch: Option<u64>,

@@ -77,6 +77,17 @@ pub fn overdue(
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
     let released = released(topic, retention, now);
+    let needed = topic.producers.uploads.as_ref().map_or(released, |uploads| uploads.needed_from(released));
+    unwanted_links(topic, retention, needed, now)
+}
+
+/// The end of the ledgers that could go, but for the chunks in them of messages that end later.
+pub fn unwanted_end(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
+    let unwanted = unwanted_links(topic, retention, released(topic, retention, now), now);
+    topic.entries.chain.links()[..unwanted].last().map_or(0, |link| link.end)
+}
+
+fn unwanted_links(topic: &Topic, retention: Retention, released: Offset, now: WallTime) -> usize {
     let mut left = topic.entries.chain.bytes_from(0);
     let may_go = |link: &&Link| {
         left -= link.bytes;

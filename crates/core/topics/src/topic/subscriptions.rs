@@ -102,7 +102,7 @@ impl Subscriptions {
             if subscription.search.is_none() && !subscription.consumers.is_empty() {
                 let unsent = subscription.oldest_unsent();
                 if unsent + CACHE_REACH_ENTRIES > round.chain.end() {
-                    wanted = wanted.min(unsent);
+                    wanted = wanted.min(subscription.oldest_wanted(unsent));
                 }
             }
         }

@@ -1,0 +1,138 @@
+//! A chunked message is one message, and has its place at its last chunk.
+//!
+//! A last chunk may be stored only behind all the others, and delivered only right behind all the others. Everything
+//! else that is checked of a message is checked of its last chunk. Simulated producers give each message a size of its
+//! own, by which the checker knows it.
+
+use bytes::Bytes;
+use message::{Body, Metadata};
+use pulsar_wire::{Message, MessageId};
+
+use super::answers::Line;
+use super::topic::{Ordinal, Topic};
+use super::{Checker, Label, Step, ensure, position_of, violated};
+
+/// The chunks that an attachment has been sent of a message whose last one has yet to come.
+#[derive(Default)]
+pub struct Assembly {
+    chunks: Vec<(MessageId, Bytes)>,
+    /// When the permit had arrived that let the first go.
+    pub permitted_at: Step,
+}
+
+pub fn is_early_chunk(metadata: &Metadata) -> bool {
+    metadata.chunk.is_some_and(|chunk| !chunk.is_last())
+}
+
+fn parsed(bytes: &Bytes) -> Metadata<'_> {
+    Metadata::of_body(bytes).expect("it was composed here")
+}
+
+impl Topic {
+    /// The chunks of its message that precede this one, if it came next in the log.
+    pub fn chunks_before(&self, metadata: &Metadata) -> Option<Vec<Ordinal>> {
+        let mut wanted = metadata.chunk.map_or(0, |chunk| chunk.index);
+        let mut found = Vec::new();
+        for (ordinal, stored) in self.log.iter().enumerate().rev() {
+            if wanted == 0 {
+                break;
+            }
+            let other = parsed(&stored.payload.bytes);
+            let Some(chunk) = other.chunk.filter(|_| other.chunked_bytes == metadata.chunked_bytes) else {
+                continue;
+            };
+            if chunk.is_last() || chunk.index + 1 < wanted {
+                return None;
+            }
+            if chunk.index < wanted {
+                wanted = chunk.index;
+                found.insert(0, ordinal);
+            }
+        }
+        (wanted == 0).then_some(found)
+    }
+}
+
+impl Checker {
+    /// A producer hears that this chunk is refused, because an earlier one is missing.
+    pub fn on_chunk_refused(&self, index: usize, body: &Body) {
+        let (topic, metadata) = (&self.topics[index], parsed(&body.bytes));
+        let own: Vec<_> = topic
+            .log
+            .iter()
+            .filter(|it| parsed(&it.payload.bytes).chunked_bytes == metadata.chunked_bytes)
+            .collect();
+        let index_of = |bytes| parsed(bytes).chunk.map_or(0, |chunk| chunk.index);
+        let is_stored = |index| own.iter().any(|stored| index_of(&stored.payload.bytes) == index);
+        let is_late = own.first().is_some_and(|first| {
+            let since = first.written_millis;
+            topic.patience.runs_out(since, self.wall_millis)
+                || (self
+                    .chunk_pause
+                    .as_ref()
+                    .is_some_and(|pause| topic.patience.has_lasted(*pause, since, self.wall_millis)))
+        });
+        ensure!(
+            topic.is_forgotten
+                || self.has_strayed(topic.shard)
+                || is_late
+                || !(0..index_of(&body.bytes)).all(is_stored),
+            RightAnswer,
+            "{}: {metadata:?} is refused, although the chunks before it are stored",
+            topic.name
+        );
+    }
+
+    /// Only the first chunk of a message needs a permit, but each costs one.
+    pub(super) fn on_early_chunk(&mut self, line: Line, message: &Message, body: &Body) {
+        let Some(attachment) = self.attachments.get_mut(&(line.socket, message.consumer_id)) else {
+            violated!(RightAnswer, "{message:?} is for no consumer")
+        };
+        let (index, topic) = (attachment.topic, &self.topics[attachment.topic]);
+        ensure!(
+            Label::of(&body.bytes).is_some_and(|label| label.topic == index),
+            RightAnswer,
+            "{} delivers another's chunk",
+            topic.name
+        );
+        let place = parsed(&body.bytes).chunk.map_or(0, |chunk| chunk.index) as usize;
+        if place == 0 {
+            attachment.assembly = Assembly { chunks: Vec::new(), permitted_at: attachment.spend(topic, 1) };
+        } else {
+            attachment.pay(1);
+        }
+        let Assembly { chunks, permitted_at } = &mut attachment.assembly;
+        ensure!(chunks.len() == place, Order, "{}: {message:?} is a chunk that is out of turn", topic.name);
+        chunks.push((message.message_id, body.bytes.clone()));
+        let permitted_at = *permitted_at;
+        if !topic.is_forgotten && !self.has_strayed(topic.shard) {
+            self.check_fresh(line, index, permitted_at, "a permit");
+        }
+    }
+}
+
+impl Assembly {
+    /// The entry at `ordinal` is delivered with this `id`, right behind these chunks.
+    pub fn check(&self, topic: &Topic, ordinal: Ordinal, id: MessageId) {
+        let last = &topic.log[ordinal];
+        if parsed(&last.payload.bytes).chunk.is_none() {
+            return;
+        }
+        let is_own = |(&chunk, (given, bytes)): (&Ordinal, &(MessageId, Bytes))| {
+            let stands_in =
+                given.ledger == id.ledger && [id.entry, id.entry + (1 << 48)].contains(&given.entry);
+            let position = position_of(given.ledger, given.entry);
+            let is_there = |at| topic.find(at).is_some_and(|it| topic.log[it].payload.bytes == bytes);
+            topic.log[chunk].payload.bytes == bytes && (stands_in || position.is_some_and(is_there))
+        };
+        ensure!(
+            !last.chunks.is_empty()
+                && last.chunks.len() == self.chunks.len()
+                && last.chunks.iter().zip(&self.chunks).all(is_own),
+            NeverLost,
+            "{}: {:?} is delivered without its earlier chunks",
+            topic.name,
+            last.position
+        );
+    }
+}

@@ -1,0 +1,103 @@
+//! Where the chunks of a subscription's chunked messages are. None of it is durable (see `send_chunks.rs`).
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::costs::PENDING_ENTRY_BYTES;
+use super::fetch::Fetcher;
+use crate::deduplication::Piece;
+use crate::entries::{CachedEntry, Offset, metadata_of};
+
+/// So many passed messages are remembered. The chunks of any other must be searched for.
+pub const TRAILS_MAX: usize = 256;
+/// So many of a message's first chunks have their places remembered. The rest are found by reading on.
+pub const PLACES_MAX: usize = 32;
+/// A remembered message is charged like this many lent entries.
+pub const TRAIL_ENTRIES: usize =
+    (size_of::<Trail>() + PLACES_MAX * size_of::<Offset>()) / PENDING_ENTRY_BYTES + 1;
+/// A search goes back in steps that double up to this many entries. Passed chunks stay cached for as many.
+pub const REACH_MAX: u64 = 1024;
+
+/// What a subscription has once it has met a chunk, for as long as it has consumers.
+#[derive(Debug, Default)]
+pub struct Chunks {
+    pub fetcher: Fetcher,
+    /// The oldest is first.
+    pub trails: VecDeque<Trail>,
+}
+
+/// The chunks of one message that have been passed.
+#[derive(Debug)]
+pub struct Trail {
+    /// The chunk that must come next.
+    pub next: Piece,
+    pub places: VecDeque<Offset>,
+}
+
+/// A chunked message on its way to a consumer, which gets nothing else meanwhile.
+#[derive(Debug)]
+pub struct Parcel {
+    pub last: Offset,
+    /// While searching, the earliest chunk that has been found. Then the next one to send.
+    pub piece: Piece,
+    /// Where the chunks from that one on are, as far as that is known.
+    pub places: VecDeque<Offset>,
+    pub stage: Stage,
+    /// The entries that it waits to have read.
+    pub needs: Option<Range<Offset>>,
+}
+
+#[derive(Debug)]
+pub enum Stage {
+    /// Reads go forwards, so each `stretch` is read up to its end, and what was `found` in it is then taken backwards.
+    Searching { stretch: Range<Offset>, next: Offset, found: Vec<(Offset, Piece)> },
+    /// The entry at `next` is the one to look at. `is_scattered` says that other entries lie between the chunks.
+    Sending { next: Offset, is_scattered: bool },
+}
+
+impl Chunks {
+    /// What its trails are charged.
+    pub fn bytes(&self) -> usize {
+        self.trails.len() * TRAIL_ENTRIES * PENDING_ENTRY_BYTES
+    }
+}
+
+impl Parcel {
+    pub fn begin_sending(&mut self) {
+        let first = self.places.pop_front().expect("the first chunk has been found");
+        self.piece.index = 0;
+        let is_scattered = self.last - first >= u64::from(self.piece.count);
+        self.stage = Stage::Sending { next: first, is_scattered };
+    }
+
+    pub fn search_before(&mut self, end: Offset, reach: u64) {
+        let start = end.saturating_sub(reach.min(REACH_MAX));
+        self.stage = Stage::Searching { stretch: start..end, next: start, found: Vec::new() };
+    }
+
+    /// Takes those of its chunks that a stretch holds, and goes on. False if they show that one is missing.
+    pub fn take_found(&mut self, stretch: Range<Offset>, found: Vec<(Offset, Piece)>) -> bool {
+        for (offset, piece) in found.into_iter().rev() {
+            if piece.is_last() || piece.index + 1 < self.piece.index {
+                return false;
+            }
+            // Any other is a chunk that was stored twice.
+            if piece.index < self.piece.index {
+                self.piece = piece;
+                self.places.truncate(PLACES_MAX - 1);
+                self.places.push_front(offset);
+            }
+            if self.piece.index == 0 {
+                self.begin_sending();
+                return true;
+            }
+        }
+        self.search_before(stretch.start, 2 * (stretch.end - stretch.start));
+        true
+    }
+}
+
+#[inline]
+pub fn piece_of(entry: &CachedEntry) -> Option<Piece> {
+    if entry.summary.is_chunk { Piece::of(&metadata_of(&entry.body)) } else { None }
+}

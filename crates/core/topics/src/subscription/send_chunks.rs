@@ -1,0 +1,253 @@
+//! Sending a chunked message as one message.
+//!
+//! The message has its place at its last chunk. Only that entry is lent, parked, delayed, refused or owed. An earlier
+//! chunk counts as acked once it has been passed, and goes out when the last one does: all in a row, to one consumer,
+//! whatever its permits. So no client is left waiting with a part, which it would ack after a minute, and no start, seek
+//! or cumulative ack can fall inside a message. One whose last chunk never comes is never shown, and holds nothing up.
+//!
+//! Nothing here is durable. Chunks whose places are not known are searched for, backwards from the last one, and
+//! `topic/uploads.rs` keeps the retention from taking them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use ledger::log::Log;
+
+use super::Subscription;
+use super::chunks::{PLACES_MAX, Parcel, REACH_MAX, Stage, TRAIL_ENTRIES, TRAILS_MAX, Trail, piece_of};
+use super::round::Round;
+use crate::api::{Events, MessageId};
+use crate::deduplication::Piece;
+use crate::entries::{CachedEntry, Offset};
+
+/// Why work on a parcel has stopped.
+enum Halt {
+    /// It has been sent, or is no longer wanted.
+    Done,
+    /// One of its chunks is not in the topic, so no consumer could put it together.
+    Broken,
+    Read(Range<Offset>),
+    /// It waits for its consumer's connection, or for more steps.
+    Later,
+}
+
+impl Subscription {
+    /// Acks an entry instead of sending it, if it is a chunk that others follow.
+    #[inline]
+    pub(super) fn pass_chunk(
+        &mut self,
+        offset: Offset,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
+        let Some(piece) = piece_of(entry).filter(|piece| !piece.is_last()) else { return false };
+        let remembered = self.chunks.as_ref().map_or(0, |chunks| chunks.trails.len());
+        let has_room = remembered < TRAILS_MAX && self.may_lend(remembered * TRAIL_ENTRIES);
+        let trails = &mut self.chunks.get_or_insert_default().trails;
+        if piece.index == 0 {
+            trails.retain(|trail| !trail.next.is_of(&piece));
+            if !has_room {
+                trails.pop_front();
+            }
+            trails.push_back(Trail { next: piece, places: VecDeque::new() });
+        }
+        if let Some(trail) = trails.iter_mut().rfind(|trail| trail.next == piece) {
+            trail.next.index += 1;
+            if trail.places.len() < PLACES_MAX {
+                trail.places.push_back(offset);
+            }
+        }
+        self.ack(offset, &[]);
+        round.has_expired_any = true;
+        true
+    }
+
+    /// Begins to send the message whose last chunk is at `last`.
+    pub(super) fn send_chunks(
+        &mut self,
+        taker: usize,
+        last: Offset,
+        piece: Piece,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        let trails = &mut self.chunks.get_or_insert_default().trails;
+        let is_own = |trail: &Trail| trail.next == piece && trail.places.iter().all(|&place| place < last);
+        let trail = trails.iter().position(is_own).and_then(|index| trails.remove(index));
+        let stage = Stage::Sending { next: last, is_scattered: false };
+        let mut parcel =
+            Parcel { last, piece, places: trail.map(|it| it.places).unwrap_or_default(), stage, needs: None };
+        if parcel.places.is_empty() {
+            probe::reached("dispatch: a message's chunks are searched for");
+            parcel.search_before(last, piece.index.into());
+        } else {
+            parcel.begin_sending();
+        }
+        self.update_charges();
+        self.consumers[taker].parcel = Some(Box::new(parcel));
+        self.carry_on(taker, round);
+    }
+
+    /// Goes on with every parcel, as far as its entries are at hand.
+    #[inline]
+    pub(super) fn send_parcels(&mut self, round: &mut Round<impl Log, impl Events>) {
+        if self.chunks.is_some() {
+            (0..self.consumers.len()).for_each(|taker| self.carry_on(taker, round));
+        }
+    }
+
+    /// Asks for a read for the oldest parcel that needs one. That drops what the last read brought, so every parcel
+    /// must have had its turn.
+    #[inline]
+    pub(super) fn read_for_parcels(&mut self, round: &mut Round<impl Log, impl Events>) {
+        let Some(chunks) = &mut self.chunks else { return };
+        let parcels = || self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+        let needs = parcels().filter_map(|parcel| Some((parcel.last, parcel.needs.clone()?)));
+        match needs.min_by_key(|(last, _)| *last) {
+            Some((_, offsets)) => {
+                if round.cx.shared.are_reads_tight() {
+                    // What has been read ahead waits for this parcel, and must not keep the budget from it.
+                    self.fetcher.window.clear(&mut round.cx.shared.stats.read_bytes);
+                }
+                chunks.fetcher.request(self.id, offsets, round);
+            }
+            None if parcels().next().is_none() => chunks.fetcher.cancel(round.reads, round.cx),
+            None => {}
+        }
+    }
+
+    /// The oldest entry that is worth keeping in memory, if the oldest that has not been passed is `unsent`.
+    #[inline]
+    pub fn oldest_wanted(&self, unsent: Offset) -> Offset {
+        let Some(chunks) = &self.chunks else { return unsent };
+        let parcels = self.consumers.iter().filter_map(|consumer| match consumer.parcel.as_ref()?.stage {
+            Stage::Searching { next, .. } | Stage::Sending { next, .. } => Some(next),
+        });
+        let passed = chunks.trails.iter().filter_map(|trail| trail.places.front().copied());
+        parcels.chain(passed).filter(|offset| offset + REACH_MAX > unsent).fold(unsent, Offset::min)
+    }
+
+    /// Goes on with a consumer's parcel.
+    fn carry_on(&mut self, taker: usize, round: &mut Round<impl Log, impl Events>) {
+        let Some(mut parcel) = self.consumers[taker].parcel.take() else { return };
+        parcel.needs = None;
+        let last = parcel.last;
+        let is_taken_back = self.is_shared() && !self.sharing.is_lent_to(last, self.consumers[taker].handle);
+        let halt = if is_taken_back || self.cursor.is_acked(last) {
+            Halt::Done
+        } else {
+            loop {
+                if let Err(halt) = self.step(taker, &mut parcel, round) {
+                    break halt;
+                }
+            }
+        };
+        match halt {
+            Halt::Read(offsets) => {
+                parcel.needs = Some(offsets);
+                self.consumers[taker].parcel = Some(parcel);
+            }
+            Halt::Later => self.consumers[taker].parcel = Some(parcel),
+            Halt::Done => self.sharing.may_unpark = true,
+            Halt::Broken => {
+                probe::reached("dispatch: a message lacks a chunk");
+                if round.cx.shared.budgets.log_rate.allows(round.cx.now.time) {
+                    let id = round.chain.id(last);
+                    tracing::warn!(topic = %round.name, %id, "passing over a chunked message whose earlier chunks are not all in the topic");
+                }
+                self.ack(last, &[]);
+                round.has_expired_any = true;
+                self.sharing.may_unpark = true;
+            }
+        }
+    }
+
+    /// Looks at one entry for a parcel.
+    fn step(
+        &mut self,
+        taker: usize,
+        parcel: &mut Parcel,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> Result<(), Halt> {
+        let start = round.chain.start().offset;
+        match &mut parcel.stage {
+            _ if round.is_spent() => Err(Halt::Later),
+            Stage::Searching { stretch, .. } if stretch.end <= start => Err(Halt::Broken),
+            Stage::Searching { stretch, next, found } if *next == stretch.end => {
+                let (stretch, found) = (stretch.clone(), std::mem::take(found));
+                if parcel.take_found(stretch, found) { Ok(()) } else { Err(Halt::Broken) }
+            }
+            Stage::Searching { stretch, next, found } => {
+                *next = start.max(*next);
+                let entry = self.entry_at_hand(*next..stretch.end, round)?;
+                found.extend(piece_of(&entry).filter(|it| it.is_of(&parcel.piece)).map(|it| (*next, it)));
+                *next += 1;
+                Ok(())
+            }
+            Stage::Sending { next, .. } if !(start..=parcel.last).contains(next) => Err(Halt::Broken),
+            Stage::Sending { next, is_scattered } => {
+                if self.is_congested(taker, round) {
+                    return Err(Halt::Later);
+                }
+                let offset = *next;
+                let is_alone = *is_scattered && (parcel.piece.index as usize) < PLACES_MAX;
+                let entry =
+                    self.entry_at_hand(offset..if is_alone { offset } else { parcel.last } + 1, round)?;
+                let wanted = parcel.piece;
+                if piece_of(&entry).is_some_and(|piece| piece.is_of(&wanted) && piece.index == wanted.index) {
+                    if !self.make_room(taker, &entry, round) {
+                        return Err(Halt::Later);
+                    }
+                    let id = self.id_of_chunk(taker, offset, parcel.last, *is_scattered, round);
+                    self.emit(taker, parcel.last, id, &entry, round);
+                    if wanted.is_last() {
+                        if !round.is_persistent {
+                            self.ack(parcel.last, &[]);
+                        }
+                        return Err(Halt::Done);
+                    }
+                    parcel.piece.index += 1;
+                }
+                let known = parcel.places.pop_front();
+                *next = if parcel.piece.is_last() {
+                    parcel.last.max(offset + 1)
+                } else {
+                    known.unwrap_or(offset + 1)
+                };
+                Ok(())
+            }
+        }
+    }
+
+    /// A chunk has its own id, unless its client might then throw it away: it may have acked cumulatively a message that
+    /// lies between the chunks. It then gets an id that is no lower than the last chunk's. A reader gets that very one,
+    /// since applications compare it with the topic's last id when they start from it.
+    fn id_of_chunk(
+        &self,
+        taker: usize,
+        offset: Offset,
+        last: Offset,
+        is_scattered: bool,
+        round: &Round<impl Log, impl Events>,
+    ) -> MessageId {
+        let habits = round.cx.shared.connections.habits(self.consumers[taker].address.client);
+        if offset == last || !is_scattered || self.is_shared() || !habits.drops_chunks_below_its_ack {
+            round.chain.id(offset)
+        } else if self.durable {
+            round.chain.id(last).stand_in()
+        } else {
+            round.chain.id(last)
+        }
+    }
+
+    /// The first of these entries, if no read is needed.
+    fn entry_at_hand(
+        &self,
+        offsets: Range<Offset>,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> Result<CachedEntry, Halt> {
+        let entry = self.fetchers().find_map(|fetcher| fetcher.get(offsets.start, round.tail));
+        let entry = entry.ok_or(Halt::Read(offsets))?.into_owned();
+        round.steps += self.steps_for(&entry);
+        Ok(entry)
+    }
+}

@@ -1,0 +1,191 @@
+//! A topic's *uploads*: the chunked messages that lack their last chunk.
+//!
+//! A client reports only the outcome of a message's last chunk. It may drop an earlier one when that times out, and a
+//! namesake may begin another message with the same uuid and size. So a last chunk is stored only if it completes an unbroken
+//! series. Otherwise a message would be acknowledged that no consumer can put together.
+//!
+//! Subscriptions hold on only to a message's last chunk (`subscription/send_chunks.rs`). What is known here makes the
+//! retention keep the others for as long, also while the last has yet to come.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use budget::{Account, Charge};
+use ledger::Time;
+
+use crate::deduplication::Piece;
+use crate::entries::{Chain, Offset};
+use crate::settings::TopicTuning;
+use crate::stored::{Record, SavedUpload};
+
+/// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused.
+const UPLOADS_MAX: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+struct Upload {
+    /// The chunk that must come next.
+    next: Piece,
+    /// Where its first chunk is, once that is confirmed.
+    first: Offset,
+    /// When housekeeping first saw it at this chunk.
+    idle_since: Option<Time>,
+}
+
+/// Uploads as of some entry. The one that has waited longest is first.
+#[derive(Clone, Debug, Default)]
+struct Series(Vec<Upload>);
+
+impl Series {
+    fn find(&self, piece: &Piece) -> Option<usize> {
+        self.0.iter().rposition(|upload| upload.next.is_of(piece))
+    }
+
+    /// Counts the chunk at `offset`. If it completes a message, returns where that begins.
+    fn advance(&mut self, piece: Piece, offset: Offset) -> Option<Offset> {
+        let before = self.find(&piece).map(|index| self.0.remove(index));
+        let (first, index) = match before {
+            _ if piece.index == 0 => (offset, 1),
+            // A chunk that is stored twice does no harm.
+            Some(upload) if piece.index <= upload.next.index => {
+                (upload.first, upload.next.index.max(piece.index + 1))
+            }
+            Some(_) | None => return None,
+        };
+        if piece.is_last() {
+            return Some(first);
+        }
+        if self.0.len() >= UPLOADS_MAX {
+            self.0.remove(0);
+        }
+        self.0.push(Upload { next: Piece { index, ..piece }, first, idle_since: None });
+        None
+    }
+}
+
+/// What a topic knows of its chunked messages, once it has had one.
+#[derive(Debug, Default)]
+pub struct Uploads {
+    confirmed: Series,
+    /// With the chunks that are not confirmed yet. `None` until this owner has been sent a chunk.
+    appended: Option<Series>,
+    /// For each ledger in which a message begins that ends in a later one: from the first such message's first chunk, to
+    /// the last such message's last.
+    crossings: Vec<Range<Offset>>,
+    /// Whether the state ledger must be told of `confirmed`, and of `crossings`.
+    is_changed: [bool; 2],
+    charge: Option<Charge>,
+}
+
+impl Uploads {
+    /// Whether storing this chunk would have a message acknowledged that lacks a chunk, or has a namesake's.
+    /// `is_dated_alike` says that its client gives all of a message's chunks one publish time.
+    pub fn would_break(&self, piece: Piece, is_dated_alike: bool) -> bool {
+        let series = self.appended.as_ref().unwrap_or(&self.confirmed);
+        match series.find(&piece).map(|index| series.0[index].next) {
+            _ if piece.index == 0 => false,
+            Some(next) if is_dated_alike && next.publish_time != piece.publish_time => true,
+            // A refusal costs a reconnection, so one for each message is enough.
+            next => piece.is_last() && next.is_none_or(|next| next.index != piece.index),
+        }
+    }
+
+    /// Counts a chunk that is being appended.
+    pub fn append(&mut self, piece: Piece) {
+        self.appended.get_or_insert_with(|| self.confirmed.clone()).advance(piece, Offset::MAX);
+    }
+
+    /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
+    pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain) {
+        self.is_changed[0] = true;
+        let held = chain.start().offset..offset;
+        let Some(first) = self.confirmed.advance(piece, offset).filter(|first| held.contains(first)) else {
+            return;
+        };
+        let ledger_end = chain.link_of(first).end;
+        if ledger_end <= offset {
+            probe::reached("publish: a chunked message crosses from one ledger to another");
+            self.is_changed[1] = true;
+            let is_alike = |it: &&mut Range<Offset>| {
+                held.contains(&it.start) && chain.link_of(it.start).end == ledger_end
+            };
+            match self.crossings.iter_mut().rfind(is_alike) {
+                Some(crossing) => *crossing = crossing.start.min(first)..offset,
+                None => self.crossings.push(first..offset),
+            }
+        }
+    }
+
+    /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come.
+    pub fn needed_from(&self, released: Offset) -> Offset {
+        let crossings = self.crossings.iter().filter(|it| it.end >= released).map(|it| it.start);
+        crossings.chain(self.confirmed.0.iter().map(|upload| upload.first)).fold(released, Offset::min)
+    }
+
+    /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
+    /// they begin before `unwanted_end`. Forgets what lies before `start`. Returns whether there is anything to save.
+    pub fn tidy(&mut self, start: Offset, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
+        let counts = [self.confirmed.0.len(), self.crossings.len()];
+        self.crossings.retain(|crossing| crossing.start >= start);
+        self.confirmed.0.retain_mut(|upload| {
+            let seconds = if upload.first < unwanted_end {
+                tuning.chunk_pause_seconds
+            } else {
+                tuning.producer_memory_seconds
+            };
+            if now - *upload.idle_since.get_or_insert(now) < Duration::from_secs(seconds) {
+                return true;
+            }
+            let Some(appended) = &mut self.appended else { return false };
+            // If it is any further there, its next chunk is on its way.
+            let index = appended.find(&upload.next).filter(|&index| appended.0[index].next == upload.next);
+            index.map(|index| appended.0.remove(index)).is_none()
+        });
+        self.is_changed[0] |= counts[0] != self.confirmed.0.len();
+        self.is_changed[1] |= counts[1] != self.crossings.len();
+        for series in std::iter::once(&mut self.confirmed).chain(&mut self.appended) {
+            series.0.shrink_to(2 * series.0.len());
+        }
+        self.is_changed.contains(&true)
+    }
+
+    /// Brings what its namespace pays for it up to date.
+    pub fn settle(&mut self, account: impl FnOnce() -> Account) {
+        let bytes = 2 * self.confirmed.0.capacity() * size_of::<Upload>();
+        self.charge.get_or_insert_with(|| account().charge(0)).set(bytes);
+    }
+
+    /// The records for a snapshot.
+    pub fn save_all(&self) -> impl Iterator<Item = Record> {
+        self.records([!self.confirmed.0.is_empty(), !self.crossings.is_empty()])
+    }
+
+    /// The records for what has changed since the last call.
+    pub fn save_changes(&mut self) -> impl Iterator<Item = Record> {
+        let wanted = std::mem::take(&mut self.is_changed);
+        self.records(wanted)
+    }
+
+    /// Replaces the uploads.
+    pub fn load(&mut self, saved: Vec<SavedUpload>) {
+        let upload = |SavedUpload { uuid, index, count, bytes, publish_time, first }| Upload {
+            next: Piece { uuid, index, count, bytes, publish_time },
+            first,
+            idle_since: None,
+        };
+        self.confirmed = Series(saved.into_iter().map(upload).collect());
+    }
+
+    /// Replaces the crossings.
+    pub fn load_crossings(&mut self, crossings: Vec<Range<Offset>>) {
+        self.crossings = crossings;
+    }
+
+    fn records(&self, [uploads, crossings]: [bool; 2]) -> impl Iterator<Item = Record> + use<> {
+        let saved =
+            |&Upload { next: Piece { uuid, index, count, bytes, publish_time }, first, .. }: &Upload| {
+                SavedUpload { uuid, index, count, bytes, publish_time, first }
+            };
+        let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
+        uploads.into_iter().chain(crossings.then(|| Record::Crossings(self.crossings.clone())))
+    }
+}
