@@ -35,6 +35,11 @@ impl Socket {
         self.tls.as_ref().is_some_and(|tls| tls.has_unsent())
     }
 
+    /// Whether the last read was short although the kernel may have more.
+    pub(crate) fn was_cut_short(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.was_cut_short())
+    }
+
     pub(crate) fn register(&mut self, registry: &Registry, id: ConnectionId) -> io::Result<()> {
         // Frames are gathered for a whole turn, so the kernel has nothing to gain by waiting for more.
         self.stream.set_nodelay(true)?;

@@ -2,7 +2,9 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
@@ -15,6 +17,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use security::{Need, Pass, TokenError};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -23,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::credentials::{Callers, Credentials};
 use crate::entrance::Entrance;
 use crate::strangers::{STRANGER_BYTES_MAX, STRANGER_PATIENCE};
+use crate::tls::OVERHEAD_BYTES_MAX;
 use crate::{Clock, Descriptors};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -81,6 +85,27 @@ impl Drop for Place {
     }
 }
 
+/// Lets the thread's other tasks run after every few records. It is the thread that keeps the node's lease.
+struct TakingTurns<R> {
+    reader: R,
+    /// What has been read in this turn.
+    bytes: usize,
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for TakingTurns<R> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.bytes >= OVERHEAD_BYTES_MAX {
+            self.bytes = 0;
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        let outcome = ready!(Pin::new(&mut self.reader).poll_read(cx, buffer));
+        self.bytes += buffer.filled().len() - before;
+        Poll::Ready(outcome)
+    }
+}
+
 /// A status, and the reason for it.
 type Refusal = (StatusCode, String);
 
@@ -90,6 +115,8 @@ async fn attend(stream: TcpStream, place: Place) {
     let counted = OnceLock::new();
     let authenticated = Notify::new();
     let converse = async {
+        let (reader, writer) = stream.into_split();
+        let stream = tokio::io::join(TakingTurns { reader, bytes: 0 }, writer);
         let Ok(stream) = port.acceptor.accept(stream).await else { return };
         let is_node = stream.get_ref().1.peer_certificates().is_some();
         let router = TowerToHyperService::new(port.router.clone());
@@ -155,5 +182,22 @@ fn token_of(headers: &HeaderMap, method: &Method) -> Option<Vec<u8>> {
             login.rsplit(|&byte| byte == b':').next().map(Vec::from)
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn a_caller_that_never_stops_sending_takes_turns_with_the_others() {
+        let mut caller = TakingTurns { reader: tokio::io::repeat(0), bytes: 0 };
+        let is_read = [(); 4].map(|()| {
+            let (cx, buffer) = (&mut Context::from_waker(Waker::noop()), &mut [0; OVERHEAD_BYTES_MAX]);
+            Pin::new(&mut caller).poll_read(cx, &mut ReadBuf::new(buffer)).is_ready()
+        });
+        assert_eq!(is_read, [true, false, true, false]);
     }
 }

@@ -129,7 +129,8 @@ impl<T> Connection<T> {
         let Some(socket) = &mut self.socket else { return Ok(0) };
         let count = socket.read(buffer, &mut self.reading.ended)?;
         // A short read has emptied the socket, which saves the read that would only say so.
-        self.reading.arrived = count == buffer.len() || (self.reading.ended && count > 0);
+        self.reading.arrived =
+            count == buffer.len() || socket.was_cut_short() || (self.reading.ended && count > 0);
         Ok(count)
     }
 }

@@ -1,5 +1,6 @@
 //! TLS over a non-blocking stream, which behaves as a plain socket does: a short read means that the kernel
-//! has no more, and a short write that it has no room. The loop relies on both to save system calls.
+//! has no more, and a short write that it has no room. The loop relies on both to save system calls. The one
+//! exception is a read that [was cut short](Tls::was_cut_short).
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -8,15 +9,26 @@ use rustls::{ClientConnection, Connection, ServerConnection};
 
 use crate::credentials::{self, Callers};
 
+/// What a connection may take from its socket at one go, without yielding any data. Records need not carry data, so
+/// without a bound a peer could keep a thread to itself for as long as it liked. It is more than the largest record.
+pub(crate) const OVERHEAD_BYTES_MAX: usize = 20 << 10;
+
 #[derive(Debug)]
-pub(crate) struct Tls(Connection);
+pub(crate) struct Tls {
+    connection: Connection,
+    was_cut_short: bool,
+}
 
 impl Tls {
+    fn new(connection: impl Into<Connection>) -> Box<Self> {
+        Box::new(Self { connection: connection.into(), was_cut_short: false })
+    }
+
     /// `None` in a process without credentials.
     pub fn accept(callers: Callers) -> io::Result<Option<Box<Self>>> {
         let Some(credentials) = credentials::installed() else { return Ok(None) };
         let connection = ServerConnection::new(credentials.server(callers)?).map_err(io::Error::other)?;
-        Ok(Some(Box::new(Self(connection.into()))))
+        Ok(Some(Self::new(connection)))
     }
 
     /// `None` in a process without credentials.
@@ -24,16 +36,21 @@ impl Tls {
         let Some(credentials) = credentials::installed() else { return Ok(None) };
         let (config, name) = credentials.client(address)?;
         let connection = ClientConnection::new(config, name).map_err(io::Error::other)?;
-        Ok(Some(Box::new(Self(connection.into()))))
+        Ok(Some(Self::new(connection)))
     }
 
     /// Whether the peer has proved that it holds a certificate of the cluster.
     pub fn peer_is_node(&self) -> bool {
-        !self.0.is_handshaking() && self.0.peer_certificates().is_some()
+        !self.connection.is_handshaking() && self.connection.peer_certificates().is_some()
+    }
+
+    /// Whether the last read has stopped at [`OVERHEAD_BYTES_MAX`], so that the kernel may have more.
+    pub fn was_cut_short(&self) -> bool {
+        self.was_cut_short
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.0.wants_write()
+        self.connection.wants_write()
     }
 
     /// As `TcpStream::read`. `has_ended` is set when the end of the stream follows what is returned.
@@ -43,16 +60,21 @@ impl Tls {
         buffer: &mut [u8],
         has_ended: &mut bool,
     ) -> io::Result<usize> {
-        let mut count = 0;
+        let (mut count, mut received) = (0, 0);
+        self.was_cut_short = false;
         while count < buffer.len() {
-            match self.0.reader().read(&mut buffer[count..]) {
+            match self.connection.reader().read(&mut buffer[count..]) {
                 Ok(0) => {
                     *has_ended = true;
                     return Ok(count);
                 }
                 Ok(more) => count += more,
-                Err(error) if error.kind() == ErrorKind::WouldBlock && !self.receive(stream)? => break,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.was_cut_short = received > count + OVERHEAD_BYTES_MAX;
+                    if self.was_cut_short || !self.receive(stream, &mut received)? {
+                        break;
+                    }
+                }
                 Err(_) if count > 0 => {
                     *has_ended = true;
                     break;
@@ -68,7 +90,7 @@ impl Tls {
     pub fn write(&mut self, stream: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
         let mut count = 0;
         while self.send(stream)? && count < bytes.len() {
-            match self.0.writer().write(&bytes[count..])? {
+            match self.connection.writer().write(&bytes[count..])? {
                 0 => break,
                 more => count += more,
             }
@@ -76,13 +98,13 @@ impl Tls {
         Ok(count)
     }
 
-    /// Returns whether anything came.
-    fn receive(&mut self, stream: &mut TcpStream) -> io::Result<bool> {
-        match self.0.read_tls(stream) {
+    /// Returns whether anything came, and adds its bytes to `received`.
+    fn receive(&mut self, stream: &mut TcpStream, received: &mut usize) -> io::Result<bool> {
+        *received += match self.connection.read_tls(stream) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             outcome => outcome?,
         };
-        if let Err(error) = self.0.process_new_packets() {
+        if let Err(error) = self.connection.process_new_packets() {
             // The alert tells the peer why, if it gets through.
             self.send(stream).ok();
             return Err(io::Error::new(ErrorKind::InvalidData, error));
@@ -92,12 +114,82 @@ impl Tls {
 
     /// Returns whether all is sent.
     fn send(&mut self, stream: &mut TcpStream) -> io::Result<bool> {
-        while self.0.wants_write() {
-            match self.0.write_tls(stream) {
+        while self.connection.wants_write() {
+            match self.connection.write_tls(stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 outcome => outcome?,
             };
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::Arc;
+
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+    use rustls::{ClientConfig, RootCertStore, ServerConfig};
+    use security::Authority;
+
+    use super::*;
+
+    /// A client and a server that have finished their handshake.
+    fn pair() -> [(Box<Tls>, TcpStream); 2] {
+        let authority = Authority::create().unwrap();
+        let node = Authority::from_private_key(&authority.private).unwrap().certify("localhost").unwrap();
+        let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(&authority.public)).unwrap();
+        #[allow(deprecated, reason = "it is the provider that the credentials use")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let key = PrivateKeyDer::from_pem_slice(node.private.as_bytes()).unwrap();
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate(&node.public)], key);
+        let client =
+            Tls::new(ClientConnection::new(Arc::new(client), "localhost".try_into().unwrap()).unwrap());
+        let server = Tls::new(ServerConnection::new(Arc::new(server.unwrap())).unwrap());
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let calling = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut ends = [(client, calling), (server, listener.accept().unwrap().0)].map(|(tls, stream)| {
+            stream.set_nonblocking(true).unwrap();
+            (tls, TcpStream::from_std(stream))
+        });
+        while ends.iter().any(|(tls, _)| tls.connection.is_handshaking()) {
+            for (tls, stream) in &mut ends {
+                tls.read(stream, &mut [0], &mut false).unwrap_err();
+            }
+        }
+        ends
+    }
+
+    #[test]
+    fn a_read_ends_however_little_data_the_records_carry_and_the_next_goes_on() {
+        const RECORDS: usize = 1400;
+        let [(mut client, mut calling), (mut server, mut called)] = pair();
+        let mut records = Vec::new();
+        for _ in 0..RECORDS {
+            client.connection.writer().write_all(b"x").unwrap();
+            client.connection.write_tls(&mut records).unwrap();
+        }
+        calling.write_all(&records).unwrap();
+        let mut buffer = vec![0; 1 << 16];
+        while !called.peek(&mut buffer).is_ok_and(|arrived| arrived == records.len()) {}
+
+        let first = server.read(&mut called, &mut buffer, &mut false).unwrap();
+        assert!(first < RECORDS && server.was_cut_short());
+        assert_eq!(first + server.read(&mut called, &mut buffer, &mut false).unwrap(), RECORDS);
+        assert!(!server.was_cut_short());
     }
 }
