@@ -70,3 +70,26 @@ fn a_circle_is_found_through_re_exports_and_subfolders() {
     assert_eq!(with_leaf("pub struct Leaf(Box<crate::A>);"), ["d has a circle: a, b"]);
     assert_eq!(with_leaf("use super::B; pub struct Leaf(Box<B>);"), ["d/b has a circle: leaf, mod"]);
 }
+
+/// A fast hash has no key, so a client could choose names or ids that all collide. A keyed one would not replay.
+#[test]
+fn no_hash_table_that_serves_clients_is_keyed_by_what_they_choose() {
+    // The broker numbers all of these but the key slots, which are too few to collide much.
+    let allowed = ["ClientId", "Handle", "LedgerId", "LinkId", "MetaId", "Offset", "ShardId", "u16"];
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut paths =
+        ["core/lane", "core/pulsar", "core/records", "core/topics", "drivers/admin-api", "drivers/broker"]
+            .map(|name| crates.join(name).join("src"))
+            .to_vec();
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+            continue;
+        }
+        let text = fs::read_to_string(&path).unwrap();
+        for rest in text.split("FxHashMap<").skip(1).chain(text.split("FxHashSet<").skip(1)) {
+            let key = rest.split([',', '>']).next().unwrap();
+            assert!(allowed.contains(&key), "{} hashes {key}; use a tree", path.display());
+        }
+    }
+}

@@ -1,12 +1,13 @@
 //! Where the requests of each producer and consumer go.
 //!
 //! A request names its connection and an id that its client chose. The connection is an index into a table. Clients
-//! may choose any ids, so the id takes one probe of that connection's own small hash table. What it finds there leads
+//! may choose any ids, even ids that hash alike, so each connection has a tree of its own. What it finds there leads
 //! to the shard and to the topic by index. In another shard that index names a stranger's topic, so an id leads to one
 //! shard for as long as anything is attached or waits under it, and a route takes only its own shard's handles.
 
+use std::collections::BTreeMap;
+
 use ledger::ShardId;
-use rustc_hash::FxHashMap;
 use topics::{Address, Attachment, ClientId, Handle, Shared};
 
 use crate::client_table::ClientTable;
@@ -21,11 +22,11 @@ pub struct Route {
 
 /// The route of every producer and consumer, from the moment that it asks to attach.
 #[derive(Debug, Default)]
-pub struct Routes(ClientTable<FxHashMap<Attachment, Route>>);
+pub struct Routes(ClientTable<BTreeMap<Attachment, Route>>);
 
 impl Routes {
     pub fn open(&mut self, client: ClientId) {
-        self.0.insert(client, FxHashMap::default());
+        self.0.insert(client, BTreeMap::default());
     }
 
     pub fn is_open(&self, client: ClientId) -> bool {
@@ -59,8 +60,6 @@ impl Routes {
             && routes.get(&address.attachment).is_some_and(|route| route.shard == shard)
         {
             routes.remove(&address.attachment);
-            // Nobody is charged for the room of routes that have ended.
-            routes.shrink_to(2 * routes.len());
         }
     }
 
@@ -86,7 +85,7 @@ impl Routes {
 
     /// The shards on which a client has a producer or consumer, in order.
     pub fn shards_of(&self, client: ClientId) -> Vec<ShardId> {
-        let routes = self.0.get(client).into_iter().flat_map(FxHashMap::values);
+        let routes = self.0.get(client).into_iter().flat_map(BTreeMap::values);
         let mut shards: Vec<_> = routes.map(|route| route.shard).collect();
         shards.sort_unstable();
         shards.dedup();

@@ -4,11 +4,11 @@
 //! its event loop and lets deliveries gather. A quiet lane has nothing to wait for, and does not wait. The factors
 //! here were fitted on one machine; `journal/pacing.md` has the measurements.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use ledger::Time;
-use rustc_hash::FxHashMap;
 
 use topics::ClientId;
 
@@ -85,7 +85,7 @@ struct Window {
     requests: u64,
     worked: Duration,
     /// How often each consumer has granted permits.
-    grants: FxHashMap<(ClientId, u64), u32>,
+    grants: BTreeMap<(ClientId, u64), u32>,
 }
 
 impl Pace {

@@ -1,8 +1,9 @@
 //! A consumer that is attached to a subscription.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxBuildHasher;
 use smol_str::SmolStr;
 
 use super::chunks::Parcel;
@@ -97,7 +98,7 @@ impl Consumer {
     /// A consumer's keys follow from its name, so that it gets the same keys of several topics. This makes those of
     /// consumers with the same name differ, by the order of their arrival.
     pub fn stand_apart_from(&mut self, others: &[Self]) {
-        let taken: FxHashSet<u64> = others.iter().map(|other| other.seed).collect();
+        let taken: BTreeSet<u64> = others.iter().map(|other| other.seed).collect();
         while taken.contains(&self.seed) {
             self.seed = self.seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
         }

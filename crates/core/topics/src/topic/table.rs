@@ -1,11 +1,10 @@
 //! The table of a shard's topics, by ledger id and by name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use ledger::LedgerId;
 use records::TopicName;
-use rustc_hash::FxHashMap;
 
 use super::meter::Meter;
 use super::places::Places;
@@ -20,7 +19,8 @@ use crate::subscription::Subscription;
 pub struct Table {
     topics: Vec<Topic>,
     /// Only the live topics can be found by name.
-    by_name: FxHashMap<TopicName, LedgerId>,
+    /// It is no hash table, because clients choose the names, and could make them all hash alike.
+    by_name: BTreeMap<TopicName, LedgerId>,
     free: BTreeSet<LedgerId>,
 }
 
