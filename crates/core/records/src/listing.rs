@@ -41,6 +41,7 @@ pub enum Recent {
 }
 
 /// A selection, ready to be applied.
+#[derive(Clone)]
 pub struct Filter {
     /// What the client asked for.
     pub selection: Selection,
@@ -60,8 +61,10 @@ impl Filter {
 
     /// Adds the selected events to `names`.
     pub fn apply(&self, events: Vec<TopicEvent>, mut names: Names) -> Result<Names, Refusal> {
+        // Matching leaves megabytes in a pattern that has many groups. They go with this copy, at the end of the step.
+        let filter = self.clone();
         for event in events {
-            let Some(name) = self.name_of(&event.path) else { continue };
+            let Some(name) = filter.name_of(&event.path) else { continue };
             for member in partitions::members(name.as_str(), event.partitions) {
                 names.set(member, event.exists)?;
             }

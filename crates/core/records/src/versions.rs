@@ -10,6 +10,8 @@ use crate::{Schema, SchemaVersion};
 /// Few enough that one transaction can delete them all, with their topic's other records.
 const VERSIONS_MAX: usize = 120;
 const BYTES_MAX: usize = 256 << 10;
+/// An empty property counts as two bytes, and takes 48 in memory.
+const PROPERTIES_MAX: usize = 1024;
 /// Of all a topic's versions, which a transitive check reads and the admin API returns together.
 const TOPIC_BYTES_MAX: usize = 8 << 20;
 
@@ -59,6 +61,9 @@ impl Versions {
 
 /// Refuses a schema that is too large, before any work is spent on it.
 pub fn check_size(topic: &str, schema: &Schema) -> Result<(), Refusal> {
+    if schema.properties.len() > PROPERTIES_MAX {
+        return Err(unfit(topic, format!("it has more than {PROPERTIES_MAX} properties")));
+    }
     if schema.bytes() > BYTES_MAX {
         return Err(unfit(topic, format!("it is larger than {BYTES_MAX} bytes")));
     }
