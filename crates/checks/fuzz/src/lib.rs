@@ -17,6 +17,8 @@ mod moves;
 mod node;
 mod rig;
 #[cfg(test)]
+mod sizes;
+#[cfg(test)]
 mod tenants;
 
 use rand::rngs::SmallRng;

@@ -32,7 +32,7 @@ pub struct Rig {
     pub meta: MemoryStore,
     pub port: Port,
     pub now: Now,
-    config: LaneConfig,
+    pub config: LaneConfig,
     storage: Storage,
     watched: Revision,
     /// Reads of the state ledger that have been asked for.

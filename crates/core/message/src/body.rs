@@ -68,6 +68,18 @@ impl Body {
     pub fn payload(&self) -> Result<&[u8], Malformed> {
         Ok(split(&self.bytes)?.1)
     }
+
+    /// Its size, as a limit on messages counts it: the payload, and the metadata beyond 8 KiB. Clients allow a frame
+    /// 10 KiB more than that limit, and the rest of that is for the command which delivers it.
+    pub fn size(&self) -> usize {
+        self.payload().map_or(0, <[u8]>::len).max(self.bytes.len().saturating_sub(8 << 10))
+    }
+
+    /// Whether its [size](Self::size) is over a limit.
+    #[inline]
+    pub fn exceeds(&self, size_max: usize) -> bool {
+        self.bytes.len() > size_max && self.size() > size_max
+    }
 }
 
 /// One property of a message, producer, consumer or schema.

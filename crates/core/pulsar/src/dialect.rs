@@ -52,6 +52,11 @@ impl Dialect {
         }
     }
 
+    /// Whether its consumers hold the broker to the largest size of a message that it has announced.
+    pub fn enforces_size(self) -> bool {
+        matches!(self, Self::Java | Self::Cpp | Self::Go)
+    }
+
     /// What the topics may assume of it.
     pub fn habits(self) -> Habits {
         let none = Habits::default();

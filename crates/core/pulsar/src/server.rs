@@ -9,11 +9,11 @@ use pulsar_wire::{
     Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, NO_REQUEST, PROTOCOL_VERSION,
     ServerError, Success,
 };
-use topics::Request;
 use topics::admin::{Outcome, RequestId};
+use topics::{Habits, RefusalKind, Request};
 
 use crate::authorisation::Judgement;
-use crate::dialect::{bar_to_publishing, habits_of, ignores_try_again};
+use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again};
 use crate::events::{Wire, url};
 use crate::port::{Clients, Input};
 use crate::requests::{Parsed, parse};
@@ -144,7 +144,13 @@ impl Server {
             out.send(client, &Command::error(producer.request_id, ServerError::NotAllowed, reason), None);
             return;
         }
-        let parsed = parse(client, frame);
+        let mut parsed = parse(client, frame);
+        if let Parsed::Request(_, Request::Send(_, body)) = &mut parsed
+            && body.as_ref().is_ok_and(|body| body.exceeds(session.size_max))
+        {
+            let reason = format!("a message may have {} bytes at most; send it in chunks", session.size_max);
+            *body = Err(RefusalKind::NotAllowed.because(reason));
+        }
         if let Some(subscribing) = &mut session.subscribing {
             match &parsed {
                 Parsed::Attach(attach) => subscribing.on_attach(attach, &self.lane),
@@ -193,12 +199,23 @@ impl Server {
         }
         session.is_connected = true;
         session.bar_to_publishing = bar_to_publishing(connect);
+        // A backlog may hold larger messages than this broker takes, and its consumers must be able to read them.
+        session.size_max = self
+            .lane
+            .outgrown_size()
+            .map_or(self.message_bytes_max, |size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
+        let (dialect, size_max) = (Dialect::of(connect), session.size_max as u32);
         session.subscribing = ignores_try_again(connect).then(Box::default);
-        self.lane.client_identified(client, &connect.client_version, habits_of(connect), session.subject());
+        self.lane.client_identified(
+            client,
+            &connect.client_version,
+            Habits { size_max: dialect.enforces_size().then_some(size_max), ..habits_of(connect) },
+            session.subject(),
+        );
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),
-            max_message_size: Some(self.message_bytes_max as i32),
+            max_message_size: Some(size_max.cast_signed()),
             feature_flags: Some(FeatureFlags {
                 topic_watchers: true,
                 partition_metadata_without_creation: true,

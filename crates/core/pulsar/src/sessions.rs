@@ -23,6 +23,8 @@ pub struct Session {
     pub heard_at: Time,
     /// How many commands it has sent, other than pongs.
     pub commands: u64,
+    /// The size of the largest message, as it was told.
+    pub size_max: usize,
     /// Present if its client needs more than a refusal to subscribe again.
     pub subscribing: Option<Box<Subscribing>>,
     /// Why its producers are refused, if they are.
@@ -60,6 +62,7 @@ impl Session {
             commands: 0,
             subscribing: None,
             bar_to_publishing: None,
+            size_max: 0,
             authorisation: None,
         }
     }

@@ -37,6 +37,12 @@ impl Lane {
         Some(format!("{}:{}", broker.host, broker.port + self.cluster.lane))
     }
 
+    /// The size of the largest message that has lately been too large for a consumer's connection. That connection was
+    /// closed, and the next must be told of a limit that lets the message through.
+    pub fn outgrown_size(&self) -> Option<usize> {
+        self.shards.shared.outgrown_size(self.cluster.env.now.time)
+    }
+
     /// Pings a client. Every ping must go through the lane, because the topics match pongs to pings by counting.
     pub fn ping(&mut self, client: ClientId, out: &mut impl Events) {
         self.shards.shared.connections.ping(client, out);

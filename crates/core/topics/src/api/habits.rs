@@ -29,6 +29,8 @@ pub struct Habits {
     pub dates_chunks_alike: bool,
     /// A consumer throws away a chunk whose id is not above its last cumulative ack, although the message's id is.
     pub drops_chunks_below_its_ack: bool,
+    /// A consumer discards a message of a larger [size](message::Body::size), or drops its connection at it.
+    pub size_max: Option<u32>,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -33,7 +33,7 @@ pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attachment, ClientId, Event, Events, Handle};
 use crate::connections::Connections;
-use crate::settings::TopicTuning;
+use crate::settings::{RECONNECTION, TopicTuning};
 
 /// The parts that all of a lane's shards use. Each keeps its own state.
 pub struct Shared {
@@ -61,6 +61,8 @@ pub struct Shared {
     pub(crate) state_window: Budget<ShardId>,
     /// The steps that shards have taken to load their state.
     pub(crate) loading: Effort,
+    /// The size of the largest message that was too large for a consumer, and until when that consumer may return.
+    outgrown: (usize, Time),
     /// For what clients must not be able to guess.
     pub(crate) secrets: StdRng,
 }
@@ -84,6 +86,7 @@ impl Shared {
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),
+            outgrown: Default::default(),
         }
     }
 
@@ -122,6 +125,18 @@ impl Shared {
         } else {
             events.emit(address, Event::Evicted(next_address));
         }
+    }
+
+    /// Has a connection closed, because it must be sent a message that is larger than it takes.
+    pub(crate) fn outgrow(&mut self, client: ClientId, size: usize, now: Time) {
+        self.outgrown = (self.outgrown_size(now).unwrap_or(0).max(size), now + RECONNECTION);
+        self.hang_up.push(client);
+    }
+
+    /// The size of the largest message for which a connection has lately been closed.
+    pub fn outgrown_size(&self, now: Time) -> Option<usize> {
+        let (size, until) = self.outgrown;
+        (now < until).then_some(size)
     }
 
     /// For the metrics.

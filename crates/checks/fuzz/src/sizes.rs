@@ -1,0 +1,63 @@
+//! The limit on a message's size, as a whole lane keeps it.
+
+use message::{Body, Metadata};
+use pulsar_wire::{
+    Command, Flow, Frame, InitialPosition, PROTOCOL_VERSION, Producer, SendMessage, Subscribe,
+};
+
+use crate::rig::Rig;
+
+/// Returns whether a message with a payload of this size gets a receipt.
+fn publish(rig: &mut Rig, size: usize) -> bool {
+    let client = rig.connect(PROTOCOL_VERSION);
+    let name = format!("p{}", client.0);
+    rig.send(client, Producer { topic: "t".into(), producer_name: Some(name.clone()), ..Default::default() });
+    rig.tick(None);
+    (rig.port.listener, rig.port.heard) = (Some(client), Vec::new());
+    let body = Body::compose(&Metadata { producer_name: &name, ..Default::default() }, &vec![0; size]);
+    rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
+    rig.tick(None);
+    rig.port.heard.iter().any(|command| matches!(command, Command::SendReceipt(_)))
+}
+
+/// Returns the limit that a Java consumer is told, how many messages it is sent, and whether it stays connected.
+fn consume(rig: &mut Rig) -> (i32, usize, bool) {
+    rig.port.sent = Some(Vec::new());
+    let client = rig.connect_as("Pulsar-Java-v4.2.4", PROTOCOL_VERSION);
+    let initial_position = InitialPosition::Earliest.into();
+    rig.send(
+        client,
+        Subscribe { topic: "t".into(), subscription: "s".into(), initial_position, ..Default::default() },
+    );
+    rig.tick(None);
+    rig.send(client, Flow { consumer_id: 0, permits: 10 });
+    (0..4).for_each(|_| rig.tick(None));
+    let sent = rig.port.sent.take().unwrap();
+    let Command::Connected(connected) = &sent[0].1 else { panic!("{sent:?}") };
+    let messages = sent.iter().filter(|(_, command, _)| matches!(command, Command::Message(_))).count();
+    (connected.max_message_size.unwrap(), messages, rig.port.open.contains(&client))
+}
+
+fn lower_limit(rig: &mut Rig) {
+    rig.config.tuning.message_bytes_max = 1000;
+    rig.restart_broker();
+    (0..4).for_each(|_| rig.tick(None));
+}
+
+#[test]
+fn a_message_over_the_announced_size_is_refused() {
+    let rig = &mut Rig::new(Default::default());
+    lower_limit(rig);
+    assert_eq!([1000, 1001].map(|size| publish(rig, size)), [true, false]);
+}
+
+#[test]
+fn a_consumer_gets_a_stored_message_that_is_over_a_lowered_limit_on_its_next_connection() {
+    let rig = &mut Rig::new(Default::default());
+    assert_eq!([10, 2000, 20].map(|size| publish(rig, size)), [true; 3]);
+    lower_limit(rig);
+    assert_eq!(consume(rig), (1000, 1, false));
+    assert_eq!(consume(rig), (5 << 20, 3, true));
+    (0..500).for_each(|_| rig.tick(None));
+    assert!(!publish(rig, 1001), "the limit holds again");
+}

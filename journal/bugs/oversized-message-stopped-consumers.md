@@ -1,0 +1,19 @@
+# A message above the announced size stopped its consumers
+
+**How it showed.** With `message_bytes_max` at 1 MiB, a message of 2 MiB got a receipt. With the default, so did one that just filled its frame. Java's consumers
+then lost their connections at that message, again and again. The same happened to a backlog when an operator lowered the limit.
+
+**Cause.** The limit was only announced. The official clients hold a broker to it in both directions. They drop the connection at a frame that is 10 KiB
+larger, and Java's discards and acks a payload that is larger at all.
+
+**Fix.** A send is refused if its payload is over the limit that its connection was told, or its whole body 8 KiB over it. And such a client is never sent a
+message above what it was told. Its connection is closed instead, and for two minutes that lane announces a limit that lets the message through.
+
+**Rejected.** To record the highest limit in etcd, and refuse a lower one, would need a way to force it. It would not help with messages that are stored already.
+
+**What is left.** A delivery lists the acked messages of its batch. For a batch of over 11,000 messages that is partly acked, and within 10 KiB of the limit, that list can
+make the frame too large.
+
+**Cost.** Connections that begin in those two minutes may also publish up to the higher limit, since their producers cut chunks to it.
+
+**Test.** `a_message_over_the_announced_size_is_refused`, `a_consumer_gets_a_stored_message_that_is_over_a_lowered_limit_on_its_next_connection`.
