@@ -106,3 +106,25 @@ fn a_lost_state_ledger_leaves_the_messages_readable_under_another_name() {
     assert_eq!(cluster.consume("lost-0-1-0 -n 1"), ["b"]);
     assert_eq!(cluster.consume("topic -n 1"), ["c"]);
 }
+
+#[test]
+fn an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has() {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 3"));
+    cluster.start_all();
+    cluster.produce("topic", &["first"]);
+    ["storage-0", "storage-2"].iter().for_each(|node| cluster.kill(node));
+    let old = cluster.snapshot("storage-0");
+    cluster.start("storage-0");
+    cluster.produce("topic", &["second"]);
+    ["broker", "storage-0", "storage-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    cluster.roll_back(&old);
+    cluster.wipe("storage-1");
+    cluster.start("storage");
+    // Another restart must not make it forget.
+    cluster.restart("storage-0");
+    cluster.launch("broker");
+    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+    accept(&cluster, "Shard 0 has stopped");
+    assert_eq!(cluster.consume("topic -n 1"), ["first"]);
+    eventually("it has caught up", || cluster.metric("storage-0", "ledgerline_storage_caught_up") == 1.0);
+}

@@ -22,6 +22,7 @@ pub mod identity;
 mod job;
 mod journal;
 mod maintenance;
+pub mod mark;
 mod memory;
 mod node;
 pub mod reconciler;

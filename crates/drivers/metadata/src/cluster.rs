@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{BrokerRecord, ClusterSettings, NodeName, Revision, StorageRecord, StorageState};
+use ledger::{BrokerRecord, ClusterSettings, DiskId, NodeName, Revision, StorageRecord, StorageState};
 use records::Retention;
 
 use crate::in_force::FormatsInForce;
@@ -32,6 +32,16 @@ pub async fn register_storage(
         Some(known.map_or_else(|| record.clone(), |known| known.restarted_as(record.clone())))
     });
     Ok(registered.await?.expect("always written"))
+}
+
+/// The mark that a storage disk is known to have reached.
+pub async fn mark(store: &impl Store, disk: DiskId) -> Result<u64, Error> {
+    Ok(store.get(key::mark(disk)).await?.map_or(0, |mark| mark.value))
+}
+
+/// The disk must have this mark already. A write that arrives late can only lower it, which accuses no disk.
+pub async fn set_mark(store: &impl Store, disk: DiskId, mark: u64) -> Result<(), Error> {
+    store.transact(Txn::of([Op::put(key::mark(disk), &mark)])).await.map(drop)
 }
 
 /// Returns the record as it now stands, or `None` if no such node ever registered. A lost disk stays

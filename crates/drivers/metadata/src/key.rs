@@ -1,6 +1,6 @@
 //! Where each record lives. Numbers have a fixed width, so that keys sort as the numbers do.
 
-use ledger::{GenerationId, Key, ShardId, Tenure};
+use ledger::{DiskId, GenerationId, Key, ShardId, Tenure};
 
 /// The cluster's settings.
 pub const CLUSTER: &str = "/ledgerline/cluster";
@@ -38,6 +38,8 @@ pub const USAGE: &str = "/ledgerline/usage/";
 const WATCHERS: &str = "/ledgerline/watchers/";
 pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
+/// The count that each storage disk is known to have reached, by which an old copy of it is recognised.
+const MARKS: &str = "/ledgerline/mark/";
 const CLOSED: &str = "/ledgerline/closed/";
 const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
@@ -68,6 +70,10 @@ pub fn broker(name: &str) -> String {
 
 pub fn storage(name: &str) -> String {
     format!("{STORAGE}{name}")
+}
+
+pub fn mark(disk: DiskId) -> String {
+    format!("{MARKS}{disk}")
 }
 
 pub fn presence(name: &str) -> String {
@@ -191,6 +197,7 @@ mod tests {
         golden.value("lineage", tenure(id, key.tenure));
         golden.value("seat", seat("storage-0", key));
         golden.value("vacancy", vacancy(id, generation));
+        golden.value("mark", mark(DiskId(1)));
         golden.value("schema", schema("fleet/eu/trucks", 7));
         golden.value("last stripe", usage("fleet/eu", records::usage::STRIPES - 1));
         golden.value("loads", loads_of("broker-0"));

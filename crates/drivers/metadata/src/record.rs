@@ -51,5 +51,6 @@ records! {
     "watchers" => Census,
     "impasse" => impasse::Record,
     "barrier, clock, seat" => (),
+    "mark" => u64,
     "vacant" => Vec<ledger::NodeName>,
 }

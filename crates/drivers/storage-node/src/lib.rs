@@ -17,6 +17,7 @@ mod group_commit;
 mod hub;
 mod latency;
 mod maintenance;
+mod marker;
 mod page_cache;
 mod port;
 mod reads;
@@ -40,6 +41,7 @@ pub use crate::config::Config;
 pub use crate::directory::{Directory, sync_names};
 pub use crate::error::Error;
 pub use crate::maintenance::MaintenanceHandle;
+use crate::marker::Marker;
 pub use crate::page_cache::drop_cached_pages;
 pub use crate::server::Server;
 use crate::status::NodeStatus;
@@ -92,6 +94,7 @@ async fn serve(
 
     // A recovery judges this node's answers by its record, so the record comes first.
     status.waiting_for("etcd to register this node");
+    let marker = Marker::check(&server, &etcd).await?;
     let seat = server.seat();
     let record = StorageRecord {
         address: format!("{}:{}", config.advertise, listener.local_addr()?.port()).into(),
@@ -109,12 +112,17 @@ async fn serve(
     let current = reconciling.clone();
     let current = move || current.is_healthy().then(|| current.presence());
     etcd.announce(&config.name, first, current).await.map_err(metadata_failed)?;
-    status.serving(&server, reconciling);
+    status.serving(&server, reconciling.clone());
     tracing::info!(name = %seat.node, disk = %seat.disk, incarnation = %seat.incarnation, state = ?record.state, "serving");
 
     tokio::select! {
         error = server.failed() => Err(error),
         fatal = etcd.fatal() => Err(metadata_failed(fatal)),
+        // If etcd has gone backwards, the process must not end before `fatal` has begun a roll call.
+        Err(error) = marker.run(&reconciling) => match error {
+            Error::Metadata { source: metadata::Fatal::Backwards { .. }, .. } => Err(metadata_failed(etcd.fatal().await)),
+            error => Err(error),
+        },
     }
 }
 

@@ -62,7 +62,7 @@ pub struct Node {
     committing_since: Option<Time>,
     /// The last commit found no room.
     journal_is_blocked: bool,
-    /// Replay found a gap in this segment or an earlier one.
+    /// Replay found a gap in this segment or an earlier one, or the whole disk is old.
     gaps_through: Option<SegmentId>,
     /// The [`Maintenance::ForgetGaps`] that waits for those segments to be recycled.
     forgetting: Option<MaintenanceId>,
@@ -80,6 +80,12 @@ impl Node {
     /// Its name, its disk and this run, as its record in the metadata store must have them.
     pub fn seat(&self) -> &Seat {
         &self.seat
+    }
+
+    /// Says, before any request, that the disk is an old copy. Like one with a gap in its journal, the node then tells
+    /// recoveries that it may have lost entries, until it has caught up.
+    pub fn admit_loss(&mut self) {
+        self.gaps_through.get_or_insert_default();
     }
 
     /// Its space as last measured, less what it has taken since.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use ledger::{ClusterId, ClusterSettings, Revision, StorageRecord};
+use ledger::{ClusterId, ClusterSettings, DiskId, Revision, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
@@ -113,6 +113,16 @@ impl Client {
     /// Keeps trying until it has [registered](cluster::register_storage) the node.
     pub async fn register_storage(&self, name: &str, record: StorageRecord) -> Result<StorageRecord, Fatal> {
         persist("registering this node", || cluster::register_storage(self, name, record.clone())).await
+    }
+
+    /// Keeps trying until it has read a disk's [mark](cluster::mark).
+    pub async fn mark(&self, disk: DiskId) -> Result<u64, Fatal> {
+        persist("reading this disk's mark", || cluster::mark(self, disk)).await
+    }
+
+    /// Keeps trying until it has [set](cluster::set_mark) a disk's mark.
+    pub async fn set_mark(&self, disk: DiskId, mark: u64) -> Result<(), Fatal> {
+        persist("saving this disk's mark", || cluster::set_mark(self, disk, mark)).await
     }
 
     /// Passes a fatal error on to [`Self::fatal`].

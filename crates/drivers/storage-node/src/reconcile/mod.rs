@@ -103,9 +103,7 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
 /// Waits until the generations that were opened without this node have their copies. It comes after the reconciler's
 /// own catching up, so that a seat which cannot be filled holds up no scrub.
 async fn await_vacancies(shared: Arc<Reconciling>, etcd: metadata::Client, name: NodeName) {
-    while !shared.progress().caught_up {
-        tokio::time::sleep(shared.tuning.retry() / 4).await;
-    }
+    shared.await_reconciled().await;
     let mut pause = shared.tuning.retry();
     while metadata::seats::has_vacancy_for(&etcd, &name).await.unwrap_or(true) {
         tokio::time::sleep(pause).await;
@@ -232,6 +230,13 @@ impl Reconciling {
 
     pub fn progress(&self) -> Progress {
         self.report().progress
+    }
+
+    /// Waits until the node holds its share of every generation from before this start that names it.
+    pub async fn await_reconciled(&self) {
+        while !self.progress().caught_up {
+            tokio::time::sleep(self.tuning.retry() / 4).await;
+        }
     }
 
     /// Whether no generation lacks a copy because this node was away, so that another may be taken down.

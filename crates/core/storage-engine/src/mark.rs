@@ -1,0 +1,73 @@
+//! A count by which a disk can tell that it is an old copy of itself.
+//!
+//! A node raises its disk's *mark*, and only then tells the metadata store. So a disk whose mark is below the store's
+//! has been rolled back, or has lost the file. It then [admits](crate::Node::admit_loss) that it may lack entries, and
+//! leaves its mark alone until it has caught up, so that another restart forgets nothing.
+//!
+//! The file has two copies of one line, which are overwritten in turn. That needs no room, and a power cut tears at
+//! most one of them.
+
+use formats::DATA_DIRECTORY;
+use ledger::DiskId;
+
+use crate::disk::salvage;
+use crate::error::{DIRECTORY, DiskResult, fitted};
+use crate::{Access, Disk, Result};
+
+const FILE: &str = "mark";
+/// Far enough apart that writing one never touches the other's sector.
+const OFFSETS: [u64; 2] = [0, 4096];
+
+/// The mark of the disk `id`. It is zero if no copy is intact.
+pub fn read(disk: &dyn Disk, id: DiskId) -> u64 {
+    let at = |offset| {
+        let (bytes, _) = salvage(disk, FILE, offset, encode(id, 0).len(), Access::Prompt);
+        let line = str::from_utf8(&bytes).ok()?;
+        let mark = line.trim_end().rsplit_once('=')?.1.parse().ok()?;
+        (encode(id, mark) == line).then_some(mark)
+    };
+    OFFSETS.into_iter().filter_map(at).max().unwrap_or(0)
+}
+
+/// Makes the mark durable. Returns false if the disk has no room for the file.
+pub fn write(disk: &dyn Disk, id: DiskId, mark: u64) -> Result<bool> {
+    for offset in OFFSETS {
+        if !fitted(disk.write(FILE, offset, encode(id, mark).as_bytes(), Access::Prompt).or_full(FILE))? {
+            return Ok(false);
+        }
+        disk.sync(FILE).or_fatal(FILE)?;
+    }
+    disk.sync_directory().or_fatal(DIRECTORY)?;
+    Ok(true)
+}
+
+fn encode(id: DiskId, mark: u64) -> String {
+    let fields = format!("format={} disk={id} mark={mark:020}", DATA_DIRECTORY.version);
+    format!("{:08x} {fields}\n", crc32c::crc32c(fields.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn either_copy_will_do_but_only_for_its_own_disk() {
+        for torn in OFFSETS {
+            let disk = MemoryDisk::default();
+            assert_eq!(read(&disk, DiskId(1)), 0);
+            assert!(write(&disk, DiskId(1), 7).unwrap());
+            disk.write(FILE, torn + 50, b"9", Access::Prompt).unwrap();
+            assert_eq!([1, 2].map(|id| read(&disk, DiskId(id))), [7, 0]);
+        }
+    }
+
+    #[test]
+    fn golden_mark() {
+        let mut golden = golden::Golden::new(DATA_DIRECTORY, "mark");
+        golden.heading(&format!("The file `{FILE}` has one line twice"));
+        golden.value("line", encode(DiskId(2), 3));
+        golden.value("offsets", OFFSETS);
+        golden.check();
+    }
+}
