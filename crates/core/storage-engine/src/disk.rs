@@ -4,6 +4,7 @@
 //! removal need [`Disk::sync_directory`]. A crash may keep any part of what was not synced.
 
 use std::io;
+use std::ops::Range;
 
 /// Whom a transfer serves, so that a real disk can pick its caching and its priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,6 +13,15 @@ pub enum Access {
     Prompt,
     /// Catch-up, repair and upkeep. It should stay out of the caches and give way to the journal.
     Background,
+}
+
+/// A file system's inodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Files {
+    /// How many more files this process may create.
+    pub free: u64,
+    /// How many files it can hold in all.
+    pub total: u64,
 }
 
 /// A data directory, real or simulated.
@@ -51,6 +61,16 @@ pub trait Disk {
 
     /// How much more the file system will let this process write.
     fn free_bytes(&self) -> io::Result<u64>;
+
+    /// `None` if the file system does not limit the number of files.
+    fn inodes(&self) -> io::Result<Option<Files>> {
+        Ok(None)
+    }
+
+    /// Frees what it can of these bytes, which may then read as zeros. The file keeps its length.
+    fn discard(&self, _name: &str, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// How much is lost when one spot on the disk cannot be read.

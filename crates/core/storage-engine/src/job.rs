@@ -6,10 +6,11 @@ use std::sync::Arc;
 use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
 
 use crate::archive::{Archive, Tail};
-use crate::error::{DIRECTORY, DiskResult, fitted};
+use crate::error::fitted;
 use crate::flush::{Checkpoint, Flush};
 use crate::journal::{Commit, Preparation};
 use crate::maintenance::Buffered;
+use crate::space::Free;
 use crate::watermarks::Save;
 use crate::{Access, ConnectionId, Disk, Key, Maintenance, MaintenanceId, MaintenanceResult, Result};
 
@@ -78,7 +79,7 @@ pub(crate) enum Outcome {
     Flushed(Flush),
     Checkpointed(Checkpoint),
     WatermarksSaved(Save),
-    Measured { free_bytes: u64 },
+    Measured(Free),
     Answered(Box<Output>),
 }
 
@@ -114,9 +115,7 @@ impl Job {
                 (Ok(()), Outcome::Checkpointed(checkpoint))
             }
             Work::SaveWatermarks(save) => (save.run(disk), Outcome::WatermarksSaved(save)),
-            Work::Measure => {
-                (Ok(()), Outcome::Measured { free_bytes: disk.free_bytes().or_fatal(DIRECTORY)? })
-            }
+            Work::Measure => (Ok(()), Outcome::Measured(Free::on(disk)?)),
             Work::Fence { to, fence, watermark, mut tail } => {
                 archive.complete_tail(disk, fence.key(), &mut tail)?;
                 answer(Output::Reply(to, tail.into_reply(fence, watermark)))

@@ -31,7 +31,7 @@ mod space;
 mod stats;
 mod watermarks;
 
-pub use disk::{Access, Disk};
+pub use disk::{Access, Disk, Files};
 pub use error::{Fatal, OpenError, Result};
 pub use job::{Done, Job, Output, Queue};
 pub use ledger::Key;

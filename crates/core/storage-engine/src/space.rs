@@ -9,10 +9,43 @@ use std::time::Duration;
 use ledger::Time;
 use ledger::protocol::{Room, Status};
 
-use crate::Settings;
+use crate::error::{DIRECTORY, DiskResult};
+use crate::{Disk, Files, Result, Settings};
 
 /// How often the free space is measured, and how soon a write that found no room is tried again.
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// This many inodes stand for the whole reserve, unless they are over a quarter of all. That is two rolls of 2,048 shards.
+const RESERVE_FILES: u64 = 8192;
+
+/// What the file system has left.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Free {
+    bytes: u64,
+    files: Option<Files>,
+}
+
+impl Free {
+    pub fn on(disk: &dyn Disk) -> Result<Self> {
+        Ok(Self { bytes: disk.free_bytes().or_fatal(DIRECTORY)?, files: disk.inodes().or_fatal(DIRECTORY)? })
+    }
+
+    /// What will be left once so much has been written.
+    pub fn less(self, bytes: u64, files: u64) -> Self {
+        let files = self.files.map(|all| Files { free: all.free.saturating_sub(files), ..all });
+        Self { bytes: self.bytes.saturating_sub(bytes), files }
+    }
+
+    /// Once inodes are scarce, they count as the same share of a `reserve` of bytes as they are of their own reserve.
+    fn as_bytes(self, reserve: u64) -> u64 {
+        let Some(Files { free, total }) = self.files else { return self.bytes };
+        let reserve_files = RESERVE_FILES.min(total / 4).max(1);
+        if free >= 2 * reserve_files {
+            return self.bytes;
+        }
+        self.bytes.min(reserve.saturating_mul(free) / reserve_files)
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Space {
@@ -44,12 +77,12 @@ impl Space {
         self.next_measurement.take_if(|due| *due <= now).is_some()
     }
 
-    /// The file system has `free` bytes left, and the generations take `used`.
-    pub fn measured(&mut self, now: Time, free: u64, used: u64) {
+    /// The file system has `free` left, and the generations take `used`.
+    pub fn measured(&mut self, now: Time, free: Free, used: u64) {
         self.next_measurement = Some(now + MEASURE_INTERVAL);
         // If the disk were still full, a retry would have failed again by now.
         self.failed_at.take_if(|failed_at| now - *failed_at > 3 * MEASURE_INTERVAL);
-        let free_bytes = free.min(self.capacity.saturating_sub(used));
+        let free_bytes = free.as_bytes(self.reserve).min(self.capacity.saturating_sub(used));
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
     }

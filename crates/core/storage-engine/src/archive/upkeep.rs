@@ -50,6 +50,24 @@ impl Archive {
         Ok(state.length)
     }
 
+    /// Reads the runs that should have any of the `wanted` entries. Returns all that are intact in those, and durable.
+    pub fn intact_among(&self, disk: &dyn Disk, key: Key, wanted: &RangeSets) -> Result<RangeSets> {
+        let mut intact = RangeSets::new();
+        let Some(file) = self.file(key) else { return Ok(intact) };
+        self.sync(disk, key)?;
+        let index = self.index(disk, &file)?;
+        for (&ledger, ids) in wanted {
+            let runs = index.ledgers.get(&ledger).into_iter().flatten();
+            // A crash may have torn an unsynced run, which is no damage to report.
+            for run in runs.filter(|run| ids.overlaps(&run.ids())) {
+                let bytes = self.fetch(disk, &file, run, Access::Prompt).unwrap_or_default();
+                let found = run.decode(file.binding, ledger, bytes, 0).map(|entry| entry.id..entry.id + 1);
+                intact.entry(ledger).or_default().extend(found);
+            }
+        }
+        Ok(intact)
+    }
+
     /// Whether the file is known to have had entries that are not among those `held`.
     pub fn has_lost_more_than(&self, disk: &dyn Disk, key: Key, held: &RangeSets) -> Result<bool> {
         let Some(file) = self.file(key) else { return Ok(false) };
@@ -100,15 +118,32 @@ impl Archive {
 
     /// Rewrites the file with only the ledgers in `keep`, if that frees at least a third of it. So all
     /// the rewrites of a file together cost no more than writing it twice.
-    pub fn reclaim(&self, disk: &dyn Disk, key: Key, keep: &BTreeSet<LedgerId>) -> Result<(), WriteError> {
+    ///
+    /// A rewrite needs room for a copy of what is kept. Without that, or if the node `is_full`, the other ledgers'
+    /// blocks are first given back where they lie.
+    pub fn reclaim(
+        &self,
+        disk: &dyn Disk,
+        key: Key,
+        keep: &BTreeSet<LedgerId>,
+        is_full: bool,
+    ) -> Result<(), WriteError> {
         let Some(file) = self.file(key) else { return Ok(()) };
         let length = lock(&file.state).length;
         let index = self.index(disk, &file)?;
         let live_bytes: u64 =
             keep.iter().filter_map(|ledger| index.ledgers.get(ledger)).map(|runs| distinct_bytes(runs)).sum();
         let run_bytes: u64 = index.runs().map(|(_, run)| u64::from(run.bytes)).sum();
-        if index.is_incomplete || run_bytes == 0 || 3 * live_bytes > 2 * run_bytes {
+        let is_worthwhile = !index.is_incomplete && run_bytes > 0 && 3 * live_bytes <= 2 * run_bytes;
+        let fits = || disk.free_bytes().or_fatal(DIRECTORY).map(|free| live_bytes + live_bytes / 8 <= free);
+        if is_full || (is_worthwhile && !fits()?) {
+            discard_all_but(disk, &file, &index, keep)?;
+        }
+        if !is_worthwhile {
             return Ok(());
+        }
+        if !fits()? {
+            return Err(WriteError::Full);
         }
         let mut draft = Draft { name: format!("{key}.new"), length: 0, headers: Vec::new() };
         let outcome = match self.write_draft(disk, &file, &index, keep, &mut draft) {
@@ -204,6 +239,23 @@ impl Archive {
         let bytes = self.fetch(disk, file, run, Access::Background).unwrap_or_default();
         self.verify(file, ledger, run, bytes).len() == run.entries as usize
     }
+}
+
+/// Frees the runs of the other ledgers. The headers stay, so the file can still be indexed. The runs count as damage
+/// that is known, so that no survey lists them and no scrub raises an alarm.
+fn discard_all_but(disk: &dyn Disk, file: &File, index: &Index, keep: &BTreeSet<LedgerId>) -> Result<()> {
+    let dead =
+        || index.runs().filter(|(ledger, run)| !keep.contains(ledger) && run.bytes > 0).map(|(_, run)| run);
+    let mut state = lock(&file.state);
+    let known = state.damaged.len();
+    state.damaged.extend(dead().map(|run| (run.offset, Vec::new())));
+    if state.damaged.len() == known {
+        return Ok(());
+    }
+    drop(state);
+    // Small runs free a block only together with their neighbours.
+    let stretches: RangeSet<_> = dead().map(|run| run.offset..run.end()).collect();
+    stretches.into_iter().try_for_each(|stretch| disk.discard(&file.name, stretch).or_fatal(&file.name))
 }
 
 /// About what one ledger's runs would take without their duplicates.

@@ -24,7 +24,7 @@ use crate::buffers::Buffers;
 use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
-use crate::space::Space;
+use crate::space::{Free, Space};
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
 
@@ -136,7 +136,7 @@ impl Node {
             self.forgetting = Some(id);
             return;
         }
-        let mut buffered = Buffered::default();
+        let mut buffered = Buffered { is_full: self.status().room < Room::Ample, ..Buffered::default() };
         let mut result = None;
         match &task {
             Maintenance::List => buffered.keys = self.buffers.unsynced().collect(),
@@ -230,7 +230,7 @@ impl Node {
                 }
             }
             Outcome::Checkpointed(checkpoint) => self.buffers.finish_checkpoint(checkpoint),
-            Outcome::Measured { free_bytes } => self.measured(free_bytes),
+            Outcome::Measured(free) => self.measured(free),
             Outcome::Answered(output) => self.outputs.push_back(*output),
         }
     }
@@ -353,10 +353,12 @@ impl Node {
         }
     }
 
-    fn measured(&mut self, free_bytes: u64) {
+    fn measured(&mut self, free: Free) {
         let buffered = self.buffers.bytes();
         let used = self.archive.stored_bytes() + buffered;
-        self.space.measured(self.now, free_bytes.saturating_sub(buffered), used);
+        // Each generation has two files.
+        let files = 2 * self.buffers.unsynced().count() as u64;
+        self.space.measured(self.now, free.less(buffered, files), used);
     }
 
     fn announce_fullness(&mut self) {

@@ -9,14 +9,14 @@ use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
 
 use super::Node;
 use super::check_format::check_format;
-use crate::archive::Archive;
+use crate::archive::{Archive, RangeSets};
 use crate::buffers::Buffers;
 use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::identity::Identity;
 use crate::journal::{Journal, Replay, SegmentId};
-use crate::space::Space;
+use crate::space::{Free, Space};
 use crate::watermarks::Watermarks;
-use crate::{Disk, OpenError, Result, Settings, Stats};
+use crate::{Disk, Key, OpenError, Result, Settings, Stats};
 
 /// Who a node is to be, and how it is tuned. The driver supplies the random parts, so that a simulation replays
 /// exactly.
@@ -84,7 +84,7 @@ impl Node {
             stats: Stats { journal_gaps: segments.gaps, ..Stats::default() },
         };
         node.prepare_spares(disk, segments.unused)?;
-        node.measured(disk.free_bytes().or_fatal(DIRECTORY)?);
+        node.measured(Free::on(disk)?);
         Ok(node)
     }
 
@@ -103,7 +103,8 @@ impl Node {
     }
 }
 
-/// Puts the journal's entries back in the buffers. Some are in their files already, and become duplicates.
+/// Puts the journal's entries back in the buffers. Those that can be read from their files are left out, or
+/// every start would store them once more, and a full node has only its reserve.
 fn replay(
     disk: &dyn Disk,
     cluster: ClusterId,
@@ -117,9 +118,27 @@ fn replay(
     let mut segments = Segments::default();
     let mut has_room = true;
     for (segment, length) in lengths {
-        let is_used = replay.segment(disk, segment, length, |(key, entries, confirmed_ends)| {
+        let mut records = Vec::new();
+        let is_used = replay.segment(disk, segment, length, |record| records.push(record))?;
+        let mut filed = BTreeMap::<Key, RangeSets>::new();
+        for (key, entries, _) in &records {
+            for entry in entries {
+                filed
+                    .entry(*key)
+                    .or_default()
+                    .entry(entry.ledger)
+                    .or_default()
+                    .insert(entry.id..entry.id + 1);
+            }
+        }
+        for (&key, ids) in &mut filed {
+            *ids = archive.intact_among(disk, key, ids)?;
+        }
+        for (key, mut entries, confirmed_ends) in records {
+            entries
+                .retain(|entry| !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)));
             buffers.insert(archive, key, entries, &confirmed_ends, segment);
-        })?;
+        }
         if is_used { &mut segments.used } else { &mut segments.unused }.push(segment);
         segments.newest = segment;
         // On a full disk the buffers keep it all, which the journal's size bounds.

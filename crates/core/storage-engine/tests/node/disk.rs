@@ -3,11 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use storage_engine::{Access, Disk, Job};
+use storage_engine::{Access, Disk, Files, Job};
 
 /// What a crash keeps or loses whole.
 const SECTOR_BYTES: usize = 32;
@@ -16,6 +17,7 @@ const SECTOR_BYTES: usize = 32;
 struct Contents {
     written: Vec<u8>,
     synced: Vec<u8>,
+    discarded: u64,
 }
 
 type Names = BTreeMap<String, usize>;
@@ -29,6 +31,7 @@ pub struct FaultyDisk {
     /// The power fails at the change after this many.
     pub changes_left: Cell<Option<u64>>,
     pub capacity: Cell<Option<u64>>,
+    pub files_max: Cell<Option<u64>>,
     pub bytes_read: Cell<u64>,
     /// Any read of the start of these files fails.
     pub first_sector_is_bad: RefCell<Vec<String>>,
@@ -55,7 +58,7 @@ impl FaultyDisk {
                     kept.copy_from_slice(&written[..kept.len()]);
                 }
             }
-            Contents { written: bytes.clone(), synced: bytes }
+            Contents { written: bytes.clone(), synced: bytes, discarded: 0 }
         };
         let files: Vec<_> = self.files.borrow().iter().map(survive).collect();
         Self {
@@ -93,7 +96,12 @@ impl FaultyDisk {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.list().unwrap().iter().map(|(_, length)| length).sum()
+        let files = self.files.borrow();
+        self.names
+            .borrow()
+            .values()
+            .map(|&file| files[file].written.len() as u64 - files[file].discarded)
+            .sum()
     }
 
     fn change(&self, what: String) -> io::Result<()> {
@@ -194,6 +202,17 @@ impl Disk for FaultyDisk {
     fn sync_directory(&self) -> io::Result<()> {
         self.change("sync the directory".into())?;
         *self.history.borrow_mut() = vec![self.names.borrow().clone()];
+        Ok(())
+    }
+
+    fn inodes(&self) -> io::Result<Option<Files>> {
+        let used = self.names.borrow().len() as u64;
+        Ok(self.files_max.get().map(|total| Files { free: total.saturating_sub(used), total }))
+    }
+
+    fn discard(&self, name: &str, bytes: Range<u64>) -> io::Result<()> {
+        self.tamper(name, |file| file[bytes.start as usize..bytes.end as usize].fill(0));
+        self.files.borrow_mut()[self.find(name)?].discarded += bytes.end - bytes.start;
         Ok(())
     }
 

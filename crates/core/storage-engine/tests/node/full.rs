@@ -1,5 +1,6 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
+use ledger::LedgerId;
 use ledger::protocol::{Refusal, Reply, Room};
 use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
@@ -69,5 +70,71 @@ fn a_disk_that_somebody_else_fills_loses_nothing_and_resumes() {
             assert_eq!(rig.unreadable(KEY, 1, 0..taken), []);
             assert_eq!(rig.unreadable(key(3, 1), 1, 0..3), []);
         }
+    }
+}
+
+#[test]
+fn restarts_do_not_store_the_journal_again() {
+    let mut rig = Rig::new();
+    for id in 0..20 {
+        (1..8).for_each(|shard| rig.fill(key(shard, 1), 1, id..id + 1));
+    }
+    let in_files =
+        |rig: &Rig| rig.disk.names(".data").iter().map(|name| rig.disk.contents(name).len()).sum::<usize>();
+    let before = in_files(&rig);
+    assert!(before > 0, "some entries are both in the journal and in their files");
+    for _ in 0..5 {
+        rig = rig.after_kill();
+        rig.pass_seconds(2);
+    }
+    // Only what was still in the buffers may have been added.
+    let allowed = before + Settings::tiny().buffer_bytes as usize;
+    assert!(in_files(&rig) <= allowed, "{before} bytes have become {}", in_files(&rig));
+    (1..8).for_each(|shard| assert_eq!(rig.unreadable(key(shard, 1), 1, 0..20), []));
+}
+
+#[test]
+fn a_start_keeps_the_journals_copy_of_an_entry_that_is_damaged_in_its_file() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..3);
+    rig.task(Maintenance::Scrub(KEY));
+    rig.disk.rot(".data", &entry(KEY, 1, 1).payload.bytes);
+    assert_eq!(rig.after_kill().unreadable(KEY, 1, 0..3), []);
+}
+
+#[test]
+fn a_node_is_full_while_it_still_has_inodes_in_reserve() {
+    let mut rig = Rig::new();
+    rig.disk.files_max.set(Some(400));
+    let mut generation = 0;
+    while rig.node.status().room == Room::Ample {
+        generation += 1;
+        assert!(rig.disk.names("").len() < 350, "the node does not count its inodes");
+        rig.fill(key(1, generation), 1, 0..5);
+        rig.pass_seconds(1);
+    }
+    assert_eq!(rig.node.status().room, Room::Reserve);
+    for generation in 1..generation {
+        rig.task(Maintenance::Drop { key: key(1, generation), successor: key(1, generation + 1) });
+    }
+    rig.pass_seconds(1);
+    assert_eq!(rig.node.status().room, Room::Ample);
+}
+
+#[test]
+fn a_file_that_is_too_large_to_rewrite_still_gives_back_its_dead_ledgers() {
+    for dead in [200, 600, 1000] {
+        let mut rig = Rig::new();
+        rig.fill(KEY, 1, 0..dead);
+        rig.fill(KEY, 2, 0..1000);
+        rig.churn();
+        let before = rig.disk.used_bytes();
+        rig.disk.capacity.set(Some(before + 100));
+        rig.pass_seconds(1);
+        rig.task(Maintenance::Reclaim(KEY, vec![LedgerId(2)]));
+        assert!(rig.disk.used_bytes() < before - dead * 50, "{dead}: nothing was freed");
+        assert_eq!(rig.held(Maintenance::Scrub(KEY), 1), []);
+        assert_eq!(rig.node.stats().damaged_runs, 0);
+        assert_eq!(rig.after_power_cut(dead).unreadable(KEY, 2, 0..1000), []);
     }
 }
