@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledger::protocol::Span;
+use ledger::protocol::{EntryKey, Span};
 use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
 
 use crate::archive::{Chunk, SpanRead, Tail};
@@ -110,14 +110,16 @@ impl Buffer {
         answer.payloads
     }
 
-    /// Adds what is in memory to `tail`.
-    pub fn add_to(&self, tail: &mut Tail) {
+    /// Adds what is in memory to `tail`, but for so many copies of each entry as are to be `left_out`.
+    pub fn add_to(&self, tail: &mut Tail, mut left_out: BTreeMap<EntryKey, usize>) {
         for (&id, ledger) in &self.ledgers {
             tail.raise_confirmed_end(id, ledger.confirmed_end);
         }
         for arena in self.arenas() {
             for slot in arena.slots() {
-                if tail.lacks(slot.ledger, slot.id) {
+                if let Some(copies @ 1..) = left_out.get_mut(&(slot.ledger, slot.id)) {
+                    *copies -= 1;
+                } else if tail.lacks(slot.ledger, slot.id) {
                     tail.insert(arena.entry(slot));
                 }
             }

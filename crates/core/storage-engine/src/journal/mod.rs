@@ -129,6 +129,11 @@ impl Journal {
         self.backlog_bytes + bytes <= (in_head + self.spares.len() as u64 * segment_bytes) / 2
     }
 
+    /// Whether a batch is ready, and is not being written.
+    pub fn is_stalled(&self) -> bool {
+        !self.is_committing && !self.closed.is_empty()
+    }
+
     pub fn has_spare(&self) -> bool {
         !self.spares.is_empty()
     }

@@ -2,7 +2,7 @@
 //!
 //! Nothing that depends on a generation's entries leaves the node before the journal has synced them: not the reply
 //! to an append, a copy or a fence, not a survey, and not even a flush. So whatever a generation's file holds was
-//! durable before it got there.
+//! durable before it got there. If the journal has no room, a fence is answered without the entries that wait for it.
 
 mod check_format;
 mod invariants;
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::protocol::{Class, Reply, Room, Status};
+use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
 use ledger::replica::Replica;
 use ledger::witness::Witness;
 use ledger::{ClusterId, Seat, Time};
@@ -49,6 +49,8 @@ pub struct Node {
     connections: BTreeMap<ConnectionId, Class>,
     /// The outputs that wait for the journal, in order, each with the batch that releases it.
     awaiting_sync: VecDeque<(BatchNumber, Output)>,
+    /// The entries that are not yet synced, in order, each with the batch that its answer waits for.
+    unsynced: VecDeque<(BatchNumber, Key, EntryKey)>,
     /// What waits for the watermarks, each with the number of the replica's changes that must be saved first.
     awaiting_save: Vec<(u64, AfterSave)>,
     /// The scrubs that wait for a flush to begin. Nothing reads the journal back, so an entry can be checked only
@@ -212,6 +214,8 @@ impl Node {
                 self.buffers.journal_advanced(commit.bytes());
                 self.journal.finish_commit(commit, fitted);
                 self.journal_is_blocked = !fitted;
+                let synced = self.unsynced.partition_point(|(batch, ..)| *batch <= self.journal.synced());
+                self.unsynced.drain(..synced);
                 let synced = self.awaiting_sync.partition_point(|(batch, _)| *batch <= self.journal.synced());
                 self.outputs.extend(self.awaiting_sync.drain(..synced).map(|(_, output)| output));
             }

@@ -71,6 +71,7 @@ impl Node {
             space: Space::new(&settings),
             connections: BTreeMap::new(),
             awaiting_sync: VecDeque::new(),
+            unsynced: VecDeque::new(),
             awaiting_save: Vec::new(),
             awaiting_flush: Vec::new(),
             flushing_for: Vec::new(),

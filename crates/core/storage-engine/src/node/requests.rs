@@ -1,8 +1,10 @@
 //! What the node does with each request.
 
+use std::collections::BTreeMap;
+
 use ledger::protocol::{
-    self, Append, Appended, Class, Copied, Copy, Fence, Hello, Read, ReadResult, Refusal, Reply, Request,
-    Room, TailRead, Welcome,
+    self, Append, Appended, Class, Copied, Copy, EntryKey, Fence, Hello, Read, ReadResult, Refusal, Reply,
+    Request, Room, TailRead, Welcome,
 };
 use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
@@ -116,11 +118,13 @@ impl Node {
         if has_entries || !self.space.is_exhausted() {
             self.journal.record(key, &entries, confirmed_ends);
         }
+        let batch = self.journal.wanted();
+        self.unsynced.extend(entries.iter().map(|entry| (batch, key, (entry.ledger, entry.id))));
         let bytes = ledger::payload_bytes(&entries);
         self.space.consume(entries.iter().map(Arena::cost).sum());
         let buffer = self.buffers.insert(&self.archive, key, entries, confirmed_ends, self.journal.pin());
         if has_entries {
-            buffer.last_batch = self.journal.wanted();
+            buffer.last_batch = batch;
         }
         bytes
     }
@@ -130,10 +134,13 @@ impl Node {
         self.witness.heard(from, fence.shard, fence.epoch);
         let key = fence.key();
         let watermark = self.replica.fence(key);
+        // The room that the journal waits for may come only from a trim, and so after this recovery.
+        let is_stuck = self.space.is_exhausted() && self.journal.is_stalled();
+        let left_out = if is_stuck { self.disown_unsynced(key) } else { BTreeMap::new() };
         let buffer = self.buffers.get(key);
         let mut tail = Tail::new(read);
         if let Some(buffer) = buffer {
-            buffer.add_to(&mut tail);
+            buffer.add_to(&mut tail, left_out);
         }
         tail.is_damaged = self.may_have_lost(key);
         let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
@@ -142,7 +149,33 @@ impl Node {
             probe::reached("store: fence reads the disk");
             self.job(Work::Fence { to: from, fence, watermark, tail })
         };
-        self.once_generation_is_synced(key, output);
+        if is_stuck {
+            self.outputs.push_back(output);
+        } else {
+            self.once_generation_is_synced(key, output);
+        }
+    }
+
+    /// Refuses the generation's appends that still wait for the journal, so that its owner can never count this node
+    /// towards confirming them. Returns how many copies of each entry are not synced. The node may have an earlier
+    /// copy too, which it has acknowledged.
+    fn disown_unsynced(&mut self, key: Key) -> BTreeMap<EntryKey, usize> {
+        let mut unsynced = BTreeMap::new();
+        for (.., entry) in self.unsynced.iter().filter(|(_, other, _)| *other == key) {
+            *unsynced.entry(*entry).or_default() += 1;
+        }
+        if unsynced.is_empty() {
+            return unsynced;
+        }
+        for (_, output) in &mut self.awaiting_sync {
+            let Output::Reply(_, Reply::Appended(answers)) = output else { continue };
+            for Appended { shard, generation, tenure, outcome, .. } in answers {
+                if (*shard, *generation, *tenure) == (key.shard, key.generation, key.tenure) {
+                    *outcome = Err(Refusal::Fenced);
+                }
+            }
+        }
+        unsynced
     }
 
     /// A copy that cannot be stored gets no reply, and the recovery turns to another node.

@@ -1,11 +1,11 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
 use ledger::LedgerId;
-use ledger::protocol::{Refusal, Reply, Room};
+use ledger::protocol::{Refusal, Reply, Request, Room};
 use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{KEY, Rig, confirmed_end, entries, entry, key, setup};
+use crate::rig::{KEY, Rig, confirmed_end, entries, entry, fence, key, setup};
 
 /// Appends until the node is full and has measured that it is. Returns how many entries it took.
 fn fill_up(rig: &mut Rig) -> u64 {
@@ -137,4 +137,27 @@ fn a_file_that_is_too_large_to_rewrite_still_gives_back_its_dead_ledgers() {
         assert_eq!(rig.node.stats().damaged_runs, 0);
         assert_eq!(rig.after_power_cut(dead).unreadable(KEY, 2, 0..1000), []);
     }
+}
+
+#[test]
+fn a_journal_without_room_answers_a_fence_and_never_acknowledges_what_it_left_out() {
+    let mut rig = Rig::new();
+    rig.fill(KEY, 1, 0..2);
+    rig.disk.capacity.set(Some(rig.disk.used_bytes()));
+    // Another shard's burst is taken before any write has failed, and outgrows the journal.
+    rig.send_append(key(2, 1), entries(key(2, 1), 1, 0..600), vec![], 0);
+    rig.send_append(KEY, entries(KEY, 1, 1..4), vec![], 1);
+    rig.settle();
+    assert!(rig.replies.iter().all(|reply| matches!(reply, Reply::Status(_))), "the journal had room");
+
+    rig.send(Request::Fence(vec![fence(KEY)]));
+    rig.settle();
+    let Some(Reply::Fenced(fenced)) = rig.replies.pop() else { panic!("the fence has no answer") };
+    assert_eq!((fenced.entries, fenced.damaged), (entries(KEY, 1, 0..2), false));
+
+    rig.disk.capacity.set(None);
+    rig.pass_seconds(5);
+    let outcome =
+        |reply: &Reply| if let Reply::Appended(answers) = reply { Some(answers[0].outcome) } else { None };
+    assert_eq!(Vec::from_iter(rig.replies.iter().filter_map(outcome)), [Ok(()), Err(Refusal::Fenced)]);
 }
