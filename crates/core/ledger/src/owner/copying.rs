@@ -138,3 +138,44 @@ impl Copying {
         self.done_by.iter().any(|run| run.holder() == *holder)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::owner::Recovered;
+    use crate::protocol::Welcome;
+    use crate::{Entry, LedgerId, Now, Payload, SeatSet, ShardId, StorageRecord, StorageState};
+
+    #[test]
+    fn however_many_shards_a_lane_recovers_only_a_few_parts_are_on_their_way_to_a_node() {
+        let mut env = Env::new(Now::default(), Default::default(), Default::default(), Default::default(), 0);
+        let (address, http_port, disk, incarnation, rack, standing) = Default::default();
+        let record = StorageRecord {
+            address,
+            http_port,
+            disk,
+            incarnation,
+            rack,
+            standing,
+            state: StorageState::Active,
+        };
+        let seat = Seat { node: "a".into(), disk, incarnation };
+        env.nodes.set_record("a".into(), Some(record));
+        env.nodes.welcomed(Welcome { seat: seat.clone(), status: Default::default() });
+        let entry =
+            Entry { ledger: LedgerId(1), id: 0, payload: Payload::new(vec![0; env.tuning.append_bytes]) };
+        let decision =
+            Decision { recovered: vec![Recovered { entry, held_by: SeatSet::EMPTY }], ..Decision::default() };
+        let mut shards: Vec<_> = (0..100).map(|_| Copying::new(decision.clone(), &env)).collect();
+        let mut flush = |env: &mut Env| {
+            for (shard, copying) in (0..).map(ShardId).zip(&mut shards) {
+                let (epoch, generation, tenure) = Default::default();
+                copying.flush(Fence { shard, epoch, generation, tenure }, &[Some(seat.clone())], env);
+            }
+            env.nodes.get("a").unwrap().outgoing.copies.len()
+        };
+        assert_eq!(flush(&mut env), PARTS_PER_NODE);
+        env.nodes.get_mut("a").unwrap().copy_ended(ShardId(0));
+        assert_eq!(flush(&mut env), PARTS_PER_NODE + 1);
+    }
+}
