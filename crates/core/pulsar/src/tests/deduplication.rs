@@ -482,6 +482,22 @@ fn neither_a_fingerprint_nor_a_number_outlives_an_entry_that_was_given_up() {
     }
 }
 
+#[test]
+fn the_resend_of_an_entry_that_was_given_up_in_a_closed_generation_is_stored() {
+    for mut rig in [Rig::new(), by_number()] {
+        rig.produce(A, producer("p"));
+        rig.send_all(A, [0]);
+        rig.roll();
+        rig.send_all(A, [1, 2]);
+        rig.wait(100);
+        rig.roll();
+        rig.log.closed.last_mut().unwrap().lost.entry(LEDGER).or_default().push(1..2);
+        rig.crash();
+        rig.produce(A, again("p"));
+        assert_eq!(rig.send_all(A, [1, 2]), [false, true]);
+    }
+}
+
 /// The first run closes with sends on their way. A successor finds those beyond the checkpoint, where only the text of
 /// their name says whose they are.
 fn closed_with_sends_on_their_way(mut rig: Rig) -> (Rig, String, u64) {

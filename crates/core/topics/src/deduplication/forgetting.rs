@@ -3,6 +3,7 @@
 //! Time is counted by each owner's monotonic clock, and handed on in snapshots. So a wrong wall clock expires nothing
 //! early, and what a shard keeps still expires although the shard moves often.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Rule;
@@ -69,6 +70,15 @@ impl Names {
     pub fn forget_entries(&mut self) {
         self.ageing = Default::default();
         self.edit_all(|_, name| (name.history, name.numbers) = Default::default());
+    }
+
+    /// The same, for just the `lost` entries and the names that had them.
+    pub fn forget_lost(&mut self, lost: &[Range<Offset>]) {
+        self.edit_all(|_, name| {
+            if lost.iter().map(|offsets| name.history.remove(offsets.clone())).sum::<usize>() > 0 {
+                name.numbers = Default::default();
+            }
+        });
     }
 
     /// Its producer may have left for good. If it may also be reconnecting, then even a spent name is kept for as long

@@ -176,10 +176,27 @@ fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Con
 
 /// After a takeover, charges the names that were loaded to their namespaces.
 fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    forget_lost_entries(shard, cx);
     for topic in shard.table.iter_mut().filter(|topic| topic.life == Life::Live) {
         topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
         if probe::planted(probe::Bug::ForgetDeduplication) {
             topic.producers.names.forget_entries();
+        }
+    }
+}
+
+/// The resend of an entry that an operator has given up is the only copy left, and must not be taken for a duplicate.
+fn forget_lost_entries(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    for generation in cx.log.closed() {
+        for (&ledger, lost) in &generation.lost {
+            let Some(topic) = shard.table.get_mut(ledger) else { continue };
+            let link = topic.entries.chain.links().iter().find(|link| link.generation == generation.id);
+            let Some((link, extent)) = link.zip(generation.ledgers.get(&ledger)) else { continue };
+            let first = link.end - extent.entries;
+            let lost: Vec<_> =
+                lost.iter().map(|entries| first + entries.start..first + entries.end).collect();
+            topic.producers.names.forget_lost(&lost);
+            shard.writer.touch(ledger, cx.now);
         }
     }
 }
