@@ -220,6 +220,7 @@ mod tests {
             let now = replay.table.get_mut(ledger).map_or(0, |topic| topic.producers.names.len());
             assert!(now.abs_diff(std::mem::replace(&mut loaded, now)) <= 10);
         }
+        assert!(loaded >= 400, "the last turn did little too");
         let topic = &replay.table[ledger];
         assert_eq!((topic.producers.names.len(), topic.entries.last_batch_size), (401, Some(7)));
     }
