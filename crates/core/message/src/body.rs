@@ -80,6 +80,13 @@ impl Body {
     pub fn exceeds(&self, size_max: usize) -> bool {
         self.bytes.len() > size_max && self.size() > size_max
     }
+
+    /// The sequence ids of the messages in a batch with this `metadata`. There are none if it is compressed or encrypted.
+    pub fn batched_sequence_ids(&self, metadata: &Metadata) -> impl Iterator<Item = u64> + use<'_> {
+        let is_readable =
+            metadata.batch_size.is_some() && metadata.compression == 0 && !metadata.is_encrypted;
+        crate::metadata::batched_sequence_ids(self.payload().ok().filter(|_| is_readable).unwrap_or_default())
+    }
 }
 
 /// One property of a message, producer, consumer or schema.

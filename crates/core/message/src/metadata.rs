@@ -28,6 +28,7 @@ const CHUNK_INDEX: u64 = 29;
 /// In the header of each message inside a batch.
 const BATCHED_PROPERTIES: u64 = 1;
 const BATCHED_PAYLOAD_SIZE: u64 = 3;
+const BATCHED_SEQUENCE_ID: u64 = 8;
 /// Protobuf allows no higher tag. Some clients would read the low bits of one as another field.
 const TAG_MAX: u64 = (1 << 29) - 1;
 
@@ -193,6 +194,27 @@ fn batch_size(number: u64) -> Result<u32, Malformed> {
 pub fn append_to_batch(payload: &[u8], batch: &mut Vec<u8>) {
     put_sized(batch, |out| put_number(BATCHED_PAYLOAD_SIZE, payload.len() as u64, out));
     batch.extend_from_slice(payload);
+}
+
+/// The same, for a message that says its own sequence id.
+pub fn append_numbered_to_batch(sequence_id: u64, payload: &[u8], batch: &mut Vec<u8>) {
+    put_sized(batch, |out| {
+        put_number(BATCHED_PAYLOAD_SIZE, payload.len() as u64, out);
+        put_number(BATCHED_SEQUENCE_ID, sequence_id, out);
+    });
+    batch.extend_from_slice(payload);
+}
+
+/// The sequence ids in an uncompressed batch, up to the first message that has none.
+pub(crate) fn batched_sequence_ids(mut batch: &[u8]) -> impl Iterator<Item = u64> {
+    std::iter::from_fn(move || {
+        let (header, rest) = split_sized(batch)?;
+        batch = rest.get(payload_size(header)?..)?;
+        Fields::new(header).find_map(|field| match field {
+            Ok((BATCHED_SEQUENCE_ID, Value::Number(id))) => Some(id),
+            _ => None,
+        })
+    })
 }
 
 /// Yields the payload of each message in an uncompressed batch, and ends after the first error.

@@ -1,7 +1,7 @@
 //! Which habits a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
 
 use pulsar_wire::Connect;
-use topics::Habits;
+use topics::{Counting, Habits};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
 // count their reconnections.
@@ -66,19 +66,27 @@ impl Dialect {
             Self::Java => {
                 Habits { needs_quiet_before_eviction: true, keeps_permit_of_start: true, ..official }
             }
-            Self::Cpp => {
-                Habits { keeps_permit_of_start: true, starts_afresh_when_attached: true, ..official }
-            }
+            Self::Cpp => Habits {
+                counting: Counting::Recounting,
+                keeps_permit_of_start: true,
+                starts_afresh_when_attached: true,
+                ..official
+            },
             Self::Go => Habits {
+                counting: Counting::Overtaking,
                 overtakes_sends: true,
                 misplaces_readers: true,
                 dies_of_a_refused_send: true,
                 starts_afresh_when_attached: true,
                 ..official
             },
-            Self::PulsarRs => {
-                Habits { restamps_resends: true, acks_by_index: true, repeats_first_subscribe: true, ..none }
-            }
+            Self::PulsarRs => Habits {
+                counting: Counting::FromZero,
+                restamps_resends: true,
+                acks_by_index: true,
+                repeats_first_subscribe: true,
+                ..none
+            },
             Self::Plain => {
                 Habits { ignores_eviction: true, acks_by_index: true, repeats_first_subscribe: true, ..none }
             }

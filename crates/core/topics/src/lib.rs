@@ -43,10 +43,10 @@ mod topic;
 mod topics;
 
 pub use self::api::{
-    Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Delivery,
-    EntryPart, Event, Events, Habits, Handle, Labels, LastId, MessageId, NAME_BYTES_MAX, ProducerAttached,
-    ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId, StartAt,
-    SubscriptionKind, admin,
+    Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
+    Delivery, EntryPart, Event, Events, Habits, Handle, Labels, LastId, MessageId, NAME_BYTES_MAX,
+    ProducerAttached, ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId,
+    StartAt, SubscriptionKind, admin,
 };
 pub use self::connections::Connections;
 pub use self::entries::generation_of;

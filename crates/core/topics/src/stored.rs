@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+use crate::api::Counting;
+
 /// Follows the version byte in each entry, and is followed by some of a commit's bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Header {
@@ -73,6 +75,8 @@ pub enum Record {
     Uploads(Vec<SavedUpload>),
     /// Stretches from a first chunk to a last chunk in a later ledger, the end included. It replaces the last such list.
     Crossings(Vec<Range<u64>>),
+    /// Follows `Checkpoint`, under Pulsar's deduplication. The numbers that some names' producers may yet use.
+    Counted(Vec<SavedCount>),
 }
 
 /// A chunked message that lacks its last chunk.
@@ -178,6 +182,36 @@ pub struct SavedAges {
     pub seconds: u64,
     /// The ids of the names without a producer, each with the seconds for which it has had none.
     pub away: Vec<(u64, u64)>,
+}
+
+/// The sequence numbers that a name's producer is not known to have used.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedCount {
+    /// The name's.
+    pub id: u64,
+    /// How its client numbers messages.
+    pub counting: Counting,
+    /// Whether it may begin its count again.
+    pub recount: Recount,
+    /// Whether an entry has come with a lower number than an earlier one.
+    pub is_disordered: bool,
+    /// Whether some of the numbers may have been used after all.
+    pub is_vague: bool,
+    /// The earlier gaps that begin below this number stay.
+    pub from: u64,
+    /// The others, in order.
+    pub gaps: Vec<Range<u64>>,
+}
+
+/// Whether a client may give new messages the numbers of those that it is about to resend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recount {
+    /// It will not.
+    Over,
+    /// It will if it reconnects now.
+    Possible,
+    /// It may have done so, and so no number is used up.
+    UnderWay,
 }
 
 /// One entry's fingerprint.

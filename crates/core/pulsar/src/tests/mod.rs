@@ -8,6 +8,7 @@ mod claims;
 mod clocks;
 mod consuming;
 mod costs;
+mod counting;
 mod deduplication;
 mod delays;
 mod deletion;

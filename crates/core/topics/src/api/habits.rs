@@ -1,5 +1,7 @@
 //! What the topics need to know of a client's behaviour. The protocol layer knows which clients behave so.
 
+use serde::{Deserialize, Serialize};
+
 /// A client that is not known is assumed to have none of these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Habits {
@@ -7,6 +9,8 @@ pub struct Habits {
     pub counts_reconnections: bool,
     /// A producer that the client closes after sending never comes back.
     pub closes_for_good: bool,
+    /// How it numbers the messages that its application does not.
+    pub counting: Counting,
     /// A resend has another publish time than its original.
     pub restamps_resends: bool,
     /// An attach may overtake sends that the same producer has queued for the connection.
@@ -33,4 +37,19 @@ pub struct Habits {
     pub size_max: Option<u32>,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
+}
+
+/// How a client numbers messages by itself. The state ledger has these, each by its place in this list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counting {
+    /// On from what it is first told, in the order in which it sends.
+    #[default]
+    Rising,
+    /// It never gives a number twice, but any send may overtake one with a lower number.
+    Overtaking,
+    /// Until its first receipt, a producer that was told -1 counts on from the answer to each attach, over the numbers
+    /// that it is about to resend. A delayed message overtakes the batch that is being filled.
+    Recounting,
+    /// From zero in every run, whatever it is told. Its application cannot choose numbers.
+    FromZero,
 }

@@ -12,7 +12,7 @@ mod request;
 
 pub use self::address::{Address, Attachment, ClientId, Handle};
 pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAttached, SendId};
-pub use self::habits::Habits;
+pub use self::habits::{Counting, Habits};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{

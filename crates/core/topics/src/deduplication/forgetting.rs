@@ -22,10 +22,15 @@ impl Names {
         connections: &mut Connections,
         events: &mut impl Events,
     ) {
-        self.edit_all(|_, name| {
+        let mut rested = Vec::new();
+        self.edit_all(|id, name| {
             let mut room = 0;
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
+                let is_done = session.read() > 0 && session.unread() == 0 && name.unconfirmed == 0;
+                if is_done && name.count.as_mut().is_some_and(|count| count.rest()) {
+                    rested.push(id);
+                }
                 if !session.has_gone_quiet() {
                     room = tuning.fingerprints_assured();
                 } else if session.wants_ping(1) || session.wants_second_ping() {
@@ -34,6 +39,7 @@ impl Names {
             }
             name.history.shrink(room);
         });
+        rested.into_iter().for_each(|id| self.note_change(id));
     }
 
     /// Call it every few seconds, with the time that has `elapsed` since, and the `end` of the topic's entries. Gives
@@ -50,14 +56,16 @@ impl Names {
             if is_due {
                 expired += name.history.remove(0..old_end);
             }
-            name.away = name.is_absent().then(|| name.away.map_or(Duration::ZERO, |away| away + elapsed));
-            if name.away >= Some(patience) {
+            name.set_away(
+                name.is_absent().then(|| name.away().map_or(Duration::ZERO, |away| away + elapsed)),
+            );
+            if name.away() >= Some(patience) {
                 expired += 1 + name.history.len();
                 long_absent.push(id);
-            } else if name.left_spent && name.is_spent(rule) && name.away >= Some(RECONNECTION) {
+            } else if name.left_spent && name.is_spent(rule) && name.away() >= Some(RECONNECTION) {
                 long_absent.push(id);
             }
-            has_deserters |= name.away >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
+            has_deserters |= name.away() >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
         });
         long_absent.into_iter().for_each(|id| self.forget(id));
         self.has_deserters = has_deserters;
@@ -69,7 +77,7 @@ impl Names {
     /// of one of those must not be taken for a duplicate, by its bytes or by its number.
     pub fn forget_entries(&mut self) {
         self.ageing = Default::default();
-        self.edit_all(|_, name| (name.history, name.numbers) = Default::default());
+        self.edit_all(|_, name| (name.history, name.numbers, name.count) = Default::default());
     }
 
     /// The same, for just the `lost` entries and the names that had them.

@@ -2,6 +2,7 @@
 //!
 //! A send is dropped only if the same bytes are already stored under its producer's name. Sequence numbers
 //! prove nothing, since applications may choose them, so they count only where a policy asks for Pulsar's rule.
+//! Even then it spares what a client has numbered out of order by itself, for which see [`count`].
 //!
 //! Each name has a history: the fingerprints of those entries whose receipts its client may not have read.
 //! Clients resend in the order in which they first sent, before anything new. So the first sends of an
@@ -17,6 +18,7 @@
 //! Only confirmed entries are in a history, because a takeover may lose the others. That suffices: a producer's
 //! attach is answered only once everything that the name's earlier producers sent is confirmed.
 
+mod count;
 mod doubt;
 mod fingerprint;
 mod forgetting;

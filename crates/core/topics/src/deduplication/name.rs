@@ -5,12 +5,13 @@ use std::time::Duration;
 use smol_str::SmolStr;
 
 use super::Rule;
+use super::count::Count;
 use super::doubt::Doubt;
 use super::history::{Entry, History};
 use super::naming::Naming;
 use super::numbers::Numbers;
 use super::session::Session;
-use crate::api::Address;
+use crate::api::{Address, Counting};
 use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
@@ -38,8 +39,8 @@ pub struct Name {
     pub(super) naming: Naming,
     /// The producer that is attached under it. Boxed, since most of the names that pile up have none.
     pub(super) session: Option<Box<Session>>,
-    /// For how long it has been absent at least. Housekeeping counts this, from when it first finds it so.
-    pub(super) away: Option<Duration>,
+    /// For how many milliseconds it has been absent at least. Housekeeping counts this, from when it first finds it so.
+    pub(super) away_millis: Option<u32>,
     /// Whether it was spent when its last producer left this owner. A successor does not judge by its own view of the
     /// policies, which may lag, and so waits for the producers of all the names that it loads.
     pub(super) left_spent: bool,
@@ -53,6 +54,8 @@ pub struct Name {
     pub(super) unconfirmed: u32,
     /// The highest sequence numbers among its confirmed entries.
     pub(super) numbers: Numbers,
+    /// The lower numbers that its producer may yet give to new messages.
+    pub(super) count: Option<Box<Count>>,
     pub(super) history: History,
     /// While its history is shorter than this, its producer may return even to an overdrawn namespace.
     pub(super) history_owed: u32,
@@ -69,12 +72,13 @@ impl Name {
             text,
             subject,
             session: None,
-            away: None,
+            away_millis: None,
             left_spent: false,
             is_closed_for_good: false,
             is_settled: false,
             unconfirmed: 0,
             numbers: Numbers::default(),
+            count: None,
             history: History::default(),
             history_owed: u32::MAX,
             is_saved: false,
@@ -95,6 +99,25 @@ impl Name {
     /// Whether a producer may take it however short memory is.
     pub fn is_owed_a_return(&self) -> bool {
         self.session.is_none() && self.history.len() < self.history_owed as usize
+    }
+
+    /// For how long it has been absent at least.
+    pub(super) fn away(&self) -> Option<Duration> {
+        self.away_millis.map(|millis| Duration::from_millis(millis.into()))
+    }
+
+    pub(super) fn set_away(&mut self, away: Option<Duration>) {
+        self.away_millis = away.map(|away| away.as_millis().try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Its count, unless its producer's client needs none. One that is left over tells the state ledger so.
+    pub(super) fn count(&self) -> Option<&Count> {
+        self.count.as_deref().filter(|count| count.counting() != Counting::Rising)
+    }
+
+    /// The kind of name by which its sends' fingerprints are taken.
+    pub(super) fn fingerprinting(&self) -> Naming {
+        if self.count().is_some_and(Count::is_restamping) { Naming::Restamping } else { self.naming }
     }
 
     /// Whether it has no producer, and all that was sent under it is confirmed.
@@ -128,7 +151,9 @@ impl Name {
             }
             SESSION_BYTES + size_of::<Doubt>() + it.stragglers.as_ref().map_or(0, |it| it.bytes())
         };
-        self.session.as_deref().map_or(0, session) + self.history.len() * size_of::<Entry>()
+        self.session.as_deref().map_or(0, session)
+            + self.count.as_deref().map_or(0, Count::bytes)
+            + self.history.len() * size_of::<Entry>()
     }
 }
 

@@ -10,6 +10,7 @@ use probe::Bug;
 use smol_str::SmolStr;
 
 use super::Rule;
+use super::count::Count;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::{Entry, first_match};
 use super::name::{Name, NameId};
@@ -17,9 +18,9 @@ use super::naming::Naming;
 use super::numbers::Sequence;
 use super::session::{Session, Stage};
 use super::stragglers::Objection;
-use crate::api::{Address, Events, Habits};
+use crate::api::{Address, Counting, Events, Habits};
 use crate::connections::Connections;
-use crate::entries::Offset;
+use crate::entries::{Offset, metadata_of};
 use crate::settings::TopicTuning;
 
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
@@ -127,7 +128,7 @@ impl Names {
         self.edit(id, |name| {
             assert!(name.session.is_none(), "a name has one producer at a time");
             name.session = Some(Box::new(Session::new(producer)));
-            name.away = None;
+            name.set_away(None);
             name.left_spent = false;
             name.is_closed_for_good = false;
             if !is_overdrawn {
@@ -151,14 +152,16 @@ impl Names {
             Naming::Chosen | Naming::Generated => !habits.counts_reconnections && !name.is_settled,
         };
         let may_resend = may_resend || probe::planted(Bug::NewProducerResends);
-        let session = name.session.as_mut().expect("its producer is attached");
+        let (session, last) =
+            (name.session.as_mut().expect("its producer is attached"), name.numbers.last(rule));
         // A session that outlives a repeated attach goes on as it was.
         if session.stage == Stage::Attaching {
             session.stage = Stage::Sending;
             session.resends_from = may_resend.then_some(0);
             session.accepted = name.numbers;
+            self.edit_count(id, |count, _, _| count.welcome());
         }
-        name.numbers.last(rule)
+        last
     }
 
     /// The producer's client may come to throw away its receipts, and still answer pings.
@@ -230,7 +233,7 @@ impl Names {
         {
             return Verdict::Impersonation;
         }
-        let stamp = Stamp::of(metadata, body, key, (!is_forwarded).then_some(name.naming));
+        let stamp = Stamp::of(metadata, body, key, (!is_forwarded).then(|| name.fingerprinting()));
         let name = if name.has_stragglers() {
             if let Some(verdict) = self.watch(id, stamp, metadata.sequence_id) {
                 return verdict;
@@ -241,7 +244,9 @@ impl Names {
         };
         let session = name.session.as_ref().expect("only a producer that was welcomed sends");
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
-        let is_used = is_by_number && stamp.sequence.is_some_and(|it| session.accepted.covers(it));
+        let is_used = is_by_number
+            && stamp.sequence.is_some_and(|it| session.accepted.covers(it))
+            && !name.count().is_some_and(|count| count.excuses(metadata.sequence_id));
         let verdict = if session.stage == Stage::Paused {
             Verdict::Ignored
         } else {
@@ -276,6 +281,15 @@ impl Names {
             Verdict::UsedNumber => session.used_numbers = session.used_numbers.saturating_add(1),
             Verdict::Copy | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
         }
+        if name.count.is_some() {
+            self.edit_count(id, |count, session, unconfirmed| match verdict {
+                Verdict::New(_) if !is_forwarded => {
+                    count.accept(metadata, body, session.expect("just looked at"), unconfirmed)
+                }
+                Verdict::UsedNumber => count.note_repeat(),
+                _ => {}
+            });
+        }
         verdict
     }
 
@@ -285,7 +299,8 @@ impl Names {
     }
 
     /// Remembers an entry that has been confirmed at `offset`.
-    pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, rule: Rule) {
+    pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, body: &Body, rule: Rule) {
+        self.edit_count(id, |count, _, _| count.confirm(stamp.sequence.map(|_| (metadata_of(body), body))));
         let Some(name) = self.all.get_mut(&id) else { return };
         edit(id, name, &mut self.bytes, &mut self.changed, |name| {
             if !name.is_closed_for_good {
@@ -321,7 +336,9 @@ impl Names {
             session.receipt_sent(offset, name.naming, &name.history);
             // A short-lived program may exit on this receipt. With a ping right behind it, it leaves nothing to keep.
             let may_be_last = has_deserters && session.receipts <= u64::from(tuning.receipts_per_ping);
-            let is_awaited = name.unconfirmed == 0 && (may_be_last || session.stage == Stage::Paused);
+            let may_recount = name.count.as_ref().is_some_and(|count| count.wants_ping());
+            let is_awaited =
+                name.unconfirmed == 0 && (may_be_last || may_recount || session.stage == Stage::Paused);
             if is_awaited || session.wants_ping(tuning.receipts_per_ping) {
                 session.ping(connections, events);
             }
@@ -359,7 +376,8 @@ impl Names {
         let text = metadata.producer_name;
         let mut senders: smallvec::SmallVec<[NameId; 2]> = self.spelled(text).collect();
         let is_stray = metadata.is_replicated || text == STRAYS || senders.is_empty();
-        let mut stamp = Stamp::of(metadata, body, key, (!is_stray).then(|| Naming::of(text)));
+        let naming = (!is_stray).then(|| Naming::of(text));
+        let mut stamp = Stamp::of(metadata, body, key, naming);
         if is_stray {
             probe::reached("deduplication: a replayed entry does not say who sent it");
             let strays = self.find(STRAYS, "").unwrap_or_else(|| self.add(STRAYS.into(), "".into()));
@@ -368,10 +386,14 @@ impl Names {
         // Under the wrong name a fingerprint does no harm, but a sequence number could have new messages dropped.
         stamp.sequence.take_if(|_| senders.len() > 1);
         for id in senders {
+            self.edit_count(id, |count, _, _| count.confirm(stamp.sequence.map(|_| (*metadata, body))));
             self.edit(id, |name| {
-                name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
+                let own = naming.map(|_| name.fingerprinting());
+                let Stamp { fingerprint, .. } =
+                    if own == naming { stamp } else { Stamp::of(metadata, body, key, own) };
+                name.history.push(Entry { offset, fingerprint });
                 stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
-                name.away = None;
+                name.set_away(None);
             });
             self.note_change(id);
         }
@@ -415,6 +437,45 @@ impl Names {
     /// Whether `text` is a name of some other subject.
     fn is_anothers(&self, text: &str, subject: &str) -> bool {
         text != STRAYS && self.spelled(text).any(|id| self.all[&id].subject != subject)
+    }
+}
+
+/// Following a client's own count.
+impl Names {
+    /// Call it when a producer takes the name, so that the outcome is saved before the attach is answered.
+    pub fn begin_count(&mut self, id: NameId, counting: Counting, reconnections: u64, rule: Rule) {
+        let counting = if rule == Rule::BytesOrNumber { counting } else { Counting::Rising };
+        let name = &self.all[&id];
+        if let Some(count) =
+            Count::begin(name.count.as_deref(), counting, reconnections, name.numbers.complete_end)
+        {
+            self.set_count(id, count);
+        }
+    }
+
+    /// Call it before a send is judged by Pulsar's rule, which may have been turned on since its producer attached.
+    pub fn keep_count(&mut self, id: NameId, counting: Counting) {
+        if counting != Counting::Rising && self.all[&id].count().is_none() {
+            self.set_count(id, Count::midway(counting, self.all[&id].numbers.complete_end));
+        }
+    }
+
+    fn set_count(&mut self, id: NameId, count: Count) {
+        self.edit(id, |name| name.count = Some(Box::new(count)));
+        self.note_change(id);
+        self.settle();
+    }
+
+    /// Changes the name's count, if it has one, given its session and how many of its sends are unconfirmed.
+    fn edit_count(&mut self, id: NameId, change: impl FnOnce(&mut Count, Option<&Session>, u32)) {
+        if self.all.get(&id).is_some_and(|name| name.count().is_some()) {
+            self.edit(id, |name| {
+                let count = name.count.as_mut().expect("just looked at");
+                change(count, name.session.as_deref(), name.unconfirmed);
+            });
+            self.note_change(id);
+            self.settle();
+        }
     }
 }
 
@@ -479,7 +540,7 @@ impl Names {
         }
     }
 
-    fn note_change(&mut self, id: NameId) {
+    pub(super) fn note_change(&mut self, id: NameId) {
         if self.all.get_mut(&id).is_some_and(|name| !std::mem::replace(&mut name.is_changed, true)) {
             self.changed.push(id);
         }

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::count::Count;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::Entry;
 use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
 use crate::entries::Offset;
-use crate::stored::{SavedAges, SavedEntry, SavedName, SavedNames};
+use crate::stored::{SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
 const NAME_BYTES: usize = 16;
@@ -35,7 +36,7 @@ impl SavedName {
 
     fn apply(&self, name: &mut Name, end: Offset) -> Option<()> {
         let begun_end = self.complete_end.checked_add(self.begun_beyond)?;
-        name.away = None;
+        name.set_away(None);
         name.numbers = Numbers { complete_end: self.complete_end, begun_end };
         for &(from, to) in &self.removed {
             name.history.remove(end.checked_sub(from)?..end.checked_sub(to)?);
@@ -74,9 +75,10 @@ impl Names {
                 break;
             }
             taken += NAME_BYTES + name.text.len() + name.subject.len() + ENTRY_BYTES * name.history.len();
+            taken += name.count().map_or(0, |count| count.bytes() / 2);
             let identity = Some((name.text.clone(), name.subject.clone()));
             saved.names.push(SavedName { identity, ..SavedName::of(id, name, 0, end) });
-            away.extend(name.away.map(|away| (id.0, away.as_secs())).filter(|&(_, seconds)| seconds > 0));
+            away.extend(name.away().map(|away| (id.0, away.as_secs())).filter(|&(_, seconds)| seconds > 0));
         }
         let (old_end, seconds) = (self.ageing.0, self.ageing.1.as_secs());
         (saved, (seconds > 0 || !away.is_empty()).then_some(SavedAges { old_end, seconds, away }))
@@ -95,9 +97,31 @@ impl Names {
         let age = |seconds: u64| Duration::from_secs(seconds.min(u32::MAX.into()));
         self.ageing = (saved.old_end, age(saved.seconds));
         for &(id, seconds) in &saved.away {
-            self.all.get_mut(&NameId(id))?.away = Some(age(seconds));
+            self.all.get_mut(&NameId(id))?.set_away(Some(age(seconds)));
         }
         Some(())
+    }
+
+    /// What has changed in the counts. Call it before [`Self::save_changes`], whose record must come first.
+    pub fn save_changed_counts(&mut self) -> Vec<SavedCount> {
+        let saved = |id: &NameId| {
+            let changes = self.all.get_mut(id)?.count.as_mut()?.save_changes(id.0);
+            changes.filter(|_| !self.uncopied.contains(id))
+        };
+        self.changed.iter().filter_map(saved).collect()
+    }
+
+    /// The counts of these names, for a snapshot.
+    pub fn save_counts(&self, names: &[SavedName]) -> Vec<SavedCount> {
+        names.iter().filter_map(|name| Some(self.all[&NameId(name.id)].count()?.save(name.id))).collect()
+    }
+
+    /// `None` if it speaks of a name that is not there, or contradicts itself.
+    pub fn load_count(&mut self, saved: SavedCount) -> Option<()> {
+        self.edit(NameId(saved.id), |name| {
+            name.count = Some(Box::new(Count::load(name.count.take(), saved)?));
+            Some(())
+        })?
     }
 
     /// Whether the state ledger has to be told anything.

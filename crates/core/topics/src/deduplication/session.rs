@@ -76,6 +76,11 @@ impl Session {
         }
     }
 
+    /// How many of its receipts it is known to have read.
+    pub fn read(&self) -> u64 {
+        self.read
+    }
+
     /// How many of its receipts it is not known to have read.
     pub fn unread(&self) -> u64 {
         self.receipts - self.read

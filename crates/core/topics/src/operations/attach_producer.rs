@@ -110,6 +110,8 @@ pub fn admit_producer(
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
+    let counting = cx.shared.connections.habits(client).counting;
+    topic.producers.names.begin_count(name, counting, request.reconnections, topic.producers.rule);
     shard.writer.touch(topic.ledger, cx.now);
     cx.shared.stats.producers += 1;
 

@@ -55,6 +55,9 @@ pub fn publish(
         // When the policy is turned on, the topic can wait for housekeeping to notice.
         topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     }
+    if topic.producers.rule == Rule::BytesOrNumber {
+        topic.producers.names.keep_count(name, cx.shared.connections.habits(address.client).counting);
+    }
     match topic.producers.names.judge(name, &metadata, &body, topic.producers.rule, &cx.shared.tuning) {
         Verdict::New(stamp) => {
             if let Some(piece) = Piece::of(&metadata) {
@@ -163,13 +166,19 @@ pub fn published(
     let topic = &mut shard.table[publish.ledger];
     topic.meter.totals.messages_in += u64::from(summary.messages());
     topic.meter.totals.bytes_in += body.bytes.len() as u64;
+    topic.producers.names.store(
+        publish.name,
+        topic.entries.chain.end(),
+        publish.stamp,
+        &body,
+        topic.producers.rule,
+    );
     let chunk = summary.is_chunk.then(|| body.clone());
     let offset =
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
     if let Some(chunk) = chunk {
         topic.note_chunk(offset, &metadata_of(&chunk), &mut cx.shared.budgets);
     }
-    topic.producers.names.store(publish.name, offset, publish.stamp, topic.producers.rule);
     topic.producers.names.receipt_sent(
         publish.name,
         offset,

@@ -71,6 +71,7 @@ pub fn gather<'a>(
                 | Record::Place(..)
                 | Record::Uploads(_)
                 | Record::Crossings(_)
+                | Record::Counted(_)
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated

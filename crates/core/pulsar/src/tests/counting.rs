@@ -1,0 +1,211 @@
+//! Pulsar's rule drops what an application numbers twice, and nothing that a client numbers by itself.
+
+use message::{Body, Metadata, append_numbered_to_batch};
+use pulsar_wire::{Frame, Producer};
+
+use super::deduplication::{HOUSEKEEPING, again, by_number};
+use super::rig::*;
+
+const GO: &str = "Pulsar-Go-v0.21.0";
+const PYTHON: &str = "Pulsar-CPP-v4.1.0";
+
+fn attached(version: &str) -> Rig {
+    let mut rig = by_number();
+    rig.connect(A, version);
+    rig.produce(A, producer("p"));
+    rig
+}
+
+/// A new message, whose bytes no other has.
+fn numbered(nth: usize, sequence_id: u64) -> Frame {
+    send_with(&metadata("p", sequence_id), nth as u64)
+}
+
+fn batch(numbers: impl IntoIterator<Item = u64>, compression: u32, publish_time: u64) -> Frame {
+    let (numbers, mut payload) = (Vec::from_iter(numbers), Vec::new());
+    numbers.iter().for_each(|&number| append_numbered_to_batch(number, b"freight", &mut payload));
+    let (batch_size, uncompressed_size) = (Some(numbers.len() as u32), payload.len() as u32);
+    let metadata =
+        Metadata { batch_size, compression, uncompressed_size, publish_time, ..metadata("p", numbers[0]) };
+    Frame { body: Some(Body::compose(&metadata, &payload)), ..send("p", numbers[0]) }
+}
+
+/// The owner fails, with or without time for a checkpoint, and the producer comes back.
+fn fail_over(rig: &mut Rig, millis: u64) -> i64 {
+    rig.wait(millis);
+    rig.crash();
+    rig.produce(A, again("p")).last_sequence_id
+}
+
+/// The client reads its receipts, and answers its pings.
+fn answer_pings(rig: &mut Rig) {
+    (0..8).for_each(|_| rig.pong(A));
+}
+
+#[test]
+fn an_overtaken_send_of_go_s_is_stored_once_wherever_the_broker_fails() {
+    const ORDER: [u64; 8] = [3, 1, 7, 0, 5, 6, 2, 4];
+    for (cut, millis) in (0..ORDER.len()).flat_map(|cut| [(cut, 0), (cut, 100)]) {
+        let mut rig = attached(GO);
+        rig.send_all(A, ORDER[..cut].iter().copied());
+        fail_over(&mut rig, millis);
+        rig.send_all(A, ORDER[cut.saturating_sub(1)..].iter().copied());
+        assert_eq!(rig.stored(), ORDER, "after {cut}");
+        fail_over(&mut rig, millis);
+        assert_eq!(rig.send_frames(A, (0..8).map(|number| numbered(99, number))), [false; 8], "after {cut}");
+    }
+}
+
+#[test]
+fn go_s_gaps_outlive_snapshots_and_any_number_of_goroutines() {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.connect(A, GO);
+    rig.produce(A, producer("p"));
+    let numbers =
+        Vec::from_iter([1, 0].into_iter().chain((3..6_000).step_by(2)).chain((2..6_000).step_by(2)));
+    for (nth, some) in numbers.chunks(100).enumerate() {
+        assert_eq!(rig.send_all(A, some.iter().copied()), [true; 100]);
+        rig.wait(100);
+        if nth % 7 == 0 {
+            fail_over(&mut rig, 0);
+        }
+        rig.name_bytes();
+    }
+}
+
+#[test]
+fn a_new_producer_of_go_s_has_nothing_stored_below_where_it_was_told_to_begin() {
+    let mut rig = attached(GO);
+    rig.send_all(A, [10, 20]);
+    rig.crash();
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 20);
+    assert_eq!(rig.send_all(A, [15, 20, 22, 21]), [false, false, true, true]);
+}
+
+#[test]
+fn go_s_batches_by_key_are_all_stored_and_a_repeated_batch_is_not() {
+    for compression in [0, 1] {
+        let mut rig = attached(GO);
+        let by_key = [[0, 3, 6], [2, 5, 8], [1, 4, 7], [9, 10, 11]].map(|it| batch(it, compression, 1));
+        assert_eq!(rig.send_frames(A, by_key), [true; 4]);
+        fail_over(&mut rig, 100);
+        let repeated = [0..3, 3..5, 5..12].map(|it| batch(it, compression, 2));
+        assert_eq!(rig.send_frames(A, repeated), [false; 3]);
+    }
+}
+
+#[test]
+fn a_number_from_inside_a_batch_of_go_s_is_used() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch(0..10, 0, 1), batch(10..20, 0, 1)]);
+    assert_eq!(rig.send_frames(A, [batch([5], 0, 2)]), [false]);
+}
+
+#[test]
+fn the_gaps_that_an_application_leaves_do_not_pile_up() {
+    let mut rig = attached(GO);
+    rig.send_all(A, (1..2_000).map(|number| number * 10));
+    fail_over(&mut rig, 100);
+    let repeated = (1..2_000).rev().map(|number| numbered(0, number * 10));
+    assert_eq!(rig.send_frames(A, repeated), [false; 1_999]);
+    assert_eq!(rig.send_all(A, [15]), [false]);
+}
+
+#[test]
+fn a_send_of_go_s_that_was_overtaken_before_the_rule_was_turned_on_is_stored() {
+    let mut rig = Rig::new();
+    rig.connect(A, GO);
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [1]);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.wait(HOUSEKEEPING);
+    assert_eq!(rig.send_all(A, [0, 2, 2]), [true, true, false]);
+}
+
+#[test]
+fn python_loses_nothing_when_it_counts_again_wherever_the_broker_fails() {
+    // Four sends wait, of which some are stored. After the recount there are six more, and a second failure.
+    for (stored, cut) in (0..=4).flat_map(|stored| (stored + 1..10).map(move |cut| (stored, cut))) {
+        for millis in [0, 100] {
+            let mut rig = attached(PYTHON);
+            rig.send_frames(A, (0..stored).map(|nth| numbered(nth, nth as u64)));
+            let next = (fail_over(&mut rig, millis) + 1) as u64;
+            let numbers = Vec::from_iter((0..4).chain(next..next + 6));
+            let nth = |nth: usize| numbered(nth, numbers[nth]);
+            rig.send_frames(A, (0..cut.max(4)).map(nth));
+            answer_pings(&mut rig);
+            rig.send_frames(A, (cut.max(4)..=cut).map(nth));
+            fail_over(&mut rig, millis);
+            rig.send_frames(A, (cut.max(3) + 1..10).map(nth));
+            assert_eq!(rig.stored(), Vec::from_iter(0..10), "{stored} stored, and a failure after {cut}");
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_python_began_before_it_counted_again_does_not_end_the_recount() {
+    let mut rig = attached(PYTHON);
+    fail_over(&mut rig, 0);
+    rig.send_frames(A, [batch(0..10, 0, 1)]);
+    answer_pings(&mut rig);
+    assert_eq!(rig.send_frames(A, [batch([10, 11, 0], 0, 1), batch(1..5, 0, 2)]), [true, true]);
+}
+
+#[test]
+fn python_s_repeats_are_dropped_once_it_is_known_to_have_had_a_receipt() {
+    for sends in [1, 3] {
+        let mut rig = attached(PYTHON);
+        for number in 0..sends {
+            rig.send_all(A, [number]);
+            answer_pings(&mut rig);
+            rig.wait(if sends == 1 { HOUSEKEEPING } else { 0 });
+            answer_pings(&mut rig);
+        }
+        rig.wait(if sends == 1 { HOUSEKEEPING } else { 0 });
+        fail_over(&mut rig, 100);
+        assert_eq!(
+            rig.send_frames(A, [numbered(7, 0), numbered(8, 5), numbered(9, 5)]),
+            [false, true, false]
+        );
+    }
+}
+
+#[test]
+fn a_recount_spares_no_number_from_before_it_and_soon_ends() {
+    let mut rig = attached(PYTHON);
+    rig.send_all(A, 0..3);
+    fail_over(&mut rig, 0);
+    assert_eq!(rig.send_frames(A, [numbered(7, 2), numbered(8, 3)]), [false, true]);
+    answer_pings(&mut rig);
+    rig.wait(HOUSEKEEPING);
+    assert_eq!(rig.send_frames(A, [numbered(9, 4), numbered(10, 4), numbered(11, 3)]), [true, false, false]);
+}
+
+#[test]
+fn a_batch_that_python_s_delayed_message_overtakes_is_stored() {
+    let mut rig = attached(PYTHON);
+    rig.send_all(A, [0]);
+    rig.crash();
+    rig.produce(A, producer("p"));
+    rig.ask(A, send_with(&Metadata { deliver_at: Some(1), ..metadata("p", 3) }, 3));
+    assert_eq!(rig.send_frames(A, [batch([1, 2, 4], 0, 1), batch([1, 2], 0, 2)]), [true, false]);
+}
+
+#[test]
+fn a_named_producer_of_pulsar_rs_has_its_resends_stored_once_and_loses_nothing_of_its_next_run() {
+    let at = |publish_time, number, payload| {
+        send_with(&Metadata { publish_time, ..metadata("p", number) }, payload)
+    };
+    for millis in [0, 100] {
+        let mut rig = attached("pulsar-rs-v6.9.1");
+        rig.send_frames(A, [at(1, 0, 0), at(1, 1, 1)]);
+        for frames in [[at(2, 1, 1), at(2, 2, 2)], [at(3, 0, 3), at(3, 1, 4)]] {
+            rig.wait(millis);
+            rig.crash();
+            rig.produce(A, Producer { epoch: 0, ..producer("p") });
+            rig.send_frames(A, frames);
+        }
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4]);
+    }
+}

@@ -1,0 +1,251 @@
+//! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
+//!
+//! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
+//! numbers. So while the rule is on, a name whose client has such a [`Counting`] keeps its *gaps*: the numbers that the
+//! producer is not known to have used. A send in a gap is stored. A number that is known to be used is dropped as ever,
+//! and so is any below where a new producer was told to begin.
+//!
+//! The gaps are saved with each checkpoint, because an overtaken send may first arrive at a later owner.
+
+use std::ops::Range;
+
+use message::{Body, Metadata};
+
+use super::session::Session;
+use crate::api::Counting;
+use crate::stored::{Recount, SavedCount};
+
+/// Until a producer has gone back to a gap, its gaps are probably its application's own. One is then given up once this
+/// many later gaps are open and this many entries have followed it.
+const UNUSED_GAPS_KEPT: usize = 128;
+/// Beyond this many gaps the older half become one, which can only have a message stored twice.
+const GAPS_MAX: usize = 1_024;
+
+/// Where one producer's count stands.
+#[derive(Clone, Debug)]
+struct Gaps {
+    /// In order. The last has no end.
+    ranges: Vec<Range<u64>>,
+    recount: Recount,
+    /// Whether an entry has come with a lower number than an earlier one.
+    is_disordered: bool,
+    /// Whether the gaps may hold numbers that are used, as those inside a compressed batch are.
+    is_vague: bool,
+    /// Where the last gap began some entries ago, and how many.
+    ageing: (u64, usize),
+    /// The state ledger knows of no gap that begins here or later.
+    unsaved_from: Option<u64>,
+}
+
+/// What a name knows of its producer's count.
+#[derive(Debug)]
+pub struct Count {
+    counting: Counting,
+    confirmed: Gaps,
+    /// With the sends that are not confirmed yet.
+    accepted: Gaps,
+    /// The receipt of the first send that came after a pong, once there is one.
+    flushed_by: Option<u64>,
+    /// How many more entries must be confirmed before no recount is left to come.
+    recount_ends_in: Option<u32>,
+}
+
+impl Gaps {
+    fn from(start: u64, recount: Recount) -> Self {
+        let ranges = Vec::from_iter(Some(start..u64::MAX));
+        Self { ranges, recount, is_disordered: false, is_vague: false, ageing: (0, 0), unsaved_from: Some(0) }
+    }
+
+    fn open_end(&self) -> u64 {
+        self.ranges.last().map_or(u64::MAX, |last| last.start)
+    }
+
+    fn find(&self, number: u64) -> Option<usize> {
+        let index = self.ranges.partition_point(|gap| gap.end <= number);
+        self.ranges.get(index).is_some_and(|gap| gap.contains(&number)).then_some(index)
+    }
+
+    fn touch(&mut self, from: u64) {
+        self.unsaved_from = Some(self.unsaved_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// Counts an entry.
+    fn advance(&mut self, counting: Counting, metadata: &Metadata, body: &Body) {
+        if counting == Counting::FromZero || self.recount == Recount::UnderWay {
+            return;
+        }
+        let first = metadata.sequence_id;
+        self.is_disordered |= first < self.open_end() && self.find(first).is_some();
+        self.ageing.1 += 1;
+        if counting == Counting::Recounting && metadata.deliver_at.is_none() {
+            self.close_below(first);
+        } else if !self.is_disordered && self.ageing.1.min(self.ranges.len()) > UNUSED_GAPS_KEPT {
+            self.close_below(self.ageing.0.min(self.ranges[self.ranges.len() - UNUSED_GAPS_KEPT].start));
+            self.ageing = (self.open_end(), 0);
+        }
+        self.take(first);
+        if metadata.message_count() > 1 {
+            let numbers = body.batched_sequence_ids(metadata).inspect(|&number| self.take(number)).count();
+            self.is_vague |= numbers < metadata.message_count() as usize;
+        }
+    }
+
+    fn take(&mut self, number: u64) {
+        let Some(index) = self.find(number) else { return };
+        let Range { start, end } = self.ranges[index];
+        self.ranges
+            .splice(index..=index, [start..number, number + 1..end].into_iter().filter(|it| !it.is_empty()));
+        self.touch(start);
+        if self.ranges.len() > GAPS_MAX {
+            // The first stays apart, so that a return to the very beginning is still known for one.
+            self.ranges[1].end = self.ranges[GAPS_MAX / 2].end;
+            self.ranges.drain(2..=GAPS_MAX / 2);
+            self.is_vague = true;
+            self.touch(0);
+        }
+    }
+
+    fn close_below(&mut self, number: u64) {
+        self.ranges.retain(|gap| gap.end > number);
+        self.ranges.iter_mut().take(1).for_each(|gap| gap.start = gap.start.max(number));
+        self.ranges.shrink_to(2 * self.ranges.len());
+        self.touch(0);
+    }
+}
+
+impl Count {
+    fn new(counting: Counting, gaps: Gaps) -> Self {
+        Self { counting, accepted: gaps.clone(), confirmed: gaps, flushed_by: None, recount_ends_in: None }
+    }
+
+    /// For a producer that takes a name whose numbers `end` here. `None` if the count that the name has goes on.
+    pub fn begin(before: Option<&Self>, counting: Counting, reconnections: u64, end: u64) -> Option<Self> {
+        let known = before.filter(|count| count.counting == counting && reconnections > 0);
+        let known = known.map(|count| &count.confirmed);
+        // Until its first receipt, a producer that was told -1 counts on from each new answer.
+        let may_recount = counting == Counting::Recounting
+            && (end == 0 || known.is_some_and(|gaps| gaps.recount != Recount::Over));
+        let gaps = if counting == Counting::Rising && before.is_none() {
+            return None;
+        } else if reconnections == 0 {
+            Gaps::from(end, if may_recount { Recount::Possible } else { Recount::Over })
+        } else if may_recount {
+            let lowest = known.and_then(|gaps| gaps.ranges.first());
+            Gaps::from(lowest.map_or(end, |gap| gap.start.min(end)), Recount::UnderWay)
+        } else {
+            return known.is_none().then(|| Self::midway(counting, end));
+        };
+        Some(Self::new(counting, gaps))
+    }
+
+    /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then.
+    pub fn midway(counting: Counting, end: u64) -> Self {
+        let start = if counting == Counting::Overtaking { 0 } else { end };
+        Self::new(counting, Gaps { is_vague: true, ..Gaps::from(start, Recount::Over) })
+    }
+
+    /// Whether a send with this number may be new, whatever Pulsar's rule says.
+    pub fn excuses(&self, number: u64) -> bool {
+        self.counting == Counting::FromZero || self.accepted.find(number).is_some()
+    }
+
+    /// Whether the name's producer gives its resends a new publish time.
+    pub fn is_restamping(&self) -> bool {
+        self.counting == Counting::FromZero
+    }
+
+    /// Whether a pong would bring the end of a recount nearer.
+    pub fn wants_ping(&self) -> bool {
+        self.accepted.recount != Recount::Over
+    }
+
+    /// The producer may send. All that was accepted before is confirmed.
+    pub fn welcome(&mut self) {
+        *self = Self::new(self.counting, self.confirmed.clone());
+    }
+
+    /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
+    pub fn accept(&mut self, metadata: &Metadata, body: &Body, session: &Session, unconfirmed: u32) {
+        // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
+        if self.wants_ping() && session.read() > 0 {
+            let flushed_by = *self.flushed_by.get_or_insert(session.receipts + u64::from(unconfirmed));
+            if session.read() >= flushed_by
+                || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
+            {
+                self.accepted.recount = Recount::Over;
+                self.recount_ends_in = Some(unconfirmed);
+            }
+        }
+        self.accepted.advance(self.counting, metadata, body);
+    }
+
+    /// Counts an entry that is confirmed, or that a takeover has found. It is `None` if its number is another's.
+    pub fn confirm(&mut self, entry: Option<(Metadata, &Body)>) {
+        self.recount_ends_in = self.recount_ends_in.map(|entries| entries - 1);
+        if self.recount_ends_in.take_if(|entries| *entries == 0).is_some() {
+            self.confirmed.recount = Recount::Over;
+            self.confirmed.touch(0);
+        }
+        if let Some((metadata, body)) = entry {
+            self.confirmed.advance(self.counting, &metadata, body);
+        }
+    }
+
+    /// The producer has read all its receipts, and has nothing else under way. Returns whether that changes anything.
+    pub fn rest(&mut self) -> bool {
+        let was_possible = self.confirmed.recount == Recount::Possible;
+        if was_possible {
+            (self.confirmed.recount, self.accepted.recount) = (Recount::Over, Recount::Over);
+            self.confirmed.touch(0);
+        }
+        was_possible
+    }
+
+    /// A used number has come again, which no client does by itself. So the application is going back over what it has
+    /// sent, and gaps that may hold such numbers must go.
+    pub fn note_repeat(&mut self) {
+        for gaps in [&mut self.confirmed, &mut self.accepted] {
+            if gaps.recount != Recount::UnderWay && std::mem::take(&mut gaps.is_vague) {
+                gaps.close_below(gaps.open_end());
+            }
+        }
+    }
+
+    /// What it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + (self.confirmed.ranges.len() + self.accepted.ranges.len()) * size_of::<Range<u64>>()
+    }
+
+    /// How its producer's client numbers messages.
+    pub fn counting(&self) -> Counting {
+        self.counting
+    }
+
+    /// All of it, for the name with this id.
+    pub fn save(&self, id: u64) -> SavedCount {
+        self.save_from(id, 0)
+    }
+
+    /// What has changed since the last call.
+    pub fn save_changes(&mut self, id: u64) -> Option<SavedCount> {
+        self.confirmed.unsaved_from.take().map(|from| self.save_from(id, from))
+    }
+
+    fn save_from(&self, id: u64, from: u64) -> SavedCount {
+        let Gaps { ref ranges, recount, is_disordered, is_vague, .. } = self.confirmed;
+        let gaps = ranges[ranges.partition_point(|gap| gap.start < from)..].to_vec();
+        SavedCount { id, counting: self.counting, recount, is_disordered, is_vague, from, gaps }
+    }
+
+    /// Applies what was saved to what was loaded `before`. `None` if its gaps are out of order.
+    pub fn load(before: Option<Box<Self>>, saved: SavedCount) -> Option<Self> {
+        let SavedCount { counting, recount, is_disordered, is_vague, from, gaps, .. } = saved;
+        let mut ranges = before.map(|count| count.confirmed.ranges).unwrap_or_default();
+        ranges.retain(|gap| gap.start < from);
+        ranges.extend(gaps);
+        let is_sorted = ranges.iter().flat_map(|gap| [gap.start, gap.end]).is_sorted();
+        let gaps = Gaps { ranges, recount, is_disordered, is_vague, ageing: (0, 0), unsaved_from: None };
+        is_sorted.then(|| Self::new(counting, gaps))
+    }
+}
