@@ -50,8 +50,8 @@ pub struct Config {
     /// The size of the largest message. Clients refuse a larger one, or cut it into chunks. It can only be lowered.
     #[serde_inline_default(Tuning::default().message_bytes_max)]
     message_bytes_max: usize,
-    /// A Shared or Key_Shared consumer is sent no more while it has this many entries unacked, unless its namespace
-    /// has a limit of its own.
+    /// A Shared or Key_Shared consumer is sent no more while it has this many entries unacked, unless its topic
+    /// has a limit of its own. Zero means no limit.
     #[serde_inline_default(Tuning::default().topics.unacked_entries_max)]
     pub unacked_entries_max: u32,
     /// How long an ack that asks for no receipt may wait, so that others share its write. A broker that dies loses

@@ -70,9 +70,9 @@ impl Subscriptions {
 
     /// How many entries a Shared or Key_Shared consumer may hold.
     pub fn unacked_max(&self, tuning: &TopicTuning) -> u32 {
-        match self.own_unacked_max {
-            Some(0) => u32::MAX,
-            limit => limit.unwrap_or(tuning.unacked_entries_max),
+        match self.own_unacked_max.unwrap_or(tuning.unacked_entries_max) {
+            0 => u32::MAX,
+            limit => limit,
         }
     }
 
