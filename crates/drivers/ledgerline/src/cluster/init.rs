@@ -89,6 +89,7 @@ fn write(args: &Args) -> Result<Manifest> {
             .with_context(|| format!("in the settings of {}", place.name()))?;
     }
     check_same_cluster(&dir, &layout, &configs)?;
+    check_none_dropped(&dir, &layout)?;
 
     let mut nodes = Vec::new();
     for (place, config) in layout.places.iter().zip(configs) {
@@ -124,6 +125,19 @@ fn check_same_cluster(dir: &Path, layout: &Layout, configs: &[Table]) -> Result<
         ensure!(
             before.get(key) == configs[0].get(key),
             "{} holds a cluster with different {key}: choose another --dir, or delete that one",
+            dir.display()
+        );
+    }
+    Ok(())
+}
+
+/// A node that is left out of the manifest could no longer be started or stopped, and others would take its ports.
+fn check_none_dropped(dir: &Path, layout: &Layout) -> Result<()> {
+    for Node { name, .. } in Manifest::read(dir).into_iter().flat_map(|earlier| earlier.nodes) {
+        ensure!(
+            layout.places.iter().any(|place| place.name() == name) || !dir.join(&name).exists(),
+            "{} holds a cluster with the node {name}, which these flags leave out: give the same --storage and \
+             --brokers as before, or move that node's folder away once the cluster no longer needs it",
             dir.display()
         );
     }
@@ -329,5 +343,14 @@ mod tests {
         init(dir.path(), "--brokers 2").unwrap();
         let refusal = init(dir.path(), "--shards 8").err().unwrap();
         assert!(refusal.to_string().contains("different shards"));
+    }
+
+    #[test]
+    fn running_it_again_drops_no_node() {
+        let dir = tempfile::tempdir().unwrap();
+        init(dir.path(), "--storage 5").unwrap();
+        let refusal = init(dir.path(), "--brokers 3").err().unwrap();
+        assert!(refusal.to_string().contains("storage-3"), "{refusal}");
+        assert_eq!(Manifest::read(dir.path()).unwrap().nodes.len(), 11);
     }
 }
