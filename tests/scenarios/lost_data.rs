@@ -128,3 +128,26 @@ fn an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has()
     assert_eq!(cluster.consume("topic -n 1"), ["first"]);
     eventually("it has caught up", || cluster.metric("storage-0", "ledgerline_storage_caught_up") == 1.0);
 }
+
+#[test]
+fn a_read_whose_holders_are_all_down_raises_an_alert_until_one_returns() {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6"));
+    let (first, spares) = (["storage-0", "storage-1", "storage-2"], ["storage-3", "storage-4", "storage-5"]);
+    cluster.start_all_with_spares(&spares);
+    cluster.produce("topic", &["a"]);
+    first.iter().for_each(|node| cluster.kill(node));
+    spares.iter().for_each(|node| cluster.start(node));
+    cluster.produce("topic", &["b"]);
+    // The new owner has nothing in its cache, and needs nothing of the first generation to load the shard.
+    cluster.cause_snapshot("topic");
+    cluster.restart("broker");
+    cluster.produce("topic", &["c"]);
+
+    let reader = cluster.client("consume").args(["topic", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
+    await_alert(&cluster, &["shard 0 is stuck", "cannot be read", "storage-0", "storage-2"]);
+    eventually("the metric shows it", || cluster.metric("broker", "ledgerline_broker_shards_stuck") == 1.0);
+    cluster.produce("topic", &["d"]);
+    first.iter().for_each(|node| cluster.start(node));
+    assert_eq!(reader.wait_with_output().unwrap().stdout, b"a\n");
+    eventually("the alert ends", || cluster.metric("broker", "ledgerline_broker_shards_stuck") == 0.0);
+}

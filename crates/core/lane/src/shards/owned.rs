@@ -124,7 +124,9 @@ impl OwnedShard {
                 is_overdue
                     .then(|| "its state cannot be read; bring back the storage nodes that are down".into())
             }),
-            Phase::Serving(open) if open.log.stalled_for(now) < patience => open.alert(),
+            Phase::Serving(open) if open.log.stalled_for(now) < patience => {
+                open.alert().or_else(|| open.log.read_alert(now, patience))
+            }
             Phase::Serving(open) if open.log.is_rolling() => {
                 Some("it was rolling when the metadata store stopped answering".into())
             }

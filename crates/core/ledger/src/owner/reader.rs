@@ -29,6 +29,8 @@ struct Outstanding {
     /// The holder that was asked last, and when, until it answers.
     awaited: Option<(NodeName, Time)>,
     due: Time,
+    /// Since when every holder that may have the entry has been out of reach, and who they are.
+    stranded: Option<(Time, Names)>,
 }
 
 /// Where the reader looks up who holds an entry.
@@ -61,7 +63,15 @@ impl Reader {
         let id = ReadId(self.next_id);
         self.next_id += 1;
         let due = Time::default();
-        let read = Outstanding { span, class, asked: Names::new(), denied: Names::new(), awaited: None, due };
+        let read = Outstanding {
+            span,
+            class,
+            asked: Names::new(),
+            denied: Names::new(),
+            awaited: None,
+            due,
+            stranded: None,
+        };
         self.reads.insert(id, read);
         self.schedule.insert((due, id));
         id
@@ -75,6 +85,17 @@ impl Reader {
 
     pub fn deadline(&self) -> Time {
         self.schedule.first().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    /// Why some read has had nobody to ask for this long.
+    pub fn alert(&self, now: Time, patience: Duration) -> Option<String> {
+        self.reads.values().find_map(|read| {
+            let (_, holders) = read.stranded.as_ref().filter(|&&(since, _)| now - since >= patience)?;
+            let (generation, holders) = (read.span.generation, holders.join(", "));
+            Some(format!(
+                "generation {generation} cannot be read; it waits for one of the storage nodes {holders}"
+            ))
+        })
     }
 
     pub fn take_wants_fresh_holders(&mut self) -> bool {
@@ -163,7 +184,10 @@ impl Reader {
         let is_lost = |holder: &Holder| {
             env.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
         };
-        if holders.iter().all(|holder| read.denied.contains(&holder.node) || is_lost(holder)) {
+        let hopes = holders.iter().filter(|holder| !read.denied.contains(&holder.node) && !is_lost(holder));
+        let hopes: Names = hopes.map(|holder| holder.node.clone()).collect();
+        let since = read.stranded.take().map_or(env.now.time, |(since, _)| since);
+        if hopes.is_empty() {
             probe::reached("reader: no holder has the entry");
             let names: Vec<_> = holders.iter().map(|holder| holder.node.as_str()).collect();
             let Span { generation, entries, .. } = &read.span;
@@ -175,6 +199,8 @@ impl Reader {
             );
             events.push(LogEvent::Unreadable { id, reason });
             read.denied.clear();
+        } else if hopes.iter().all(|name| read_health(name, env) == Health::Down) {
+            read.stranded = Some((since, hopes));
         }
         read.asked.clear();
         env.timeouts.heartbeat()

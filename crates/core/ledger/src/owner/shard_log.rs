@@ -82,6 +82,11 @@ impl ShardLog {
         still_waiting.map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
+    /// Why some read has waited this long for holders that are out of reach.
+    pub fn read_alert(&self, now: Time, patience: Duration) -> Option<String> {
+        self.reader.alert(now, patience)
+    }
+
     /// Whether the swap that closes the open generation is under way. Nothing is sent or confirmed meanwhile.
     pub fn is_rolling(&self) -> bool {
         self.roller.is_swapping()
