@@ -219,14 +219,18 @@ def slowly(kind, fields):
     return kind != wire.SEND or not time.sleep(0.0005)
 
 
-def resend(stage, kind, count, **options):
-    """The connection breaks once, when all is stored and no receipt has arrived."""
-    network = stage.start(behind_network=True)
+def producer_behind_a_network(stage, kind, **options):
+    stage.start(behind_network=True)
     client = stage.client(kind)
     client.do("create", "p", topic=TOPIC, **options)
-    receipts = []
+    return client
+
+
+def resend(stage, client, count, size=0):
+    """The connection breaks once, when all is stored and no receipt has arrived."""
+    network, receipts = stage.network, []
     network.passes = lambda kind, fields: CONTROL or kind not in (wire.SEND_RECEIPT, wire.PING) or receipts.append(kind)
-    client.do("send", "p", count=count, size=options.get("size", 0))
+    client.do("send", "p", count=count, size=size)
     require(wait_until(lambda: CONTROL or receipts.count(wire.SEND_RECEIPT) == count, 30), "the sends were not stored")
     client.await_outcomes(count * CONTROL)
     network.cut(slowly)
@@ -236,21 +240,48 @@ def resend(stage, kind, count, **options):
 
 @case
 def receipt_of_a_resend_names_its_message(stage):
-    client = resend(stage, "java", 10)
+    client = resend(stage, producer_behind_a_network(stage, "java"), 10)
     ids = [tuple(map(int, client.acked[f"p:{index}"].split(":"))) for index in range(10)]
     expect(min(ids) >= (0, 0) and sorted(set(ids)) == ids, f"ten acknowledged messages were given the IDs {sorted(set(ids))}")
     return "ten receipts have ten rising IDs"
 
 
-for version in "0.15.1", "0.16.0":
+def is_told_to_upgrade(client, version, **options):
+    """Creates the producer. A release that cannot be served rightly may be refused, with the name of one that can."""
+    is_done, answer = client.attempt("create", "p", topic=TOPIC, **options)
+    expect(is_done or (version != "0.17.0" and "0.17" in answer), f"the producer is refused: {answer}")
+    return not is_done
 
-    def old_go(stage, version=version):
-        """The sends may time out, since the client can drop its connection again and again. That is not judged."""
-        client = resend(stage, f"go-{version}", 1_000, size=20_000, timeout=12_000)
-        return expect_once_and_in_order(client.acked, stage.read())
 
-    old_go.__name__ = f"go_{version.replace('.', '_')}_resends"
-    case(old_go)
+for version in "0.15.1", "0.16.0", "0.17.0":
+
+    def resends(stage, version=version):
+        """The client can drop its connection again and again while it resends."""
+        stage.start(behind_network=True)
+        client = stage.client(f"go-{version}")
+        if is_told_to_upgrade(client, version, timeout=12_000):
+            return "it is told which release to use"
+        resend(stage, client, 1_000, size=20_000)
+        figure = expect_once_and_in_order(client.acked, stage.read())
+        expect(len(client.acked) == 1_000, f"only {len(client.acked)} of 1000 sends were acknowledged")
+        return figure
+
+    def with_one_id(stage, version=version):
+        """While it resends, the client may take one send's receipt for that of a later one, which it then never writes."""
+        network = stage.start(behind_network=True)
+        client = stage.client(f"go-{version}")
+        if is_told_to_upgrade(client, version):
+            return "it is told which release to use"
+        network.lose(*([] if CONTROL else [wire.SEND]))
+        client.do("send", "p", count=1_000, size=20_000, sequence=7)
+        time.sleep(2)
+        network.cut(slowly)
+        wait_until(lambda: client.outcomes() == 1_000, 15)
+        return expect_all_read(client.acked, stage.read())
+
+    for function in resends, with_one_id:
+        function.__name__ = f"go_{version.replace('.', '_')}_{function.__name__}"
+        case(function)
 
 
 # Go producers that never work again
@@ -361,25 +392,11 @@ def late_receipt(stage):
 
 
 @case
-def go_0_16_0_with_one_id(stage):
-    """While it resends, the client takes one send's receipt for that of a later one, which it then never writes."""
-    network = stage.start(behind_network=True)
-    client = stage.client("go-0.16.0")
-    client.do("create", "p", topic=TOPIC)
-    network.lose(*([] if CONTROL else [wire.SEND]))
-    client.do("send", "p", count=1_000, size=20_000, sequence=7)
-    time.sleep(2)
-    network.cut(slowly)
-    wait_until(lambda: client.outcomes() == 1_000, 15)
-    return expect_all_read(client.acked, stage.read())
-
-
-@case
 def named_go_sends_from_many_goroutines(stage):
     return go_sends_from_many_goroutines(stage, name="billing")
 
 
 @case
 def named_pulsar_rs_resends(stage):
-    client = resend(stage, "rust", 20, name="billing")
+    client = resend(stage, producer_behind_a_network(stage, "rust", name="billing"), 20)
     return expect_once_and_in_order(client.acked, stage.read())
