@@ -9,6 +9,7 @@ tests:
       - {series: ledgerline_broker_ready, values: 1x70}
       - {series: ledgerline_broker_shards_stuck, values: 0x70}
       - {series: ledgerline_broker_shards_forked, values: 0x70}
+      - {series: ledgerline_broker_limits_unconfirmed, values: 0x70}
       - {series: ledgerline_broker_roll_call_absent, values: 0x70}
       - {series: ledgerline_broker_throttled_clients, values: 0x70}
       - {series: ledgerline_meta_ready, values: 1x70}
@@ -31,6 +32,7 @@ tests:
       - {series: 'up{job="ledgerline-broker"}', values: 0x70}
       - {series: ledgerline_broker_shards_stuck, values: 1x70}
       - {series: ledgerline_broker_shards_forked, values: 1x70}
+      - {series: ledgerline_broker_limits_unconfirmed, values: 2x70}
       - {series: 'ledgerline_broker_roll_call_absent{node="storage-3"}', values: 1x70}
       - {series: ledgerline_broker_throttled_clients, values: 40x70}
       - {series: ledgerline_meta_ready, values: 0x70}
@@ -46,4 +48,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 14}]
+        exp_samples: [{value: 15}]

@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has stopped shards of which etcd has lost history"
 
+      - alert: LimitsUnconfirmed
+        expr: max(ledgerline_broker_limits_unconfirmed) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "etcd has been restored, and some limits drop nothing until they are confirmed"
+
       - alert: RollCallWaiting
         expr: max by (node) (ledgerline_broker_roll_call_absent) > 0
         for: 30s

@@ -19,6 +19,7 @@ mod scenarios {
     mod disk_faults;
     mod formats;
     mod hostile;
+    mod lifted_limits;
     mod lost_data;
     mod maintenance;
     mod metadata_faults;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledger::reconcile::{Answer, Question};
 use ledger::{ClosedGeneration, Key, Ranges, ShardId, Versioned};
-use metadata::{at_once, impasse};
+use metadata::{at_once, if_known, impasse, limits};
 use records::TopicName;
 use topics::admin::{Request, Verb};
 
@@ -45,6 +45,7 @@ impl World {
             return;
         }
         self.skip_hopeless_nodes();
+        self.confirm_limits();
         for pending in at_once(impasse::pending(&self.metadata.store)) {
             if self.scenario.is_doomed {
                 probe::reached("operator: accepts a shard's loss");
@@ -66,6 +67,21 @@ impl World {
         }
         if self.scenario.is_doomed || self.scenario.restores_metadata() {
             self.give_up_holes();
+        }
+    }
+
+    /// Without a restore nothing is confirmed, so limits that were suspended all the same make the run fail.
+    fn confirm_limits(&mut self) {
+        if !self.env.checker.has_restored() {
+            return;
+        }
+        let unconfirmed = at_once(limits::unconfirmed(&self.metadata.store));
+        for (scope, (record, _)) in &unconfirmed {
+            probe::reached("operator: confirms a restored limit");
+            if_known(limits::confirm(&self.metadata.store, scope, record));
+        }
+        if unconfirmed.is_empty() {
+            self.env.checker.on_limits_confirmed();
         }
     }
 

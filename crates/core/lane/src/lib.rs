@@ -19,6 +19,7 @@ mod config;
 mod directory;
 mod failover;
 mod lane;
+mod limits;
 mod links;
 mod lookups;
 mod port;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::record::Fork;
 use crate::roll_call::RollCall;
 use crate::{
-    ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, ShardId, ShardRecord,
-    StorageRecord, Versioned,
+    ClosedGeneration, Epoch, GenerationId, Key, LedgerId, NodeName, Revision, RollCallId, ShardId,
+    ShardRecord, StorageRecord, Versioned,
 };
 
 /// Pairs a reply with its request, within one lane.
@@ -49,6 +49,9 @@ pub enum MetaRequest {
     /// Tells operators that the shard has stopped. Answered with [`MetaReply::Accepted`] once one of them has
     /// accepted the loss, and until then with [`MetaReply::Done`].
     ReportImpasse(ShardId, Impasse),
+    /// Answered with [`MetaReply::Limits`]. If the store has lost one of these, which shards remember, it first
+    /// suspends every limit that drops messages.
+    CheckLimits(Vec<LimitsVersion>),
 }
 
 /// The answer to a [`MetaRequest`]. Each request says which it can get, besides [`MetaReply::Unknown`].
@@ -73,6 +76,17 @@ pub enum MetaReply {
     Storage(Option<StorageRecord>),
     /// What all the live brokers' lanes have published.
     Loads(Vec<ShardLoad>),
+    /// The version of the limits now.
+    Limits(LimitsVersion),
+}
+
+/// One state of all the cluster's retentions, times to live and backlog limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LimitsVersion {
+    /// The store's latest roll call. A restored store uses its revisions again, but only under another one.
+    pub roll_call: RollCallId,
+    /// When a limit was last written.
+    pub changed: Revision,
 }
 
 /// Replaces a shard's record if it is still at `expected`, and in the same step closes a generation.

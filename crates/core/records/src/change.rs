@@ -2,10 +2,10 @@
 
 use ledger::meta::Move;
 use ledger::roll_call::RollCall;
-use ledger::{BrokerRecord, NodeName, ShardId, ShardRecord, StorageRecord, Versioned};
+use ledger::{BrokerRecord, NodeName, Revision, ShardId, ShardRecord, StorageRecord, Versioned};
 use smol_str::SmolStr;
 
-use crate::{Policies, Retention, TopicPath};
+use crate::{LimitKinds, Policies, Retention, TopicPath};
 
 /// A record that a watch has seen, in the store's order. After a broken watch, records come again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,13 @@ pub enum Change {
     /// The balancer's whole plan.
     Moves(Vec<Move>),
     /// Keyed by `tenant/namespace`, or by the path of a topic that has limits of its own.
-    Retention(SmolStr, Option<Retention>),
+    Retention(SmolStr, Option<Versioned<Retention>>),
+    /// Of a retention that has been written since a restore, the limits that nobody has set since.
+    Unconfirmed(SmolStr, Option<LimitKinds>),
+    /// The store has been restored, so the retentions of this revision or an older one drop nothing.
+    Restored(Revision),
+    /// This is the revision at which a limit was last written.
+    LimitsChanged(Revision),
     /// A namespace's policies, or `None` if the namespace was deleted.
     Policies(SmolStr, Option<Policies>),
     /// A partitioned topic's number of partitions.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ledger::Replication;
 use serde::{Deserialize, Serialize};
 
+use crate::LimitKinds;
 use crate::{Compatibility, Retention};
 
 /// All that an administrator can set for a namespace.
@@ -70,4 +71,14 @@ pub struct Tenant {
     pub admin_roles: Vec<String>,
     /// The clusters that Pulsar would let the tenant use.
     pub allowed_clusters: Vec<String>,
+}
+
+impl Settings {
+    /// The limits that an edit of these settings leaves alone.
+    pub fn untouched_by<E>(&self, edit: impl FnOnce(&mut Self) -> Result<(), E>) -> LimitKinds {
+        LimitKinds::untouched_by(|retention| {
+            let mut probe = Self { retention: *retention, ..self.clone() };
+            *retention = edit(&mut probe).map_or(*retention, |()| probe.retention);
+        })
+    }
 }

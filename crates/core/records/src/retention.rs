@@ -1,6 +1,12 @@
 //! How long messages are kept, and how far a subscription may lag.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
+
+/// A broker drops messages only for this long after it has asked the store whether its limits are current. So whoever
+/// changes a limit knows, this much later, that the old one drops nothing more.
+pub const LIMITS_LEASE: Duration = Duration::from_secs(3);
 
 /// How long a namespace's or a topic's messages are kept. The default keeps everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +48,80 @@ impl Retention {
     /// What a namespace's record means for a topic without one of its own.
     pub fn in_force(self) -> Self {
         Self::default().over(self)
+    }
+
+    /// The limits that are set here, and that drop messages.
+    pub fn dropping(self) -> LimitKinds {
+        let own = self.in_force();
+        LimitKinds {
+            age: own.age_seconds.is_some(),
+            size: own.bytes.is_some(),
+            backlog: own.backlog_bytes.is_some() && own.backlog_policy == BacklogPolicy::Skip,
+            ttl: own.ttl_seconds.is_some(),
+        }
+    }
+
+    /// The record with those of the `kinds` lifted that drop messages.
+    pub fn without(self, kinds: LimitKinds) -> Self {
+        let kinds = kinds.and(self.dropping());
+        let limit = |is_lifted, limit| if is_lifted { Self::LIFTED } else { limit };
+        Self {
+            age_seconds: limit(kinds.age, self.age_seconds),
+            bytes: limit(kinds.size, self.bytes),
+            backlog_bytes: limit(kinds.backlog, self.backlog_bytes),
+            ttl_seconds: limit(kinds.ttl, self.ttl_seconds),
+            ..self
+        }
+    }
+}
+
+/// Some of the four limits of a [`Retention`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LimitKinds {
+    /// [`Retention::age_seconds`].
+    pub age: bool,
+    /// [`Retention::bytes`].
+    pub size: bool,
+    /// [`Retention::backlog_bytes`].
+    pub backlog: bool,
+    /// [`Retention::ttl_seconds`].
+    pub ttl: bool,
+}
+
+impl LimitKinds {
+    /// None of them.
+    pub const NONE: Self = Self { age: false, size: false, backlog: false, ttl: false };
+    /// All four.
+    pub const ALL: Self = Self { age: true, size: true, backlog: true, ttl: true };
+
+    /// Those that an edit leaves alone. One that it sets to the value that it had is not among them.
+    pub fn untouched_by(edit: impl FnOnce(&mut Retention)) -> Self {
+        // No request can give this value.
+        let odd = Some(u64::MAX - 1);
+        let mut probe = Retention {
+            age_seconds: odd,
+            bytes: odd,
+            backlog_bytes: odd,
+            ttl_seconds: odd,
+            ..Retention::default()
+        };
+        edit(&mut probe);
+        Self {
+            age: probe.age_seconds == odd,
+            size: probe.bytes == odd,
+            backlog: probe.backlog_bytes == odd,
+            ttl: probe.ttl_seconds == odd,
+        }
+    }
+
+    /// Those that are in both.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            age: self.age && other.age,
+            size: self.size && other.size,
+            backlog: self.backlog && other.backlog,
+            ttl: self.ttl && other.ttl,
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use ledger::meta::LimitsVersion;
 use ledger::{GenerationId, WallTime};
 use records::TopicName;
 use serde::{Deserialize, Serialize};
@@ -77,6 +78,8 @@ pub enum Record {
     Crossings(Vec<Range<u64>>),
     /// Follows `Checkpoint`, under Pulsar's deduplication. The numbers that some names' producers may yet use.
     Counted(Vec<SavedCount>),
+    /// The newest limits that the shard has seen. It is written about the first topic, and outlives it.
+    LimitsSeen(LimitsVersion),
 }
 
 /// A chunked message that lacks its last chunk.

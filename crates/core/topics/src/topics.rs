@@ -12,7 +12,7 @@ use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
     acknowledge, attach, attach_consumer, attach_producer, detach, dispatch, handover, invariants,
-    log_events, operator, publish, report, requests,
+    log_events, operator, publish, report, requests, retention,
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -65,6 +65,7 @@ impl Topics {
         }
         let shard = &mut self.shard;
         shard.refund_answered();
+        retention::note_limits(shard, cx);
         if cx.now.time >= self.housekeeper.deadline() {
             self.housekeeper.run(shard, cx);
         }

@@ -41,6 +41,9 @@ pub trait Broker: Send + Sync + 'static {
     /// Whether its lanes have been told that the namespace requires encryption.
     fn requires_encryption(&self, namespace: &str) -> bool;
 
+    /// The revision of the newest change of limits that its lanes have been told of.
+    fn limits_heard(&self) -> u64;
+
     /// How many entries a consumer may hold on a topic without a limit of its own.
     fn unacked_entries_max(&self) -> u32;
 }

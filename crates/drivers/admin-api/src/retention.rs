@@ -1,16 +1,22 @@
 //! How long messages are kept, in Pulsar's units, and the routes by which a topic differs from its namespace.
 
+use std::time::Duration;
+
+use axum::Json;
+use ledger::BrokerRecord;
 use metadata::catalogue::topics;
-use metadata::cluster;
-use records::Retention;
+use metadata::{cluster, limits};
+use records::{LIMITS_LEASE, Retention};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
-use crate::path::{Names, TOPIC};
-use crate::route::{Routes, get};
+use crate::owner::QUESTION_PATIENCE;
+use crate::path::{NAMESPACE, Names, TOPIC};
+use crate::route::{Routes, get, lookup};
 
 const MINUTE: u64 = 60;
 const MEGABYTE: u64 = 1 << 20;
@@ -19,6 +25,46 @@ pub fn routes() -> Routes {
     Routes::new()
         .route(&format!("{TOPIC}/retention"), get(kept).post(keep).delete(unset_kept))
         .route(&format!("{TOPIC}/messageTTL"), get(ttl).post(set_ttl).delete(unset_ttl))
+        .route(&format!("{NAMESPACE}/limitsHeard"), lookup(limits_heard))
+}
+
+/// What one broker asks of another.
+async fn limits_heard(api: Api, _: Names) -> Json<u64> {
+    Json(api.broker.limits_heard())
+}
+
+/// Returns once no broker drops a message by the limits as they were before. Each has either heard of the change, or
+/// has gone without a renewal for too long.
+pub async fn await_brokers(api: &Api, names: &Names) {
+    let has_heard = async |broker: &BrokerRecord, changed: u64| {
+        let BrokerRecord { host, http_port, .. } = broker;
+        let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{}/limitsHeard", names.namespace());
+        let heard = if api.broker.is_me(broker) {
+            Some(api.broker.limits_heard())
+        } else {
+            transport::call::get(&url, QUESTION_PATIENCE)
+                .await
+                .ok()
+                .and_then(|heard| serde_json::from_slice(&heard).ok())
+        };
+        heard >= Some(changed)
+    };
+    let all_have_heard = async {
+        let (Ok(changed), Ok(brokers)) =
+            (limits::changed(&api.store).await, cluster::brokers(&api.store).await)
+        else {
+            return std::future::pending().await;
+        };
+        for broker in brokers.values() {
+            let mut pause = Duration::from_millis(1);
+            while !has_heard(broker, changed.0).await {
+                sleep(pause).await;
+                pause *= 2;
+            }
+        }
+    };
+    // The tenth allows for clocks that run at different rates.
+    let _ = timeout(LIMITS_LEASE + LIMITS_LEASE / 10, all_have_heard).await;
 }
 
 /// Turns a limit that an administrator gave into a record's. Pulsar writes "no limit" as -1, or as the largest
@@ -147,5 +193,6 @@ pub async fn update(api: Api, names: Names, change: impl Fn(&mut Retention)) -> 
         return Err(Failure::refused("only a whole, persistent topic can have limits of its own"));
     }
     topics::update_retention(&api.store, &names.topic.path(), change).await?;
+    await_brokers(&api, &names).await;
     DONE
 }

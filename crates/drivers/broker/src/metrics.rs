@@ -44,6 +44,7 @@ const GAUGES: &[Row<usize>] = &[
     ("shards_starting",   "Shards claimed but not served yet",           |r| r.lane.starting_shards),
     ("shards_stuck",      "Shards that need an operator; see the log",   |r| r.lane.alerts.len() - usize::from(!r.lane.absent_nodes.is_empty())),
     ("shards_forked",     "Those of them whose history etcd has lost",   |r| r.lane.forked_shards),
+    ("limits_unconfirmed", "Retentions that a restore has suspended",    |r| r.lane.unconfirmed_limits),
     ("topics",            "Topics of the shards served",                 |r| r.lane.topics.topics),
     ("producers",         "Attached producers",                          |r| r.lane.topics.producers),
     ("consumers",         "Attached consumers and readers",              |r| r.lane.topics.consumers),

@@ -23,6 +23,8 @@ pub struct Desk {
     config: Config,
     /// The namespaces of which the lanes have been told that they require encryption.
     encrypted: Mutex<BTreeSet<String>>,
+    /// The revision of the newest change of limits that they have been told of.
+    limits_heard: AtomicU64,
 }
 
 impl Desk {
@@ -33,6 +35,7 @@ impl Desk {
             requests: AtomicU64::new(0),
             config: config.clone(),
             encrypted: Mutex::default(),
+            limits_heard: AtomicU64::new(0),
         }
     }
 
@@ -40,6 +43,9 @@ impl Desk {
     pub fn observe(&self, changes: &[Change]) {
         let mut encrypted = self.encrypted.lock().expect("a panic ends the process");
         for change in changes {
+            if let Change::LimitsChanged(revision) = change {
+                self.limits_heard.store(revision.0, Ordering::Release);
+            }
             let Change::Policies(namespace, policies) = change else { continue };
             if policies.is_some_and(|policies| policies.encryption_required) {
                 encrypted.insert(namespace.to_string());
@@ -87,6 +93,10 @@ impl admin_api::Broker for Desk {
 
     fn requires_encryption(&self, namespace: &str) -> bool {
         self.encrypted.lock().expect("a panic ends the process").contains(namespace)
+    }
+
+    fn limits_heard(&self) -> u64 {
+        self.limits_heard.load(Ordering::Acquire)
     }
 
     fn unacked_entries_max(&self) -> u32 {

@@ -7,7 +7,7 @@ use records::Retention;
 
 use crate::in_force::FormatsInForce;
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, key, roll_call};
+use crate::{Error, key, limits, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
@@ -106,5 +106,5 @@ pub async fn set_retention(
         Some(retention) => Op::put(key, &retention),
         None => Op::Delete(key),
     };
-    store.transact(Txn::of([op])).await.map(drop)
+    store.transact(Txn::of([op].into_iter().chain(limits::forget(namespace)))).await.map(drop)
 }

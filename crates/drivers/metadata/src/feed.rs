@@ -4,7 +4,7 @@ use ledger::reconcile::News;
 use records::Change;
 
 use crate::kv::Item;
-use crate::{Fatal, key};
+use crate::{Fatal, key, starts};
 
 /// One write to the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +52,13 @@ impl Event {
         } else if let Some(name) = under(key::STORAGE) {
             Some(Change::Storage(name.into(), item.map(Item::decode).transpose()?))
         } else if let Some(namespace) = under(key::RETENTION) {
-            Some(Change::Retention(namespace.into(), item.map(Item::decode).transpose()?))
+            Some(Change::Retention(namespace.into(), item.map(Item::versioned).transpose()?))
+        } else if let Some(scope) = under(key::UNCONFIRMED) {
+            Some(Change::Unconfirmed(scope.into(), item.map(Item::decode).transpose()?))
+        } else if self.key() == key::RESTORED {
+            Some(Change::Restored(starts::restored_at(item.map(Item::versioned).transpose()?)))
+        } else if self.key() == key::LIMITS_CHANGED {
+            item.map(|item| Change::LimitsChanged(item.revision))
         } else if let Some(namespace) = under(key::NAMESPACES) {
             Some(Change::Policies(namespace.into(), item.map(Item::decode).transpose()?))
         } else if let Some(topic) = under(key::PARTITIONED) {

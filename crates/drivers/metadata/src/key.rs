@@ -12,6 +12,8 @@ pub const CLOCK: &str = "/ledgerline/clock";
 pub const BARRIER: &str = "/ledgerline/barrier";
 /// The last Raft term that has been vouched for.
 pub const TERM: &str = "/ledgerline/term";
+/// What the store held when each roll call gave way to the next.
+pub const STARTS: &str = "/ledgerline/starts";
 
 /// All that brokers watch. It stays small however much data the cluster keeps.
 pub const LIVE: &str = "/ledgerline/live/";
@@ -23,6 +25,12 @@ pub const STORAGE: &str = "/ledgerline/live/storage/";
 pub const PRESENCE: &str = "/ledgerline/live/storage-presence/";
 pub const ROLL_CALL: &str = "/ledgerline/live/storage-roll-call";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
+/// Of a retention that has been written since a restore, the limits that nobody has set since.
+pub const UNCONFIRMED: &str = "/ledgerline/live/unconfirmed/";
+/// Rewritten with every limit, so that its revision tells how recent they all are.
+pub const LIMITS_CHANGED: &str = "/ledgerline/live/limits-changed";
+/// Says which retentions are from before a restore.
+pub const RESTORED: &str = "/ledgerline/live/restored";
 pub const NAMESPACES: &str = "/ledgerline/live/namespace/";
 pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
 pub const MOVES: &str = "/ledgerline/live/moves";
@@ -83,6 +91,10 @@ pub fn presence(name: &str) -> String {
 /// The retention record of a namespace or of a topic.
 pub fn retention(scope: &str) -> String {
     format!("{RETENTION}{scope}")
+}
+
+pub fn unconfirmed(scope: &str) -> String {
+    format!("{UNCONFIRMED}{scope}")
 }
 
 /// The notes on a namespace or on a topic.

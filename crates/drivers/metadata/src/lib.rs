@@ -16,6 +16,7 @@ pub mod import;
 mod in_force;
 mod key;
 pub mod kv;
+pub mod limits;
 pub mod lineage;
 mod location;
 mod memory;
@@ -23,6 +24,7 @@ mod record;
 pub mod roll_call;
 pub mod seats;
 mod stamped_file;
+mod starts;
 
 pub use embedded::Embedded;
 pub use encoding::Record;

@@ -7,11 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
 use ledger::{ClusterSettings, Key, NodeName, Revision, RollCallId, StorageRecord};
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
+use crate::starts::{self, Starts};
 use crate::{Error, Fatal, key, lineage};
 
 /// The last Raft term that was vouched for, and the members that have so far vouched for a later one.
@@ -28,6 +30,7 @@ struct Reading {
     revisions: BTreeMap<String, Revision>,
     term: u64,
     is_vouched: bool,
+    starts: Starts,
 }
 
 /// The records of a new store, which has nothing to have forgotten.
@@ -68,10 +71,9 @@ pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: 
         }
         let call = reading.roll.next_call(RollCallId::NONE, random, absent_max);
         let term = Term { vouched: reading.term, ..Term::default() };
-        if reading
-            .write(store, [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &term)])
-            .await?
-        {
+        let ops =
+            [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &term), reading.note_start()];
+        if reading.write(store, ops).await? {
             return Ok(());
         }
     }
@@ -80,6 +82,7 @@ pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: 
 /// Begins a roll call in a store that was seen to go backwards. One that is resumed from a snapshot of its memory does
 /// that without a cold start. The term stays as it is, so this vouches for nothing.
 pub(crate) async fn demand(store: &impl Store, random: u32) -> Result<(), Error> {
+    store.transact(Txn::of(starts::restored(None))).await?;
     loop {
         let reading = Reading::of(store).await?;
         if !reading.roll.call.is_over || reading.edit(store, Edit::Begin(RollCallId::NONE), random).await? {
@@ -147,7 +150,13 @@ pub async fn skip_absent(store: &impl Store, seen: &Roll) -> Result<bool, Error>
 
 impl Reading {
     async fn of(store: &impl Store) -> Result<Self, Error> {
-        let ops = [Op::Get(key::TERM.into()), Op::Get(key::CLUSTER.into()), Op::List(key::NODES.into())];
+        let ops = [
+            Op::Get(key::TERM.into()),
+            Op::Get(key::CLUSTER.into()),
+            Op::List(key::NODES.into()),
+            Op::Get(key::STARTS.into()),
+            Op::Get(key::LIMITS_CHANGED.into()),
+        ];
         let read = store.transact(Txn::of(ops)).await?;
         let settings = read.record::<ClusterSettings>(1)?;
         let settings = settings.ok_or_else(|| Error::Unknown("it holds no cluster".into()))?;
@@ -162,7 +171,16 @@ impl Reading {
             }
         }
         let revisions = read.reads.iter().flatten().map(|item| (item.key.clone(), item.revision)).collect();
-        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read)? })
+        let starts = read.record(3)?.map(|starts| starts.value).unwrap_or_default();
+        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read)?, starts })
+    }
+
+    /// Must be written with each new roll call.
+    fn note_start(&self) -> Op {
+        let mut starts = self.starts.clone();
+        let changed = self.revisions.get(key::LIMITS_CHANGED).copied().unwrap_or(Revision::ABSENT);
+        starts.leave(LimitsVersion { roll_call: self.roll.call.id, changed });
+        Op::put(key::STARTS.into(), &starts)
     }
 
     async fn vouched(store: &impl Store) -> Result<Self, Error> {
@@ -173,7 +191,9 @@ impl Reading {
         let roll = &self.roll;
         let put_call = |call: &RollCall| Op::put(key::ROLL_CALL.into(), call);
         let ops = match edit {
-            Edit::Begin(after) => vec![put_call(&roll.next_call(after, random, roll.call.absent_max))],
+            Edit::Begin(after) => {
+                vec![put_call(&roll.next_call(after, random, roll.call.absent_max)), self.note_start()]
+            }
             Edit::Await(forgotten) => {
                 let mut call = roll.call.clone();
                 call.awaited.extend(forgotten);
@@ -198,7 +218,10 @@ impl Reading {
     /// Applies if the roll call, and every record that is written, is still as it was read.
     async fn write(&self, store: &impl Store, ops: impl IntoIterator<Item = Op>) -> Result<bool, Error> {
         let mut txn = Txn::of(ops);
-        let keys: BTreeSet<_> = txn.written_keys().chain([key::ROLL_CALL]).map(String::from).collect();
+        let mut keys: BTreeSet<_> = txn.written_keys().chain([key::ROLL_CALL]).map(String::from).collect();
+        if keys.contains(key::STARTS) {
+            keys.insert(key::LIMITS_CHANGED.into());
+        }
         for key in keys {
             let revision = self.revisions.get(&key).copied().unwrap_or(Revision::ABSENT);
             txn = txn.guarded(key, revision);

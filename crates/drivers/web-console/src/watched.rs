@@ -24,7 +24,13 @@ impl Records {
             Change::Broker(name, record) => set(&mut self.brokers, name, record),
             Change::Storage(name, record) => set(&mut self.storage, name, record),
             Change::Shard(shard, record) => drop(self.shards.insert(*shard, record.value.clone().into())),
-            Change::Moves(_) | Change::Retention(..) | Change::Policies(..) | Change::Partitions(..) => {}
+            Change::Moves(_)
+            | Change::Retention(..)
+            | Change::Unconfirmed(..)
+            | Change::Restored(_)
+            | Change::LimitsChanged(_)
+            | Change::Policies(..)
+            | Change::Partitions(..) => {}
         }
     }
 }

@@ -225,7 +225,9 @@ impl Checker {
         if let Some(ttl) = self.retention.and_then(|retention| retention.ttl_seconds) {
             let lifetime = ttl * 1000 + (ttl * 1000 / 8).max(250);
             ensure!(
-                attachment.subscription.is_none() || self.wall_millis <= stored.dated_millis + lifetime,
+                attachment.subscription.is_none()
+                    || self.wall_millis < self.limits_hold_from
+                    || self.wall_millis <= stored.dated_millis + lifetime,
                 RightAnswer,
                 "{name}: {position:?} is delivered long after its time to live"
             );

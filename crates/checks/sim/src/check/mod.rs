@@ -85,6 +85,8 @@ pub struct Checker {
     now: Step,
     /// What a true wall clock shows.
     wall_millis: u64,
+    /// A restore suspends the limits, until an operator has confirmed them and the brokers have heard of that.
+    limits_hold_from: u64,
     has_true_clocks: bool,
     ledgers: Ledgers,
     histories: Histories,
@@ -126,6 +128,7 @@ impl Checker {
         Self {
             now: 0,
             wall_millis: 0,
+            limits_hold_from: 0,
             has_true_clocks: scenario.has_true_clocks(),
             histories: Histories::new(scenario),
             rivals: Rivals::default(),
@@ -167,6 +170,14 @@ impl Checker {
         {
             self.topics.iter_mut().for_each(|topic| topic.expire_before(wall_millis - ttl * 1000));
         }
+    }
+
+    pub fn on_limits_suspended(&mut self) {
+        self.limits_hold_from = u64::MAX;
+    }
+
+    pub fn on_limits_confirmed(&mut self) {
+        self.limits_hold_from = self.limits_hold_from.min(self.wall_millis + 3_000);
     }
 
     pub fn on_synced(&mut self, node: usize, bytes: Bytes) {

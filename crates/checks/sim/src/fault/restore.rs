@@ -148,6 +148,7 @@ impl World {
         let running = self.brokers.iter().filter_map(|broker| Some(broker.record.as_ref()?.incarnation));
         let running = running.chain(self.storage.iter().filter_map(|node| Some(node.seat()?.incarnation)));
         self.env.checker.on_restore(recollection, running.collect());
+        self.env.checker.on_limits_suspended();
         self.count_losses(&seats_before);
         if self.nemesis.dice.chance(0.5) {
             probe::reached("restore: the store is written past its old revision");

@@ -27,6 +27,7 @@ use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
 use crate::failover::{Failover, Reason};
+use crate::limits::LimitsCheck;
 use crate::links::Links;
 use crate::lookups::Lookups;
 use crate::port::{Input, Peers, Protocol};
@@ -50,6 +51,7 @@ pub struct Lane {
     unreadable: UnreadableShards,
     catalogue: Catalogue,
     lookups: Lookups,
+    limits: LimitsCheck,
     /// When to do the periodic work, which is once in each heartbeat.
     next_tick: Time,
     /// When to tell the storage nodes which shards this lane is a successor for, so that they report those owners'
@@ -65,10 +67,12 @@ impl Lane {
     /// A lane that owns nothing, and knows nothing of the cluster yet.
     pub fn new(config: LaneConfig, now: Now) -> Self {
         let LaneConfig { settings, tuning, .. } = &config;
+        let mut shards = Shards::new(&config);
+        shards.shared.policies.licence.revoke();
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             cluster: Cluster::new(&config, now),
-            shards: Shards::new(&config),
+            shards,
             heartbeats: Heartbeats::default(),
             links: Links::new(settings.id),
             failover: Failover::new(tuning.timeouts, settings.replication),
@@ -76,6 +80,7 @@ impl Lane {
             unreadable: UnreadableShards::default(),
             catalogue: Catalogue::new(tuning),
             lookups: Lookups::default(),
+            limits: LimitsCheck::default(),
             next_tick: now.time + tuning.timeouts.heartbeat(),
             next_watch: Time::NEVER,
             meta_waiters: FxHashMap::default(),
@@ -142,6 +147,7 @@ impl Lane {
         if self.cluster.env.nodes.take_changed() {
             self.shards.on_health_changed(&self.cluster.env);
         }
+        self.limits.review(&mut self.shards, &self.cluster);
         self.shards.table.touch_due(now);
         while !(self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty()) {
             while let Some(client) = self.shards.shared.hang_up.pop() {
@@ -155,6 +161,7 @@ impl Lane {
             self.lookups.retry(&self.shards, &self.cluster, out);
         }
         self.links.flush(&mut self.cluster.env, out.peers());
+        self.limits.ask(&self.shards, &mut self.cluster);
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
             self.meta_waiters.insert(id, (waiter, now));
             out.peers().meta(id, request);
@@ -324,6 +331,9 @@ impl Lane {
     fn on_meta(&mut self, id: MetaId, reply: MetaReply, out: &mut impl Protocol) {
         let Some((waiter, asked)) = self.meta_waiters.remove(&id) else { return };
         let now = self.cluster.env.now.time;
+        if self.limits.on_reply(id, &reply, now) {
+            return;
+        }
         // The catalogue's answers are not timed. Clients decide how long those take, and must not slow failover.
         self.failover.slowness.answered(asked, now);
         match waiter {
@@ -349,6 +359,9 @@ impl Lane {
                 self.links.set_record(name, record, &mut cluster.env, out.peers())
             }
             Change::RollCall(call) => {
+                if call.id != cluster.env.roll_call.id {
+                    shards.shared.policies.licence.revoke();
+                }
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);
             }
@@ -357,8 +370,11 @@ impl Lane {
                 cluster.directory.moves_since = now;
             }
             Change::Retention(namespace, retention) => {
-                shards.shared.policies.set_retention(namespace, retention)
+                shards.shared.policies.hear_retention(namespace, retention)
             }
+            Change::Unconfirmed(scope, kinds) => shards.shared.policies.set_unconfirmed(scope, kinds),
+            Change::Restored(revision) => shards.shared.policies.set_restored(revision),
+            Change::LimitsChanged(revision) => self.limits.heard = revision,
             Change::Policies(namespace, policies) => {
                 let policies = policies.unwrap_or_default();
                 shards.shared.policies.require_encryption(&namespace, policies.encryption_required);

@@ -17,6 +17,8 @@ pub struct LaneStats {
     pub starting_shards: usize,
     /// Those that are stopped because the metadata store has forgotten part of their history.
     pub forked_shards: usize,
+    /// The namespaces and topics whose limits are from before a restore, and drop nothing.
+    pub unconfirmed_limits: usize,
     /// The storage nodes for which a roll call has long been waiting.
     pub absent_nodes: Vec<ledger::NodeName>,
     /// Why a storage node last refused this broker, unless one has welcomed it since.
@@ -56,6 +58,7 @@ impl Lane {
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
+            unconfirmed_limits: shards.shared.policies.unconfirmed(),
             absent_nodes: shards.alerts.absent.clone(),
             refusal: self.links.refusal().map(str::to_owned),
             clients: shards.routes.clients(),

@@ -123,6 +123,7 @@ impl PendingSwap {
             | MetaReply::Accepted
             | MetaReply::Closed(_)
             | MetaReply::Storage(_)
+            | MetaReply::Limits(_)
             | MetaReply::Loads(_) => {
                 self.attempt = Attempt::Due(env.now.time + RETRY_SWAP);
                 return Outcome::Unknown;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
+use super::retention;
 use super::seek;
 use crate::api::Events;
 use crate::settings::SWEEP_INTERVAL;
@@ -24,8 +25,9 @@ pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 }
 
 fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    shard.table[ledger].review_ttl(&cx.shared.policies);
+    let may_expire = shard.table[ledger].ttl_seconds.is_some() && retention::may_drop(shard, ledger, cx);
     let topic = &mut shard.table[ledger];
-    topic.review_ttl(&cx.shared.policies);
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;
@@ -37,6 +39,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         timeline: &topic.entries.timeline,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
         expired_end: topic.expired_end(cx.now.wall),
+        may_expire,
         is_persistent: topic.name.is_persistent(),
         is_moving: shard.is_moving,
         steps_max: cx.shared.budgets.effort.left(|| topic.name.namespace(), cx.now.time).max(steps_min),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
-use records::Retention;
+use records::{LimitKinds, Retention};
 
 use super::{create, readers, retention};
 use crate::api::Events;
@@ -80,7 +80,9 @@ impl Housekeeper {
             readers::review(shard, ledger, elapsed, cx);
             save_postponed(shard, ledger, cx);
             review_producers(shard, ledger, elapsed, cx);
-            if let Some(policy) = policy {
+            if let Some(policy) = policy.filter(|_| !retention::may_drop(shard, ledger, cx)) {
+                retention::limit_backlog(shard, ledger, policy.without(LimitKinds::ALL).in_force(), cx);
+            } else if let Some(policy) = policy {
                 retention::apply_ttl(shard, ledger, cx);
                 retention::limit_backlog(shard, ledger, policy, cx);
                 expired_bytes += retention::apply_retention(shard, ledger, policy, cx);

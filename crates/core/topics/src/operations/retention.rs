@@ -16,6 +16,23 @@ use crate::shared::Context;
 use crate::stored::Record;
 use crate::topic::{expired_links, is_outgrown, skipping_limit, unwanted_end};
 
+/// Lets the shard remember the lane's limits, so that it would know a store that has gone back to older ones.
+#[inline]
+pub fn note_limits(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    if let Some(first) = shard.table.iter_mut().next()
+        && let Some(version) = cx.shared.policies.licence.advance(first.limits_seen)
+    {
+        first.limits_seen = Some(version);
+        shard.writer.record(first.ledger, &Record::LimitsSeen(version), cx.now);
+    }
+}
+
+/// Whether the topic's limits are known to hold now. Nobody can change those of a non-persistent one.
+pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Events>) -> bool {
+    cx.shared.policies.licence.allows(shard.table.limits_seen(), cx.now)
+        || !shard.table[ledger].name.is_persistent()
+}
+
 /// Acks what has expired, also where no consumer is attached. Readers are spared: they may
 /// see whatever the retention keeps, acked or not.
 pub fn apply_ttl(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {

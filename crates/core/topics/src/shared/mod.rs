@@ -7,6 +7,7 @@ mod budgets;
 mod context;
 mod effort;
 mod latencies;
+mod licence;
 mod policies;
 mod stats;
 mod top_ten;

@@ -72,6 +72,7 @@ pub fn gather<'a>(
                 | Record::Uploads(_)
                 | Record::Crossings(_)
                 | Record::Counted(_)
+                | Record::LimitsSeen(_)
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated

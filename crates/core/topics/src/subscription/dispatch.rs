@@ -25,6 +25,8 @@ const PARKED_ENTRY_STEPS: usize = 16;
 const PARKED_SEARCH_STEPS_MAX: usize = 1 << 22;
 /// Reading ahead follows the consumers' appetite, within these bounds.
 const READ_AHEAD_ENTRIES: (u64, u64) = (64, 16_384);
+/// How soon a subscription looks again whether its time to live is known to hold.
+const LIMITS_POLL: std::time::Duration = std::time::Duration::from_millis(100);
 
 impl Subscription {
     /// Sends as much as the consumers can take and is at hand, and asks for a read of what is not.
@@ -33,6 +35,13 @@ impl Subscription {
             self.sharing.may_unpark |= consumer.permits.activate(round.pending);
         }
         if self.durable && self.cursor.floor() < round.expired_end {
+            if !round.may_expire {
+                probe::reached("dispatch: waits to learn whether a time to live still holds");
+                if !self.consumers.is_empty() {
+                    round.wake_after(LIMITS_POLL);
+                }
+                return;
+            }
             self.ack_before(round.expired_end);
             round.has_expired_any = true;
         }

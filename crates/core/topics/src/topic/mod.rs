@@ -11,6 +11,7 @@ mod table;
 mod uploads;
 
 use budget::Limit;
+use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId, WallTime};
 use message::Metadata;
 use records::TopicName;
@@ -62,6 +63,8 @@ pub struct Topic {
     pub ttl_seconds: Option<u64>,
     /// The edition of the policies at that review.
     ttl_edition: u64,
+    /// The newest limits that its shard has seen. Only the first place of the table has them, whatever topic is there.
+    pub limits_seen: Option<LimitsVersion>,
     /// What its namespace pays for it. It has none while the state ledger is being loaded.
     pub charge: Option<TopicCharge>,
 }
@@ -81,6 +84,7 @@ impl Topic {
             meter: Meter::default(),
             ttl_seconds: None,
             ttl_edition: 0,
+            limits_seen: None,
             charge: None,
         }
     }

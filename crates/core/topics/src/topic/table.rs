@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use ledger::LedgerId;
+use ledger::meta::LimitsVersion;
 use records::TopicName;
 
 use super::meter::Meter;
@@ -31,6 +32,11 @@ impl Table {
 
     pub fn get_mut(&mut self, ledger: LedgerId) -> Option<&mut Topic> {
         self.topics.get_mut((ledger.0 as usize).checked_sub(1)?)
+    }
+
+    /// The newest limits that the shard has seen.
+    pub fn limits_seen(&self) -> Option<LimitsVersion> {
+        self.topics.first()?.limits_seen
     }
 
     pub fn len(&self) -> usize {

@@ -2,12 +2,13 @@
 
 use ledger::ClusterSettings;
 use metadata::catalogue::settings::{self, Expect};
-use records::Settings;
+use records::{LimitKinds, Settings};
 use serde_json::Value;
 
 use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::path::Names;
+use crate::retention;
 
 /// A policy that Ledgerline acts on.
 pub struct Policy {
@@ -34,7 +35,10 @@ impl Policy {
 
 /// Changes the settings of a namespace that exists.
 pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Result<(), Failure>) -> Done {
-    settings::change(&api.store, names.namespace(), Expect::Existing, edit).await?;
+    let after = settings::change(&api.store, names.namespace(), Expect::Existing, &edit).await?;
+    if after.untouched_by(edit) != LimitKinds::ALL {
+        retention::await_brokers(api, names).await;
+    }
     DONE
 }
 

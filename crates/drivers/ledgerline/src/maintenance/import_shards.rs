@@ -1,7 +1,7 @@
 //! `ledgerline cluster import-shards`: takes the records of stopped shards from another copy of the metadata.
 
 use anyhow::{Context, Result, bail, ensure};
-use metadata::{Client, import, lineage};
+use metadata::{Client, import, limits, lineage};
 
 use super::{Access, CONNECT_PATIENCE};
 
@@ -40,6 +40,9 @@ pub fn run(args: &Args) -> Result<()> {
                 println!("Shard {shard} stays stopped: the other copy does not have all of its history.");
                 left += 1;
             }
+        }
+        if !limits::unconfirmed(&live).await?.is_empty() {
+            println!("This etcd's limits drop nothing until they are confirmed; see `ledgerline retention confirm`.");
         }
         if !args.yes {
             bail!("nothing was changed; run this again with --yes");

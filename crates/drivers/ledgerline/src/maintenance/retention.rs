@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use metadata::catalogue::{Failure, namespaces, settings};
-use metadata::cluster;
-use records::{BacklogPolicy, Retention};
+use metadata::{cluster, limits};
+use records::{BacklogPolicy, LIMITS_LEASE, LimitKinds, Retention};
 
 use super::Access;
 use crate::rest::whole_seconds;
@@ -17,6 +17,17 @@ pub enum Command {
     Get(Namespace),
     /// Change the limits that are given, and keep the others. The value `none` removes a limit.
     Set(Limits),
+    /// After a restore of etcd, list the limits that drop nothing until they are confirmed, and confirm them all.
+    Confirm(Confirmation),
+}
+
+#[derive(clap::Args)]
+pub struct Confirmation {
+    #[command(flatten)]
+    access: Access,
+    /// Let them all drop messages again. Without this, they are only listed.
+    #[arg(long)]
+    yes: bool,
 }
 
 #[derive(clap::Args)]
@@ -94,6 +105,18 @@ impl Limits {
         Ok(())
     }
 
+    /// Whether each is a new limit. A repeat of a command that was cut short is not.
+    fn only_add_to(&self, before: Retention) -> bool {
+        [
+            (self.age, before.age_seconds),
+            (self.size, before.bytes),
+            (self.backlog, before.backlog_bytes),
+            (self.ttl, before.ttl_seconds),
+        ]
+        .into_iter()
+        .all(|(given, before)| given.is_none_or(|Limit(given)| given.is_some() && before.is_none()))
+    }
+
     fn apply(&self, retention: &mut Retention) {
         if self.hold {
             retention.backlog_policy = BacklogPolicy::Hold;
@@ -114,12 +137,20 @@ impl Limits {
 }
 
 pub fn run(command: &Command) -> Result<()> {
-    let (Command::Get(namespace) | Command::Set(Limits { namespace, .. })) = command;
+    let namespace = match command {
+        Command::Get(namespace) | Command::Set(Limits { namespace, .. }) => namespace,
+        Command::Confirm(confirmation) => return confirm(confirmation),
+    };
     let name = &namespace.name;
     namespace.access.run(async |etcd| {
         if let Command::Set(limits) = command {
-            limits.check(cluster::retention(&etcd, name).await?.unwrap_or_default())?;
+            let before = cluster::retention(&etcd, name).await?.unwrap_or_default();
+            limits.check(before)?;
             settings::change_retention(&etcd, name, |retention| limits.apply(retention)).await?;
+            if !limits.only_add_to(before) {
+                // By then a broker has either heard of the change, or stopped dropping messages.
+                tokio::time::sleep(LIMITS_LEASE + LIMITS_LEASE / 10).await;
+            }
         }
         // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.
         match namespaces::policies(&etcd, name).await {
@@ -130,21 +161,53 @@ pub fn run(command: &Command) -> Result<()> {
             Ok(_) => {}
         }
         let retention = cluster::retention(&etcd, name).await?.unwrap_or_default().in_force();
-        let age = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
-        let size = |bytes| ByteSize(bytes).to_string();
-        let beyond = match retention.backlog_policy {
-            BacklogPolicy::Skip => "messages are skipped",
-            BacklogPolicy::Hold => "producers wait",
-            BacklogPolicy::Fail => "producers fail",
-        };
-        for (name, limit) in [
-            ("age", retention.age_seconds.map(age)),
-            ("size", retention.bytes.map(size)),
-            ("backlog", retention.backlog_bytes.map(|bytes| format!("{}, then {beyond}", size(bytes)))),
-            ("ttl", retention.ttl_seconds.map(age)),
-        ] {
-            println!("{name:8} {}", limit.as_deref().unwrap_or("no limit"));
+        let unconfirmed =
+            limits::unconfirmed(&etcd).await?.get(name).map(|&(_, kinds)| kinds).unwrap_or_default();
+        for (name, limit, is_unconfirmed) in describe(retention, unconfirmed) {
+            let remark =
+                if is_unconfirmed { " (restored, and not in force until it is set again)" } else { "" };
+            println!("{name:8} {}{remark}", limit.as_deref().unwrap_or("no limit"));
         }
+        Ok(())
+    })
+}
+
+/// Each limit's name and value, and whether it is among the `kinds`.
+fn describe(retention: Retention, kinds: LimitKinds) -> [(&'static str, Option<String>, bool); 4] {
+    let age = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    let size = |bytes| ByteSize(bytes).to_string();
+    let beyond = match retention.backlog_policy {
+        BacklogPolicy::Skip => "messages are skipped",
+        BacklogPolicy::Hold => "producers wait",
+        BacklogPolicy::Fail => "producers fail",
+    };
+    [
+        ("age", retention.age_seconds.map(age), kinds.age),
+        ("size", retention.bytes.map(size), kinds.size),
+        (
+            "backlog",
+            retention.backlog_bytes.map(|bytes| format!("{}, then {beyond}", size(bytes))),
+            kinds.backlog,
+        ),
+        ("ttl", retention.ttl_seconds.map(age), kinds.ttl),
+    ]
+}
+
+fn confirm(args: &Confirmation) -> Result<()> {
+    args.access.run(async |etcd| {
+        let unconfirmed = limits::unconfirmed(&etcd).await?;
+        for (scope, (record, kinds)) in &unconfirmed {
+            for (name, limit, _) in describe(record.value, *kinds).into_iter().filter(|&(.., is_among)| is_among) {
+                println!("{scope}: {name} {}", limit.unwrap_or_default());
+            }
+            ensure!(!args.yes || limits::confirm(&etcd, scope, record).await?, "{scope} has just changed; run this again");
+        }
+        ensure!(
+            args.yes || unconfirmed.is_empty(),
+            "nothing was changed. These limits are as old as etcd's backup. Lift those that were lifted since, and \
+             then run this again with --yes"
+        );
+        println!("No limit waits for confirmation.");
         Ok(())
     })
 }

@@ -16,6 +16,7 @@ use super::listing::{Pages, TopicPages};
 use super::usage::Account;
 use super::{CatalogueStore, Failure, topics};
 use crate::kv::{Op, Store, Txn, revision_of};
+use crate::limits;
 use crate::{Record, key};
 
 pub async fn tenants(store: &impl CatalogueStore) -> Result<BTreeSet<String>, Failure> {
@@ -135,7 +136,8 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str) -> Result<(), 
         let txn = Txn::of(
             stripes
                 .chain([key::namespace(namespace), key::retention(namespace), key::notes(namespace)])
-                .map(Op::Delete),
+                .map(Op::Delete)
+                .chain(limits::forget(namespace)),
         );
         if store.transact(account.guard_all(namespace, txn)).await?.guards_held {
             return Ok(());

@@ -1,11 +1,12 @@
 //! A namespace's records of settings, read and changed as one.
 
+use ledger::Versioned;
 use records::catalogue::Refusal;
-use records::{Notes, Policies, Retention, Settings, bytes_of};
+use records::{LimitKinds, Notes, Policies, Retention, Settings, bytes_of};
 
 use super::{Failure, namespaces};
-use crate::key;
 use crate::kv::{Op, Store, Txn, revision_of};
+use crate::{key, limits};
 
 /// As much as the body of one request, which is room for the grants of some 1,500 roles.
 const NOTES_BYTES_MAX: usize = 64 << 10;
@@ -32,15 +33,21 @@ pub async fn change<E: From<Failure>>(
     edit: impl Fn(&mut Settings) -> Result<(), E>,
 ) -> Result<Settings, E> {
     loop {
-        let (before, mut txn) = prepare(store, namespace, expect).await?;
+        let (before, record, mut txn) = prepare(store, namespace, expect).await?;
         let mut after = before.clone();
         edit(&mut after)?;
         // A namespace that only its topics implied gets a record too, or its limits would outlive it.
         if expect == Expect::New || after != before {
             txn.then.push(Op::put(key::namespace(namespace), &after.policies));
         }
-        if after.retention != before.retention {
-            txn.then.push(Op::put(key::retention(namespace), &after.retention));
+        let untouched = before.untouched_by(&edit);
+        // To set a limit to the value that it has confirms it.
+        if after.retention != before.retention || (untouched != LimitKinds::ALL && record.is_some()) {
+            let written =
+                limits::replace(store, namespace, record.as_ref(), &after.retention, untouched).await;
+            let Txn { guards, then, .. } = written.map_err(Failure::from)?;
+            txn.guards.extend(guards);
+            txn.then.extend(then);
         }
         if bytes_of(&after.notes) > NOTES_BYTES_MAX {
             let reason =
@@ -62,11 +69,24 @@ pub async fn change_retention(
     namespace: &str,
     edit: impl Fn(&mut Retention),
 ) -> Result<(), Failure> {
-    namespaces::update(store, key::retention(namespace), edit).await
+    loop {
+        let before = store.get::<Retention>(key::retention(namespace)).await?;
+        let mut after = before.as_ref().map(|before| before.value).unwrap_or_default();
+        edit(&mut after);
+        let txn = limits::replace(store, namespace, before.as_ref(), &after, LimitKinds::untouched_by(&edit))
+            .await?;
+        if store.transact(txn).await?.guards_held {
+            return Ok(());
+        }
+    }
 }
 
-/// Returns the settings as they are, and an empty transaction that holds only while they stay so.
-async fn prepare(store: &impl Store, namespace: &str, expect: Expect) -> Result<(Settings, Txn), Failure> {
+/// Returns the settings as they are, the retention's record, and an empty transaction that holds only while they stay so.
+async fn prepare(
+    store: &impl Store,
+    namespace: &str,
+    expect: Expect,
+) -> Result<(Settings, Option<Versioned<Retention>>, Txn), Failure> {
     let keys = [key::namespace(namespace), key::retention(namespace), key::notes(namespace)];
     let found = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
     let policies = found.record::<Policies>(0)?;
@@ -86,8 +106,8 @@ async fn prepare(store: &impl Store, namespace: &str, expect: Expect) -> Result<
         .collect();
     let settings = Settings {
         policies: policies.map(|record| record.value).unwrap_or_default(),
-        retention: retention.map(|record| record.value).unwrap_or_default(),
+        retention: retention.as_ref().map(|record| record.value).unwrap_or_default(),
         notes: notes.map(|record| record.value).unwrap_or_default(),
     };
-    Ok((settings, Txn { guards, ..Txn::default() }))
+    Ok((settings, retention, Txn { guards, ..Txn::default() }))
 }

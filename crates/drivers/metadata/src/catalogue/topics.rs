@@ -11,8 +11,9 @@ use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 use super::schemas::Index;
 use super::usage::Change;
 use super::{CatalogueStore, Failure, quota};
-use crate::key;
 use crate::kv::{Op, Store, Txn, revision_of};
+use crate::{key, limits};
+use records::LimitKinds;
 
 /// All that the catalogue says about one name.
 struct Standing {
@@ -187,9 +188,10 @@ pub async fn update_retention(
         let before = read.record::<Retention>(1)?;
         let mut retention = before.as_ref().map(|before| before.value).unwrap_or_default();
         change(&mut retention);
-        let txn = Txn::of([Op::put(key::retention(topic), &retention)])
-            .guarded(key::topic(topic), record.revision)
-            .guarded(key::retention(topic), revision_of(&before));
+        let txn =
+            limits::replace(store, topic, before.as_ref(), &retention, LimitKinds::untouched_by(&change))
+                .await?
+                .guarded(key::topic(topic), record.revision);
         let charge = if before.is_none() { Amounts::of_policy(topic) } else { Amounts::default() };
         if store.commit(namespace_of(topic), Change { txn, charge }).await? {
             return Ok(());
@@ -210,6 +212,7 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
+            txn.then.extend(limits::forget(topic));
         }
         // They are written only with the topic's record, so its guard covers them.
         if let Some(properties) = read.record::<Notes>(2)? {

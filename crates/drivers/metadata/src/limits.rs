@@ -1,0 +1,118 @@
+//! Only a limit that holds now may drop a message.
+//!
+//! A restore brings back limits that have been lifted since. So once there is any sign of one, each limit that drops
+//! messages is *unconfirmed*, and drops nothing until an operator sets it again. The signs are a shard that is stopped,
+//! a process that sees the store go backwards, and a shard that remembers newer limits than the store has had.
+
+use std::collections::BTreeMap;
+
+use ledger::meta::LimitsVersion;
+use ledger::{Revision, Versioned};
+use records::{LimitKinds, Retention};
+
+use crate::kv::{Op, Store, Txn, revision_of};
+use crate::starts::{self, Starts};
+use crate::{Error, key, roll_call};
+
+/// The writes and guards that replace a retention. The `untouched` limits stay unconfirmed, if they are.
+pub(crate) async fn replace(
+    store: &impl Store,
+    scope: &str,
+    before: Option<&Versioned<Retention>>,
+    after: &Retention,
+    untouched: LimitKinds,
+) -> Result<Txn, Error> {
+    let gets = [key::RESTORED.into(), key::unconfirmed(scope)].map(Op::Get);
+    let read = store.transact(Txn::of(roll_call::reads().into_iter().chain(gets))).await?;
+    // After a cold start, the roll call must first note how recent the limits were.
+    roll_call::latest(&read)?;
+    let (restored, noted) = (read.record(2)?, read.record::<LimitKinds>(3)?);
+    let restored_revision = revision_of(&restored);
+    let left = before.map_or(LimitKinds::NONE, |before| {
+        unconfirmed_of(before, noted.map(|noted| noted.value), starts::restored_at(restored)).and(untouched)
+    });
+    let note = match left {
+        LimitKinds::NONE => Op::Delete(key::unconfirmed(scope)),
+        _ => Op::put(key::unconfirmed(scope), &left),
+    };
+    Ok(Txn::of([note, Op::put(key::retention(scope), after), starts::limits_changed()])
+        .guarded(key::retention(scope), before.map_or(Revision::ABSENT, |before| before.revision))
+        .guarded(key::RESTORED.into(), restored_revision))
+}
+
+/// The writes that must go with the deletion of a retention.
+pub(crate) fn forget(scope: &str) -> [Op; 2] {
+    [Op::Delete(key::unconfirmed(scope)), starts::limits_changed()]
+}
+
+fn unconfirmed_of(
+    record: &Versioned<Retention>,
+    noted: Option<LimitKinds>,
+    restored_at: Revision,
+) -> LimitKinds {
+    let kinds = if record.revision <= restored_at { LimitKinds::ALL } else { noted.unwrap_or_default() };
+    kinds.and(record.value.dropping())
+}
+
+/// The namespaces and topics that have unconfirmed limits, each with its record and those limits.
+pub async fn unconfirmed(
+    store: &impl Store,
+) -> Result<BTreeMap<String, (Versioned<Retention>, LimitKinds)>, Error> {
+    let reads =
+        [Op::Get(key::RESTORED.into()), Op::List(key::RETENTION.into()), Op::List(key::UNCONFIRMED.into())];
+    let read = store.transact(Txn::of(reads)).await?;
+    let restored_at = starts::restored_at(read.record(0)?);
+    let notes: BTreeMap<_, _> =
+        read.reads[2].iter().map(|item| (&item.key[key::UNCONFIRMED.len()..], item)).collect();
+    let mut found = BTreeMap::new();
+    for item in &read.reads[1] {
+        let (scope, record) = (&item.key[key::RETENTION.len()..], item.versioned()?);
+        let kinds =
+            unconfirmed_of(&record, notes.get(scope).map(|note| note.decode()).transpose()?, restored_at);
+        if kinds != LimitKinds::NONE {
+            found.insert(scope.to_owned(), (record, kinds));
+        }
+    }
+    Ok(found)
+}
+
+/// Lets all the limits of a record hold again. Returns false if it has changed since it was read.
+pub async fn confirm(store: &impl Store, scope: &str, record: &Versioned<Retention>) -> Result<bool, Error> {
+    let txn = replace(store, scope, Some(record), &record.value, LimitKinds::NONE).await?;
+    Ok(store.transact(txn).await?.guards_held)
+}
+
+/// When a limit was last written.
+pub async fn changed(store: &impl Store) -> Result<Revision, Error> {
+    Ok(revision_of(&store.get::<()>(key::LIMITS_CHANGED.into()).await?))
+}
+
+/// Carries out [`CheckLimits`](ledger::meta::MetaRequest::CheckLimits).
+pub(crate) async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<LimitsVersion, Error> {
+    let keys = [key::LIMITS_CHANGED, key::STARTS, key::RESTORED];
+    let gets = keys[..if seen.is_empty() { 1 } else { keys.len() }].iter().map(|&key| Op::Get(key.into()));
+    let reads = Txn::of(roll_call::reads().into_iter().chain(gets));
+    loop {
+        let read = store.transact(reads.clone()).await?;
+        let now = LimitsVersion {
+            roll_call: roll_call::latest(&read)?.id,
+            changed: revision_of(&read.record::<()>(2)?),
+        };
+        if seen.is_empty() {
+            return Ok(now);
+        }
+        let (starts, restored) = (read.record::<Starts>(3)?, read.record(4)?);
+        // What was set after the latest start was set in the restored store, however late the shard has come.
+        let started_at = starts.as_ref().map(|starts| starts.revision);
+        let starts = starts.map(|starts| starts.value).unwrap_or_default();
+        let expected = revision_of(&restored);
+        let is_known = starts::restored_at(restored) >= started_at.unwrap_or(Revision(1));
+        if is_known || seen.iter().all(|&seen| starts.has_had(seen, now)) {
+            return Ok(now);
+        }
+        let txn = Txn::of(starts::restored(started_at)).guarded(key::RESTORED.into(), expected);
+        if store.transact(txn).await?.guards_held {
+            tracing::error!("a shard has seen newer limits than etcd has, so etcd has been restored");
+        }
+    }
+}

@@ -1,0 +1,18 @@
+# A broker that was cut off from etcd dropped messages by a lifted limit
+
+**How it showed.** A time to live was lifted with 204 while the topic's owner reached storage and clients, but not etcd. Six of twenty later messages expired.
+
+**Cause.** Brokers learn of limits through a watch, and a watch that is cut off looks like one with nothing to say.
+
+**Fix.** Every write of a limit also rewrites one key. Each lane reads that key once a second, and may drop messages for three seconds after it asked, if its
+watch has come as far. A request that changes a limit returns once every broker has said that it has heard, or those three seconds have passed. To wait for the
+brokers alone would not do, since one whose registration has ended still serves until it is replaced.
+
+Without that lease, a subscription whose oldest message is past its time to live waits. To deliver the message would be wrong if the limit holds, and to drop it
+would be wrong if it does not.
+
+**Cost.** One small read of etcd each second for each lane, once a cluster has had any limit. While etcd is away nothing expires or is trimmed, and a
+subscription that lags by more than its time to live gets nothing. A change of a limit takes 3.3 s while a broker is dead or cut off, and always with `retention
+set` unless it only adds limits. It is refused in the moment after an election in etcd. All changes of limits share one key, so etcd takes them one at a time.
+
+**Test.** `a_broker_without_etcd_drops_nothing`.

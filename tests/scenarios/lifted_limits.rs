@@ -1,0 +1,112 @@
+//! A limit that has been lifted drops nothing, whether its broker has not heard of that or etcd has forgotten it.
+
+use std::time::{Duration, Instant};
+
+use crate::harness::{Cluster, Snapshot, assert_mentions, eventually};
+
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 1 --shards 1";
+const TTL: &str = "namespaces/public/default/messageTTL";
+const TOPIC: &str = "persistent/public/default/topic";
+
+#[track_caller]
+fn call(cluster: &Cluster, method: &str, path: &str, body: &str) {
+    let answer = cluster.admin(&format!("{method} {path}"), body);
+    assert_eq!(answer.status, 204, "{method} {path}: {}", answer.body);
+}
+
+/// With a subscription that nobody reads, and a time to live of one second.
+fn expiring() -> Cluster {
+    let cluster = Cluster::up(SHAPE);
+    call(&cluster, "PUT", &format!("{TOPIC}/subscription/late"), "");
+    call(&cluster, "POST", TTL, "1");
+    cluster
+}
+
+/// Returns once the message is well beyond that time to live.
+fn produce_old(cluster: &Cluster, message: &str) {
+    cluster.produce("topic", &[message]);
+    let stored = Instant::now();
+    eventually("it is old", || stored.elapsed() > Duration::from_secs(2));
+}
+
+/// The oldest message that the subscription still has.
+fn next(cluster: &Cluster) -> String {
+    cluster.produce("topic", &["fresh"]);
+    cluster.consume("topic -s late -n 1").remove(0)
+}
+
+fn assert_expires(cluster: &Cluster) {
+    cluster.produce("topic", &["doomed"]);
+    eventually("the backlog expires", || {
+        cluster.admin(&format!("GET {TOPIC}/stats"), "").body.contains(r#""msgBacklog":0"#)
+    });
+}
+
+fn restore(cluster: &mut Cluster, backup: &Snapshot) {
+    cluster.kill_all();
+    cluster.roll_back(backup);
+    cluster.start_all();
+}
+
+#[test]
+fn a_restore_that_stops_no_shard_suspends_each_limit_until_it_is_set_again() {
+    let mut cluster = expiring();
+    let backup = cluster.snapshot("meta-0");
+    call(&cluster, "DELETE", TTL, "");
+    produce_old(&cluster, "kept");
+    restore(&mut cluster, &backup);
+    eventually("the broker says so", || {
+        cluster.metric("broker", "ledgerline_broker_limits_unconfirmed") > 0.0
+    });
+    assert_eq!(cluster.metric("broker", "ledgerline_broker_shards_forked"), 0.0);
+
+    // Another limit of the same record confirms only itself.
+    assert!(cluster.operate("retention set public/default --age 1000h").0);
+    assert_mentions(&cluster.operate("retention confirm").1, &["public/default: ttl 1s", "--yes"]);
+    assert_eq!(next(&cluster), "kept");
+    call(&cluster, "POST", TTL, "1");
+    assert_expires(&cluster);
+}
+
+#[test]
+fn a_restore_that_stops_a_shard_suspends_the_limits_until_they_are_confirmed() {
+    let mut cluster = expiring();
+    let backup = cluster.snapshot("meta-0");
+    cluster.restart("broker");
+    cluster.produce("topic", &["lost"]);
+    restore(&mut cluster, &backup);
+    eventually("the shard stops", || cluster.metric("broker", "ledgerline_broker_shards_forked") == 1.0);
+    assert_mentions(&cluster.operate("retention get public/default").1, &["1s (restored"]);
+    assert!(cluster.operate("retention confirm --yes").0);
+    assert!(!cluster.operate("retention get public/default").1.contains("restored"));
+}
+
+#[test]
+fn limits_hold_after_ordinary_cold_starts() {
+    let mut cluster = expiring();
+    for _ in 0..2 {
+        assert_expires(&cluster);
+        cluster.kill_all();
+        cluster.start_all();
+    }
+    assert_expires(&cluster);
+}
+
+/// The broker cannot tell this from being cut off while the limit is lifted.
+#[test]
+fn a_broker_without_etcd_drops_nothing() {
+    let cluster = expiring();
+    assert_expires(&cluster);
+    cluster.pause("meta");
+    let paused = Instant::now();
+    eventually("its lease has ended", || paused.elapsed() > records::LIMITS_LEASE);
+    produce_old(&cluster, "kept");
+    eventually("housekeeping has looked", || {
+        paused.elapsed() > records::LIMITS_LEASE + Duration::from_secs(9)
+    });
+    cluster.pause("broker");
+    cluster.resume("meta");
+    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
+    cluster.resume("broker");
+    assert_eq!(next(&cluster), "kept");
+}
