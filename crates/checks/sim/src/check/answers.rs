@@ -295,8 +295,8 @@ impl Checker {
             Asked::Subscribe { consumer_id } => {
                 let attachment = self.attachments.get_mut(&(line.socket, consumer_id)).expect("it was noted");
                 attachment.attached_at = Some(now);
-                if let Some((_, since)) = self.careers.get_mut(&(attachment.topic, consumer_id)) {
-                    since.get_or_insert(now);
+                if let Some(career) = self.careers.get_mut(&(attachment.topic, consumer_id)) {
+                    career.attached_since.get_or_insert(now);
                 }
                 let (topic, id) = (attachment.topic, attachment.subscription.clone());
                 if let Some(subscription) = id.and_then(|id| self.subscriptions.get_mut(&(topic, id))) {

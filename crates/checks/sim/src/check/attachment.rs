@@ -19,6 +19,32 @@ enum Start {
     Latest,
 }
 
+/// What one consumer has done, over all its attachments.
+#[derive(Default)]
+pub struct Career {
+    first_requested_at: Option<Step>,
+    /// Since when it has been attached without closing.
+    pub attached_since: Option<Step>,
+    /// The starts that it has named.
+    starts: BTreeSet<(i64, i64)>,
+    /// The furthest entry that it has acked.
+    pub acked: Option<Position>,
+}
+
+impl Career {
+    /// `repeats` is for pulsar-rs, whose reader names its old start when it wants to go on after its acks.
+    pub fn resume(&mut self, attachment: &mut Attachment, subscribe: &Subscribe, repeats: bool) {
+        attachment.first_requested_at = *self.first_requested_at.get_or_insert(attachment.requested_at);
+        attachment.first_attached_at = self.attached_since;
+        let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
+        if let (Start::At(start), Some(acked)) =
+            (&mut attachment.start, self.acked.filter(|_| repeats && is_old))
+        {
+            *start = (*start).max(Position { entry: acked.entry + 1, ..acked });
+        }
+    }
+}
+
 pub struct Attachment {
     pub topic: usize,
     pub subscription: Option<String>,

@@ -32,7 +32,7 @@ use message::{Body, Metadata};
 use pulsar_wire::MessageId;
 use rustc_hash::FxHashMap;
 
-use self::attachment::Attachment;
+use self::attachment::{Attachment, Career};
 pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;
 use self::histories::Histories;
@@ -97,8 +97,10 @@ pub struct Checker {
     producers: BTreeMap<u64, usize>,
     publishers: BTreeMap<(Socket, u64), Publisher>,
     attachments: BTreeMap<(Socket, u64), Attachment>,
-    /// By topic and consumer id: when it first asked to attach, and since when it has been attached without closing.
-    careers: BTreeMap<(usize, u64), (Step, Option<Step>)>,
+    /// By topic and consumer id.
+    careers: BTreeMap<(usize, u64), Career>,
+    /// The connections of pulsar-rs.
+    repeating: BTreeSet<Socket>,
     rivals: Rivals,
     /// The message that each id has named, in any topic.
     named: FxHashMap<(i64, i64), Bytes>,
@@ -145,6 +147,7 @@ impl Checker {
             publishers: BTreeMap::new(),
             attachments: BTreeMap::new(),
             careers: BTreeMap::new(),
+            repeating: BTreeSet::new(),
             names: BTreeMap::new(),
             official: BTreeSet::new(),
             is_by_number: scenario.is_by_number,

@@ -14,7 +14,17 @@ use crate::network::Socket;
 impl Checker {
     pub fn on_request(&mut self, socket: Socket, frame: &Frame) {
         let now = self.step();
+        if let Command::Ack(ack) = &frame.command
+            && let Some(attachment) = self.attachments.get(&(socket, ack.consumer_id))
+            && let Some(career) = self.careers.get_mut(&(attachment.topic, ack.consumer_id))
+        {
+            career.acked =
+                ack.ids.iter().map(|id| position_of(id.ledger, id.entry)).fold(career.acked, Ord::max);
+        }
         match &frame.command {
+            Command::Connect(connect) if connect.client_version.starts_with("pulsar-rs") => {
+                self.repeating.insert(socket);
+            }
             Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
             Command::Connect(connect) if connect.client_version.starts_with("Pulsar") => {
                 self.official.insert(socket);
@@ -43,9 +53,9 @@ impl Checker {
             Command::CloseConsumer(close) => {
                 self.rivals.leave(socket, close.consumer_id);
                 if let Some(attachment) = self.attachments.get(&(socket, close.consumer_id))
-                    && let Some((_, since)) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
+                    && let Some(career) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
                 {
-                    *since = None;
+                    career.attached_since = None;
                 }
             }
             Command::Redeliver(request) => {
@@ -135,8 +145,8 @@ impl Checker {
                 .or_insert_with(|| Subscription::new(self.now, &self.topics[topic], at_latest));
         }
         let mut attachment = Attachment::new(self.now, topic, subscribe);
-        (attachment.first_requested_at, attachment.first_attached_at) =
-            *self.careers.entry((topic, consumer_id)).or_insert((self.now, None));
+        let career = self.careers.entry((topic, consumer_id)).or_default();
+        career.resume(&mut attachment, subscribe, self.repeating.contains(&socket));
         self.attachments.insert((socket, consumer_id), attachment);
         self.await_answer(socket, subscribe.request_id, Asked::Subscribe { consumer_id });
     }

@@ -159,8 +159,13 @@ impl<'a> Arrival<'a> {
             is_drained: is_provisional,
             charge: Some(account.charge(PLACE_BYTES)),
         };
+        // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
+        let is_news =
+            |old: &Place| (old.asked, old.origin) != (place.asked, place.origin) || floor < old.floor;
+        if self.place(topic).is_none_or(is_news) {
+            shard.writer.touch(key.ledger, cx.now);
+        }
         topic.places.insert(self.key, place);
-        shard.writer.touch(key.ledger, cx.now);
     }
 }
 
@@ -176,8 +181,11 @@ fn edit_places(
     let Some(subscription) = subscriptions.with_id(key.id).filter(|it| !it.durable) else { return };
     for consumer in subscription.consumers.iter().filter(|consumer| picks(consumer)) {
         if let Some(place) = consumer.place.and_then(|reader| places.edit(reader)) {
+            let before = (place.origin, place.floor);
             edit(place, subscription.cursor.floor());
-            shard.writer.touch(key.ledger, cx.now);
+            if before != (place.origin, place.floor) {
+                shard.writer.touch(key.ledger, cx.now);
+            }
         }
     }
 }
