@@ -63,9 +63,12 @@ impl Dialect {
         let official =
             Habits { counts_reconnections: true, closes_for_good: true, dates_chunks_alike: true, ..none };
         match self {
-            Self::Java => {
-                Habits { needs_quiet_before_eviction: true, keeps_permit_of_start: true, ..official }
-            }
+            Self::Java => Habits {
+                hides_its_epoch: true,
+                needs_quiet_before_eviction: true,
+                keeps_permit_of_start: true,
+                ..official
+            },
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 keeps_permit_of_start: true,

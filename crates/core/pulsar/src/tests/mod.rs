@@ -9,6 +9,7 @@ mod clocks;
 mod consuming;
 mod costs;
 mod counting;
+mod deaf;
 mod deduplication;
 mod delays;
 mod deletion;

@@ -6,7 +6,7 @@ use topics::ClientId;
 use super::deduplication::JAVA;
 use super::rig::*;
 
-fn greet(rig: &mut Rig, client: ClientId, version: &str) {
+pub fn greet(rig: &mut Rig, client: ClientId, version: &str) {
     rig.greet(
         client,
         &Connect { client_version: version.into(), protocol_version: 20, ..Connect::default() },

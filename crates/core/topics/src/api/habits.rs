@@ -35,6 +35,8 @@ pub struct Habits {
     pub drops_chunks_below_its_ack: bool,
     /// A consumer discards a message of a larger [size](message::Body::size), or drops its connection at it.
     pub size_max: Option<u32>,
+    /// A consumer may raise its epoch while its attach is unanswered, never say so, and discard all that it is then sent.
+    pub hides_its_epoch: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -100,6 +100,9 @@ fn apply_ack(
             Ok(offset) | Err(offset)
                 if offset >= subscription.unsent_since_seek && ack.request_id.is_none() => {}
             Ok(offset) if unacked.len() <= ACK_SET_WORDS_MAX => {
+                if !subscription.is_shared() {
+                    subscription.consumer(handle).note_ack(offset);
+                }
                 if ack.is_unreadable {
                     subscription.consumer(handle).permits.refund(offset, &shard.pending);
                 }

@@ -5,7 +5,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::readers::Arrival;
-use super::{create, detach};
+use super::{create, detach, epochs};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
     StartAt, SubscriptionKind,
@@ -103,10 +103,11 @@ pub fn add_consumer(
     kind: SubscriptionKind,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let subscription = shard.table.subscription(key).0;
+    let (subscription, chain) = shard.table.subscription(key);
     let was_active = subscription.active();
     subscription.kept_until = Default::default();
     consumer.habits = cx.shared.connections.habits(consumer.address.client);
+    consumer.epoch_doubt = epochs::doubt(subscription, &consumer, chain.end());
     subscription.attach(consumer, kind);
     subscription.announce_change(was_active, cx.events);
     cx.shared.stats.consumers += 1;

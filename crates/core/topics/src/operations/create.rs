@@ -51,6 +51,7 @@ pub fn create_subscription(
         if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.end()) };
     let mut subscription = Subscription::new(id, name.into(), durable);
     subscription.reset(start);
+    subscription.has_lost_consumer = false;
     subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
     topic.subscriptions.add(subscription);
     if durable {

@@ -86,7 +86,14 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
     {
         readers::forget(shard, key, handle, cx);
     }
-    detach(shard, address, cx);
+    let key = shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle));
+    let kept = key.map(|key| (key, shard.table.subscription(key).0)).filter(|(_, it)| it.durable);
+    let others_lost = kept.map(|(key, it)| (key, it.has_lost_consumer && it.consumers.len() > 1));
+    if detach(shard, address, cx)
+        && let Some((key, others_lost)) = others_lost
+    {
+        shard.table.subscription(key).0.has_lost_consumer = others_lost;
+    }
     if is_final {
         cx.shared.connections.on_producer_closed(address);
     }
@@ -174,6 +181,7 @@ fn remove_consumers(
         subscription.note_postponed(&cx.shared.tuning);
     }
     let gone = subscription.detach(leaves);
+    subscription.has_lost_consumer = true;
     cx.shared.stats.consumers -= gone.len();
     for consumer in &gone {
         cx.shared.attachments.remove(consumer.address, &mut shard.roster);

@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
-use super::{create, readers, retention};
+use super::{create, epochs, readers, retention};
 use crate::api::Events;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -78,6 +78,7 @@ impl Housekeeper {
             topic.review_ttl(&cx.shared.policies);
             drop_lost_readers(shard, ledger, cx);
             readers::review(shard, ledger, elapsed, cx);
+            epochs::review(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
             review_producers(shard, ledger, elapsed, cx);
             if let Some(policy) = policy.filter(|_| !retention::may_drop(shard, ledger, cx)) {

@@ -7,6 +7,7 @@ pub mod attach_producer;
 pub mod create;
 pub mod detach;
 pub mod dispatch;
+pub mod epochs;
 pub mod handover;
 pub mod housekeeping;
 pub mod invariants;

@@ -106,6 +106,8 @@ fn move_knowingly(
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);
     subscription.unsent_since_seek = offset;
+    // An application that replays need not ack, and must not be taken for deaf.
+    subscription.has_lost_consumer = false;
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }

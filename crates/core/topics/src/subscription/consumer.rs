@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
+use std::time::Duration;
 
+use ledger::Time;
 use rustc_hash::FxBuildHasher;
 use smol_str::SmolStr;
 
@@ -11,6 +13,7 @@ use super::key_ranges::KeyRanges;
 use super::opening::Opening;
 use super::permits::Permits;
 use crate::api::{Address, ConsumerOptions, Habits, Handle};
+use crate::entries::Offset;
 use crate::stored::ReaderKey;
 
 #[derive(Debug)]
@@ -24,6 +27,8 @@ pub struct Consumer {
     pub priority: i32,
     /// The client discards messages that are stamped with an older one.
     pub epoch: Option<u64>,
+    /// Present until it has shown that its client is at that epoch, if that is in doubt.
+    pub epoch_doubt: Option<Box<EpochDoubt>>,
     pub permits: Permits,
     /// Entries that it holds, in a Shared or Key_Shared subscription.
     pub unacked: u32,
@@ -56,6 +61,17 @@ pub struct Consumer {
     seed: u64,
 }
 
+/// What is known of a consumer that may be discarding all that it is sent.
+#[derive(Debug)]
+pub struct EpochDoubt {
+    /// No earlier attachment can have brought it the entries from here on.
+    pub new_from: Offset,
+    /// How long it may hold entries without acking any.
+    pub patience: Duration,
+    /// Since when it has been seen to do so.
+    pub silent_since: Option<Time>,
+}
+
 impl Consumer {
     pub fn new(
         address: Address,
@@ -71,6 +87,7 @@ impl Consumer {
             habits: Habits::default(),
             priority: request.priority,
             epoch: request.epoch,
+            epoch_doubt: None,
             permits: Permits::default(),
             unacked: 0,
             unacked_max,
@@ -88,6 +105,15 @@ impl Consumer {
             parcel: None,
             seed: hash(&request.name),
         }
+    }
+
+    /// Any ack shows that it is busy, and that of a new entry that it takes what it is sent.
+    #[inline]
+    pub fn note_ack(&mut self, offset: Offset) {
+        self.epoch_doubt.take_if(|doubt| {
+            doubt.silent_since = None;
+            doubt.new_from <= offset
+        });
     }
 
     /// It gets its handle only once it has been admitted.

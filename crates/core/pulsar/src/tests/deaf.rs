@@ -1,0 +1,60 @@
+//! A consumer that is connected does not stay without its messages.
+
+use pulsar_wire::{CloseConsumer, Command, SubType, Subscribe};
+
+use super::deduplication::JAVA;
+use super::rig::*;
+use super::unprocessed::greet;
+
+fn attach_java(rig: &mut Rig, epoch: u64) {
+    greet(rig, A, JAVA);
+    rig.consume(A, Subscribe { consumer_epoch: Some(epoch), ..subscribe(SubType::Failover) }, 10);
+}
+
+fn is_evicted_within(rig: &mut Rig, seconds: u64) -> bool {
+    (0..seconds).for_each(|_| rig.wait(1000));
+    rig.heard(A).iter().any(|command| matches!(command, Command::CloseConsumer(_)))
+}
+
+#[test]
+fn a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    attach_java(&mut rig, 0);
+    assert!(!is_evicted_within(&mut rig, 200), "a first consumer may be as slow as it likes");
+    rig.crash();
+    attach_java(&mut rig, 0);
+    assert!(is_evicted_within(&mut rig, 16));
+    attach_java(&mut rig, 0);
+    assert!(!is_evicted_within(&mut rig, 200), "it has named the same epoch");
+
+    rig.ask(A, CloseConsumer::default());
+    attach_java(&mut rig, 1);
+    assert!(!is_evicted_within(&mut rig, 200), "the one before it left in order");
+}
+
+#[test]
+fn a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message() {
+    let mut rig = Rig::new();
+    attach_java(&mut rig, 0);
+    rig.disconnect(A);
+    attach_java(&mut rig, 0);
+    let ids = rig.fill(2);
+    assert!(!is_evicted_within(&mut rig, 100), "it had nothing to nack");
+    rig.ask(A, ack(&ids[..1]));
+    assert!(!is_evicted_within(&mut rig, 200));
+}
+
+/// The consumer of a pattern has an epoch of its own, which that of a topic that it finds later never catches up with.
+#[test]
+#[should_panic(expected = "the pattern's consumer discards it")]
+fn known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redelivery() {
+    let (mut rig, patterns_epoch) = (Rig::new(), 1);
+    rig.fill(1);
+    attach_java(&mut rig, 0);
+    (0..200).for_each(|_| rig.wait(1000));
+    let is_taken = |(_, message): &(u64, pulsar_wire::Message)| {
+        message.consumer_epoch.is_none_or(|it| it >= patterns_epoch)
+    };
+    assert!(rig.messages(A).iter().any(is_taken), "the pattern's consumer discards it");
+}

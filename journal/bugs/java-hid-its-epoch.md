@@ -1,0 +1,23 @@
+# A Java consumer went deaf after a failover
+
+**How it showed.** Of 200 Failover consumers that nacked now and then, up to 8 stopped for good in six kills. They stayed connected.
+
+**Cause.** A nack raises the client's epoch, and it discards deliveries that carry an older one. If that happens while its subscribe is unanswered, it never tells
+the broker. All that it is then sent carries the epoch of the subscribe.
+
+**Fix.** The client names its epoch when it subscribes, so the broker has it do that again. A Java consumer is doubted if it may be reconnecting, until it acks
+a new entry or asks for a redelivery. If it holds entries and acks none for 10 to 15 s, it is evicted, but only once for one epoch. If it came back with nothing
+unacked, it is given two minutes. A subscription's first consumer is not doubted, nor one that follows a seek or an orderly close.
+
+**Rejected.** Deliveries without an epoch would cure it at once. But then what is on its way at a nack is not discarded, comes before the nacked messages, and lets a cumulative
+ack lose them. No epoch that the broker could choose is both high enough for the client's unknown one, and too low for the next.
+
+**What is left.** The consumer of a pattern, or of a topic whose partitions grow, keeps an epoch of its own. The consumer of a topic that it adds after a nack or an ack
+timeout starts at zero, and stays behind for good, so all its messages are discarded. Subscribing again does not help, and nothing on the wire tells it from a slow
+consumer. To drop the epoch for every slow consumer would risk the loss above. To send only the oldest unacked entry without one is safe, but brings one entry for each timeout. A
+broker could learn the higher epoch from the pattern's other consumers, but those are mostly on other brokers.
+`known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redelivery` shows it.
+
+**Cost.** A deaf consumer waits up to 15 s. A healthy one that is that slow just after a reconnection gets its unacked messages once more.
+
+**Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`.
