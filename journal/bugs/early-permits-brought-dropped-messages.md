@@ -10,9 +10,13 @@ had heard of the answer, and dropped the one that it held when it did.
 **Fix.** For these clients, permits that arrive before the answer are ignored. Java's does not always grant them again, so its permits count. And for
 every client, a repeated subscribe stops the deliveries of the earlier one at once, even if it must wait for the catalogue.
 
-**What is left.** A permit that crosses the answer on the wire looks like one that follows it. So does a delivery that crosses a repeated subscribe.
+Go's second subscribe can also cross a delivery, or its answer a permit. It follows the first after only a lookup, so an Exclusive or Failover consumer of Go that may be
+reconnecting is sent nothing for 100 ms.
 
-**Cost.** None.
+**What is left.** A permit of Python's that crosses the answer on the wire looks like one that follows it. Go's client can still drop a message if its second subscribe takes
+longer than that to come.
+
+**Cost.** Those consumers of Go get their first message 100 ms later after a reconnection.
 
 **Test.** `permits_from_before_the_answer_to_a_subscribe_count_only_if_the_client_does_not_grant_them_again`,
-`nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane`.
+`nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane`, `a_go_consumer_that_returns_is_sent_nothing_until_a_second_subscribe_would_have_come`.

@@ -77,6 +77,7 @@ impl Dialect {
             },
             Self::Go => Habits {
                 counting: Counting::Overtaking,
+                attaches_twice: true,
                 overtakes_sends: true,
                 misplaces_readers: true,
                 dies_of_a_refused_send: true,

@@ -14,6 +14,8 @@ pub const MEMORY_POLL: Duration = Duration::from_millis(500);
 pub const CLOCK_POLL: Duration = Duration::from_secs(10);
 /// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A client that attaches a consumer twice in a row needs only a lookup in between, which takes far less than this.
+pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long a client that was sent away may take to come back, if one attempt fails.

@@ -101,3 +101,20 @@ fn pulsar_rs_acks_one_message_of_a_batch_and_not_the_others() {
         assert_eq!(rig.inspect().subscriptions[0].backlog, 0);
     }
 }
+
+#[test]
+fn a_go_consumer_that_returns_is_sent_nothing_until_a_second_subscribe_would_have_come() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    assert_eq!(rig.received(A), [0], "a new consumer does not wait");
+    rig.crash();
+    for _ in 0..2 {
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        rig.wait(99);
+        assert!(rig.received(A).is_empty());
+    }
+    rig.wait(1);
+    assert_eq!(rig.received(A), [0]);
+}

@@ -37,6 +37,8 @@ pub struct Habits {
     pub size_max: Option<u32>,
     /// A consumer may raise its epoch while its attach is unanswered, never say so, and discard all that it is then sent.
     pub hides_its_epoch: bool,
+    /// A consumer that reconnects may attach twice in a row, and then drop some of what the first attach brought.
+    pub attaches_twice: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -11,6 +11,7 @@ use crate::api::{
     StartAt, SubscriptionKind,
 };
 use crate::entries::{Chain, Offset};
+use crate::settings::SECOND_ATTACH;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
 use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, Subscription};
@@ -128,6 +129,12 @@ pub fn welcome_consumer(
     };
     let subscription = shard.table.subscription(key).0;
     subscription.welcome(handle);
+    if subscription.awaits_return()
+        && !subscription.is_shared()
+        && subscription.consumer(handle).habits.attaches_twice
+    {
+        subscription.quiet_until = cx.now.time + SECOND_ATTACH;
+    }
     cx.events.emit(address, Event::Done(request_id));
     if subscription.kind == SubscriptionKind::Failover {
         cx.events.emit(address, Event::Active(subscription.active() == Some(handle)));

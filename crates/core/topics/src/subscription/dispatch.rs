@@ -46,7 +46,11 @@ impl Subscription {
             round.has_expired_any = true;
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;
-        let is_quiet = round.is_moving && self.needs_quiet();
+        let is_early = round.cx.now.time < self.quiet_until;
+        if is_early {
+            round.alarm = round.alarm.min(self.quiet_until);
+        }
+        let is_quiet = is_early || (round.is_moving && self.needs_quiet());
         if !is_quiet && !self.waits_for_renewal(round) {
             self.send_parcels(round);
             if self.send_parked(round) {
