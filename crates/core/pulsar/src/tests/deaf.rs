@@ -1,6 +1,6 @@
 //! A consumer that is connected does not stay without its messages.
 
-use pulsar_wire::{CloseConsumer, Command, SubType, Subscribe};
+use pulsar_wire::{CloseConsumer, Command, SubType, Subscribe, Unsubscribe};
 
 use super::deduplication::JAVA;
 use super::rig::*;
@@ -43,6 +43,16 @@ fn a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message() {
     assert!(!is_evicted_within(&mut rig, 100), "it had nothing to nack");
     rig.ask(A, ack(&ids[..1]));
     assert!(!is_evicted_within(&mut rig, 200));
+}
+
+#[test]
+fn a_consumer_whose_unsubscribe_crosses_a_move_is_sent_on() {
+    let mut rig = Rig::new();
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.tell(A, Unsubscribe::default());
+    let old = rig.claim(|_| false);
+    old.abandon(None, &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
+    assert!(matches!(rig.heard(A)[..], [Command::Error(_), Command::CloseConsumer(_)]));
 }
 
 /// The consumer of a pattern has an epoch of its own, which that of a topic that it finds later never catches up with.

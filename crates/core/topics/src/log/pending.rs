@@ -39,6 +39,8 @@ pub enum Action {
     Emit(Address, Event<'static>),
     /// Tells a client to attach again.
     AnnounceEviction(Address),
+    /// Answers a consumer that has deleted its subscription, and has been detached without being told.
+    Unsubscribed(Address, u64),
     ProducerAttached {
         address: Address,
         handle: Handle,
@@ -75,6 +77,7 @@ impl Action {
         match self {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
+            | Self::Unsubscribed(address, _)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
             | Self::State

@@ -141,7 +141,7 @@ pub fn unsubscribe(
     }
     detach(shard, address, cx);
     create::remove_subscription(shard, key, cx);
-    shard.writer.when_durable(Action::Emit(address, Event::Done(request_id)));
+    shard.writer.when_durable(Action::Unsubscribed(address, request_id));
 }
 
 /// Makes all of a subscription's consumers attach again. A reader's subscription goes with its last consumer, unless it is being kept.

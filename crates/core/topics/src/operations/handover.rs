@@ -67,6 +67,11 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))
         }
+        // After the error, its client takes it for attached.
+        Action::Unsubscribed(address, request_id) => {
+            events.emit(address, Event::Refused(request_id, moved()));
+            shared.announce_eviction(address, None, events);
+        }
         // A close has taken effect even if the shard is lost.
         Action::Emit(address, closed @ Event::Closed(_)) => events.emit(address, closed),
         Action::Outcome(id, Outcome::Done) => shared.outcomes.push((id, Outcome::Interrupted)),

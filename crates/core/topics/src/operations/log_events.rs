@@ -6,7 +6,7 @@ use ledger::{Payload, Position};
 
 use super::takeover::Phase;
 use super::{acknowledge, attach_consumer, attach_producer, operator, peek, publish};
-use crate::api::Events;
+use crate::api::{Event, Events};
 use crate::log::{Action, Reader};
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -31,6 +31,7 @@ pub fn on_confirmed(
             }
             Action::Committed { snapshot_at } => shard.writer.committed(snapshot_at, cx.log),
             Action::Emit(address, event) => cx.events.emit(address, event),
+            Action::Unsubscribed(address, request_id) => cx.events.emit(address, Event::Done(request_id)),
             Action::AnnounceEviction(address) => cx.shared.announce_eviction(address, None, cx.events),
             Action::ProducerAttached { address, handle, request_id, schema_version } => {
                 attach_producer::welcome_producer(shard, address, handle, request_id, schema_version, cx)
