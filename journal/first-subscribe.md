@@ -35,7 +35,7 @@ Only the last was built. The others were judged from the client's source.
 The first plan was one more of the topics' `Habits`. But attaches are refused in many places, and some cannot tell whether the client has
 since repeated its subscribe. A close that hits the newer one can leave a consumer that is subscribed and hears nothing. So the session remembers
 each consumer's latest subscribe. A refusal that crosses a repeat on the wire can still do that, but only if the first subscribe had timed
-out at the client, and the second then takes longer than the client's backoff.
+out at the client, and the second then takes longer than the client's backoff. [That now costs the connection](bugs/refusal-crossed-a-repeat.md).
 
 ## Not mended
 

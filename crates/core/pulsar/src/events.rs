@@ -29,7 +29,7 @@ pub struct Wire<'a, C>(pub &'a mut C, pub &'a mut ClientTable<Session>);
 
 impl<C: Clients> Wire<'_, C> {
     /// Notes an answer. Returns `Some` if it is to a subscribe that [`Subscribing`] has waited for.
-    fn note_answer(&mut self, to: Address, request_id: u64) -> Option<&Subscribing> {
+    fn note_answer(&mut self, to: Address, request_id: u64) -> Option<&mut Subscribing> {
         let Attachment::Consumer(id) = to.attachment else { return None };
         let subscribing = self.1.get_mut(to.client)?.subscribing.as_deref_mut()?;
         subscribing.on_answer(id, request_id).then_some(subscribing)
@@ -41,6 +41,7 @@ impl<C: Clients> Wire<'_, C> {
         if let Some(subscribing) = self.note_answer(to, request_id)
             && refusal.kind == RefusalKind::TryAgain
         {
+            subscribing.on_refusal(to.attachment);
             let close = close(to.attachment, urls(subscribing.lane_address.as_deref(), uses_tls));
             self.0.send(to.client, &close, None);
         }

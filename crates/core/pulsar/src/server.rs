@@ -154,7 +154,9 @@ impl Server {
         if let Some(subscribing) = &mut session.subscribing {
             match &parsed {
                 Parsed::Attach(attach) => subscribing.on_attach(attach, &self.lane),
-                Parsed::Request(address, Request::Close(_)) => subscribing.on_close(address.attachment),
+                Parsed::Request(address, Request::Close(_)) if subscribing.on_close(address.attachment) => {
+                    return self.close(client, out);
+                }
                 _ => {}
             }
         }

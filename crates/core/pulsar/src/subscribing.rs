@@ -3,12 +3,15 @@
 //! From release 4.1 the C++ client takes a consumer for connected as soon as it has sent its subscribe, and a refusal
 //! of the first subscribe does not undo that. `CloseConsumer` does, so one goes before each such refusal. It must
 //! never follow a subscribe that the client has since closed or repeated: it would disconnect the newer one, which
-//! would then succeed and receive nothing.
+//! would then succeed and receive nothing. If the two have crossed on the wire, only a new connection is free of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lane::Lane;
 use topics::{Attach, Attachment};
+
+/// So many refusals are remembered. Ids rise, so the lowest is most likely of a consumer that has given up.
+const REFUSED_MAX: usize = 1024;
 
 /// What one connection waits for. The lane bounds the attaches that wait, and answers each.
 #[derive(Debug, Default)]
@@ -18,20 +21,33 @@ pub struct Subscribing {
     /// This lane's `host:port`, for the `CloseConsumer` to name. One that names no broker doubles the client's
     /// backoff, as the refusal does again. The client does not go there, since the refusal restarts its timer.
     pub lane_address: Option<String>,
+    /// The consumers that have been closed and refused, and have not subscribed again.
+    refused: BTreeSet<u64>,
 }
 
 impl Subscribing {
     pub fn on_attach(&mut self, attach: &Attach, lane: &Lane) {
         if let Attachment::Consumer(id) = attach.address.attachment {
             self.requests.insert(id, attach.request_id);
+            self.refused.remove(&id);
             self.lane_address = lane.address();
         }
     }
 
-    pub fn on_close(&mut self, attachment: Attachment) {
-        if let Attachment::Consumer(id) = attachment {
-            self.requests.remove(&id);
+    /// Returns whether this close has crossed the broker's own, which may then hit the next subscribe.
+    pub fn on_close(&mut self, attachment: Attachment) -> bool {
+        let Attachment::Consumer(id) = attachment else { return false };
+        self.requests.remove(&id);
+        self.refused.remove(&id)
+    }
+
+    /// Notes that a consumer is being closed and refused.
+    pub fn on_refusal(&mut self, attachment: Attachment) {
+        let Attachment::Consumer(id) = attachment else { return };
+        if self.refused.len() == REFUSED_MAX {
+            self.refused.pop_first();
         }
+        self.refused.insert(id);
     }
 
     /// Returns whether this answers the subscribe that the consumer waits for.

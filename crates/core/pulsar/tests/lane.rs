@@ -275,3 +275,29 @@ fn a_producer_of_go_s_client_before_0_17_is_refused_and_told_what_to_use() {
         assert_eq!(port.sent.len(), usize::from(is_refused), "{version}");
     }
 }
+
+#[test]
+fn a_connection_is_closed_if_the_close_before_a_refusal_could_hit_the_next_subscribe() {
+    for has_crossed in [true, false] {
+        let port = &mut Port::default();
+        let server = &mut server(port);
+        let client = ClientId(1);
+        let connect = Connect { client_version: "Pulsar-CPP-v4.1.0".into(), ..Default::default() };
+        let subscribe = || {
+            let subscribe = Subscribe { topic: "t".into(), subscription: "s".into(), ..Default::default() };
+            Input::Client(client, subscribe.into())
+        };
+        batch(
+            server,
+            port,
+            [Input::ClientOpened(client), Input::Client(client, connect.into()), subscribe()],
+        );
+        let claim = port.claims[0];
+        batch(server, port, [Input::Cluster(lane::Input::Meta(claim, MetaReply::Unknown))]);
+
+        // A client that has read the refusal subscribes again. One whose subscribe has timed out closes it first.
+        batch(server, port, (!has_crossed).then(subscribe));
+        batch(server, port, [Input::Client(client, CloseConsumer::default().into())]);
+        assert_eq!(server.lane.stats().clients, usize::from(!has_crossed));
+    }
+}
