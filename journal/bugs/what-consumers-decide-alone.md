@@ -1,0 +1,27 @@
+# What a consumer's client decides alone
+
+Three faults of stock clients were said to be beyond any broker. We checked each against the clients' sources. All three are open.
+
+## Java's grouped cumulative ack succeeds before its receipt
+
+With ack receipts on and acks grouped, `acknowledgeCumulativeAsync` succeeded while all storage nodes were paused. The client records the ack, finds that it equals the last one
+recorded, which is itself, and returns a future that is complete. It has written nothing by then, and the branch depends on no state that a broker sets. The options that choose
+it are not in the subscribe, so the broker cannot refuse them either. **No fix is possible.** The message may come again, but none is lost. Set `acknowledgmentGroupTime` to zero.
+The case is `clients/java-cumulative-receipt`.
+
+## An operator's rewind under cumulative acks
+
+After a reset of its cursor, a Python consumer got none of the messages that it had acked cumulatively. The client remembers its highest cumulative ack, and discards every
+delivery up to that ID. It forgets that only when the application itself seeks or closes, and not at a reconnection. Java's does the same. To get past it a broker would have to deliver
+the messages under higher IDs, which breaks the promise that IDs name one message and rise. To refuse the rewind would refuse it also to those who restart their consumers
+afterwards, and for whom it works. **No fix is possible.** The messages stay unacked until the next cumulative ack passes them. Stop the consumers before the rewind, or let them seek.
+The case is `clients/rewind-under-cumulative-acks`.
+
+## Java's `receiveAsync` without a queue
+
+A pending `receiveAsync` gets no permit after a reconnection, and waits for good. On the wire that consumer is one that wants no message. To send one anyway is not safe: a consumer
+that uses `receive` drops what it did not ask for, and its next cumulative ack would lose that.
+
+The argument holds only where the old permit is unknown, as after a crash. After an unload or a lost connection, the owner knows that a consumer of that name left with one permit unspent, and
+could give it back if no other came. We have not built that, since the consumer would still hang at every takeover. To carry permits across a crash, each would have to be stored before it is used,
+and one that was spent on a message which never arrived would still be missing. Use `receive`, or a queue. The case is `clients/java-zero-queue-async`.
