@@ -88,15 +88,19 @@ impl Takeover {
             Phase::Recovering(recovering) => recovering,
         };
         if matches!(recovering.earlier, Earlier::Due(time) if time <= env.now.time) {
-            recovering.earlier =
-                Earlier::Reading(env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard)));
+            recovering.read_earlier(self.shard, env);
         }
+        let had_given_up = recovering.has_given_up();
         recovering.challenge.flush(env);
         let has_consent = recovering.has_consent(self.shard, env);
         match &mut recovering.recovery {
             Some(recovery) if has_consent => recovery.flush(env, &mut self.report),
             Some(recovery) => recovery.send_fences(env),
             None => {}
+        }
+        // The operator may have given up entries of the closed generations too, and the topics must know of that.
+        if recovering.has_given_up() && !had_given_up {
+            recovering.read_earlier(self.shard, env);
         }
         if has_consent
             && !recovering.challenge.is_raised()
@@ -254,6 +258,14 @@ impl Recovering {
         let needs_consent = claim.value.fork.is_some() && !probe::planted(Bug::ServeDespiteFork);
         let consent = needs_consent.then(ConsentRequest::default);
         Self { claim, recovery, earlier, challenge: Challenge::default(), consent }
+    }
+
+    fn read_earlier(&mut self, shard: ShardId, env: &mut Env) {
+        self.earlier = Earlier::Reading(env.ask_meta(Some(shard), MetaRequest::ReadClosed(shard)));
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.is_decided() && recovery.has_given_up())
     }
 
     /// Whether the shard has no fork, or an operator has given the other history up.

@@ -104,6 +104,20 @@ fn a_read_skips_exactly_the_entries_that_an_operator_has_given_up() {
 }
 
 #[test]
+fn a_takeover_that_waited_for_an_operator_knows_what_else_was_given_up_meanwhile() {
+    let mut cluster = with_three_entries_closed();
+    cluster.hold("old", &[crate::cluster::META]);
+    for node in ["a", "b"] {
+        cluster.restart_on(node, Default::default());
+    }
+    cluster.claim("new");
+    cluster.wait(3_000);
+    rewrite(&mut cluster, |closed| closed.lost.entry(TOPIC).or_default().push(0..2));
+    crate::consent::accept(&mut cluster);
+    assert!(cluster.log("new").closed()[0].lost.contains_key(&TOPIC));
+}
+
+#[test]
 fn an_entry_is_called_unreadable_once_each_holder_has_either_denied_it_or_been_declared_lost() {
     let mut cluster = Cluster::serving();
     let old_disks = ["a", "b"].map(|node| (node, cluster.disk(node).clone()));
