@@ -13,7 +13,8 @@ that has waited for the operator reads those generations again, since one run of
 **Cost.** That producer's later resends may be stored twice.
 
 **What is left.** An owner that loaded the shard before the operator acted has not heard of the hole, and answers from its fingerprints until the shard
-moves. The entry was stored and is among those that `accept-loss` reports as given up.
+moves. The entry was stored and is among those that `accept-loss` reports as given up. To close that, the command would have to make the owner
+load the shard afresh. `known_issue_an_owner_stores_the_resend_of_an_entry_that_was_given_up_while_it_served` shows it.
 
 **Tests.** `the_resend_of_an_entry_that_was_given_up_in_a_closed_generation_is_stored` and
 `a_takeover_that_waited_for_an_operator_knows_what_else_was_given_up_meanwhile`.
