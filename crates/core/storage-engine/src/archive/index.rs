@@ -130,7 +130,9 @@ impl Index {
     /// Finds the chunks between what is known so far and `until`.
     fn walk(&mut self, source: &Source, until: u64) -> Result<(), Unreadable> {
         while self.end < until {
-            if let Some(header) = self.header_at(source, self.end)? {
+            if let Some(header) = self.header_at(source, self.end)?
+                && !self.is_overlapped(source, &header)?
+            {
                 self.add(&header);
                 self.maybe_torn.push(header);
             } else {
@@ -140,6 +142,17 @@ impl Index {
             }
         }
         Ok(())
+    }
+
+    /// Whether another chunk begins inside this header. Its last bytes were then never written, and only happen to
+    /// equal the first of the chunk that a later process put at the file's end.
+    fn is_overlapped(&mut self, source: &Source, header: &Header) -> Result<bool, Unreadable> {
+        let end = header.offset + header.length as u64;
+        let mut offset = self.next_magic(source, header.offset + 1, end);
+        while offset < end && self.header_at(source, offset)?.is_none() {
+            offset = self.next_magic(source, offset + 1, end);
+        }
+        Ok(offset < end)
     }
 
     /// The header of the chunk at `offset`, if one is intact there.

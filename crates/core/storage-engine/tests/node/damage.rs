@@ -199,3 +199,20 @@ fn a_survey_admits_that_a_damaged_file_may_have_held_more() {
     rig.disk.rot(".data", &entry(KEY, 1, 2).payload.bytes);
     assert!(admits_loss(&mut rig));
 }
+
+#[test]
+fn a_torn_header_that_the_next_chunk_happens_to_complete_hides_nothing() {
+    // A header ends with the size of its last run, which here is the letter that every chunk begins with.
+    let run_bytes = usize::from(b'L');
+    let torn = ledger::Entry { payload: ledger::Payload::new(".".repeat(run_bytes - 8)), ..entry(KEY, 2, 0) };
+    let mut rig = Rig::new();
+    rig.task(Maintenance::Store(KEY, vec![torn]));
+    rig.disk.tamper(&format!("{KEY}.data"), |bytes| bytes.truncate(bytes.len() - run_bytes - 1));
+    // No index file is ever synced.
+    let lose_index = |rig: &Rig| rig.disk.tamper(&format!("{KEY}.index"), Vec::clear);
+    lose_index(&rig);
+    let mut rig = rig.after_kill();
+    rig.task(Maintenance::Store(KEY, vec![entry(KEY, 1, 0)]));
+    lose_index(&rig);
+    assert_eq!(rig.after_kill().unreadable(KEY, 1, 0..1), []);
+}
