@@ -1,5 +1,6 @@
 //! What a producer publishes and a consumer receives. The bytes and the checksum travel unchanged
-//! from one to the other, so the consumer's check covers every hop and disk between them.
+//! from one to the other, so the consumer's check covers every hop and disk between them. Only a [mark](Body::marked)
+//! is ever added.
 
 use bytes::Bytes;
 
@@ -9,6 +10,9 @@ use crate::{Malformed, Metadata};
 
 /// A message could hold millions of empty properties, which take 24 times their size once decoded.
 const PROPERTIES_MAX: usize = 4096;
+
+/// How a mark begins: field 2,047 of the metadata, with eight bytes. Pulsar has no such field, so clients pass over it.
+const MARK_KEY: [u8; 3] = [0xfa, 0x7f, 8];
 
 /// One message, batch or chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +66,27 @@ impl Body {
             start = metadata.len() - fields.remaining();
         }
         [&self.bytes, &[]]
+    }
+
+    /// The same message, with a mark of the broker's at the end of its metadata.
+    pub fn marked(&self, mark: u64) -> Self {
+        let (metadata, payload) = split(&self.bytes).unwrap_or_default();
+        Self::join(&[metadata, &MARK_KEY, &mark.to_le_bytes()], payload)
+    }
+
+    /// What may be a mark, and the message without it. A producer can write such a field too.
+    pub fn unmarked(&self) -> Option<(u64, Self)> {
+        let (metadata, payload) = split(&self.bytes).ok()?;
+        let (rest, mark) = metadata.split_last_chunk()?;
+        Some((u64::from_le_bytes(*mark), Self::join(&[rest.strip_suffix(&MARK_KEY)?], payload)))
+    }
+
+    fn join(metadata: &[&[u8]], payload: &[u8]) -> Self {
+        let mut bytes =
+            Vec::with_capacity(4 + metadata.iter().map(|part| part.len()).sum::<usize>() + payload.len());
+        put_sized(&mut bytes, |out| metadata.iter().for_each(|part| out.extend_from_slice(part)));
+        bytes.extend_from_slice(payload);
+        Self::new(bytes.into())
     }
 
     /// What follows the metadata, still compressed or batched if it was sent so.

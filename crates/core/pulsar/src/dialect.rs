@@ -81,6 +81,7 @@ impl Dialect {
                 overtakes_sends: true,
                 misplaces_readers: true,
                 dies_of_a_refused_send: true,
+                attaches_after_closing: true,
                 starts_afresh_when_attached: true,
                 ..official
             },

@@ -46,9 +46,11 @@ impl Checker {
     /// A run of a producer begins.
     pub fn add_sender(&mut self, topic: usize, producer_id: u64, may_be_doubled: bool) -> SenderId {
         let senders = &mut self.topics[topic].senders;
+        let has_twins = senders.iter().any(|run| run.producer_id == producer_id && run.has_twins);
         senders.push(Default::default());
         let sender = senders.last_mut().expect("just added");
-        (sender.producer_id, sender.may_be_doubled) = (producer_id, may_be_doubled);
+        (sender.producer_id, sender.may_be_doubled, sender.has_twins) =
+            (producer_id, may_be_doubled, has_twins);
         SenderId::try_from(senders.len() - 1).expect("a run is short")
     }
 
@@ -62,6 +64,9 @@ impl Checker {
     pub fn on_repeat(&mut self, label: &Label) {
         let sender = &mut self.topics[label.topic].senders[usize::from(label.sender)];
         *sender.repeats.entry(label.serial).or_default() += 1;
+        let producer_id = sender.producer_id;
+        let runs = self.topics[label.topic].senders.iter_mut().filter(|run| run.producer_id == producer_id);
+        runs.for_each(|run| run.has_twins = true);
     }
 
     /// A broker's monotonic clock leaps ahead.

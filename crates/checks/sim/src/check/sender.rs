@@ -25,6 +25,10 @@ pub struct Sender {
     /// Its producer has resent something too long after the original, and this run has stored nothing new since. The
     /// promise then lets all its resends be stored again.
     pub is_resending_late: bool,
+    /// Whether its producer has made twins. The newest of its sends then cannot be told from a new twin.
+    pub has_twins: bool,
+    /// Such a send has been stored again, and nothing new since. So may the resends that follow it.
+    is_resending_twins: bool,
     /// How often each is stored, and when it was first written.
     stored: BTreeMap<Serial, (u32, u64)>,
 }
@@ -47,11 +51,13 @@ impl Sender {
         let (times, _) = self.stored.entry(serial).or_insert((0, millis));
         let is_new = serial + 1 >= next && *times <= self.repeats.get(&serial).copied().unwrap_or(0);
         self.is_resending_late &= *times > 0;
+        let may_be_twin = self.has_twins && (serial + 1 == next || self.repeats.contains_key(&serial));
+        self.is_resending_twins = *times > 0 && (self.is_resending_twins || may_be_twin);
         if !is_new && self.is_resending_late {
             probe::reached("client: a resend comes too late, and is stored again");
         }
         ensure!(
-            is_new || self.is_resending_late || self.may_be_doubled,
+            is_new || self.is_resending_late || self.is_resending_twins || self.may_be_doubled,
             StoredOnce,
             "{} is stored again",
             entry()

@@ -80,7 +80,7 @@ fn the_same_bytes_on_one_attachment_are_a_new_message() {
 fn identical_entries_excuse_as_many_resends_and_no_more() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
-    rig.send_all(A, [5, 5]);
+    rig.send_all(A, [5, 5, 6]);
     rig.crash();
     rig.produce(A, again("p"));
     assert_eq!(rig.send_all(A, [5, 5, 5]), [false, false, true]);
@@ -143,15 +143,20 @@ fn a_new_producer_of_an_official_client_has_nothing_to_resend() {
 #[test]
 fn after_a_close_only_a_producer_that_says_it_is_reconnecting_resends() {
     for (version, epoch, is_stored) in [(UNKNOWN, 0, true), (UNKNOWN, 1, false), (JAVA, 1, true)] {
-        let mut rig = Rig::new();
-        rig.connect(A, version);
+        let after_a_close = || {
+            let mut rig = Rig::new();
+            rig.connect(A, version);
+            rig.produce(A, producer("p"));
+            rig.send_all(A, [1]);
+            rig.ask(A, CloseProducer::default());
+            rig.produce(A, Producer { epoch, ..producer("p") });
+            rig
+        };
+        assert_eq!(after_a_close().send_all(A, [1]), [is_stored], "{version} at epoch {epoch}");
+        let mut rig = after_a_close();
+        rig.send_all(A, [2]);
         rig.produce(A, producer("p"));
-        rig.send_all(A, [1]);
-        rig.ask(A, CloseProducer::default());
-        rig.produce(A, Producer { epoch, ..producer("p") });
-        assert_eq!(rig.send_all(A, [1]), [is_stored], "{version} at epoch {epoch}");
-        rig.produce(A, producer("p"));
-        assert_eq!(rig.send_all(A, [1]), [version == JAVA], "the close speaks for no later attachment");
+        assert_eq!(rig.send_all(A, [2]), [version == JAVA], "the close speaks for no later attachment");
     }
 }
 

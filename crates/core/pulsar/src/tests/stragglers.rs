@@ -1,6 +1,6 @@
 //! Go's client, whose attach can overtake the sends that it has queued for the same connection.
 
-use pulsar_wire::{CloseProducer, Command, Producer, ServerError};
+use pulsar_wire::{AccessMode, CloseProducer, Command, Producer, ServerError};
 
 use super::deduplication::{FINGERPRINT, HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
@@ -334,4 +334,35 @@ fn a_send_of_go_s_is_refused_with_a_code_after_which_it_attaches_again() {
         let heard = rig.ask(A, send("p", 0));
         assert!(matches!(&heard[0], Command::SendError(error) if error.error() == code), "{heard:?}");
     }
+}
+
+#[test]
+fn a_producer_that_was_closed_while_it_reconnected_gives_way_to_a_rival() {
+    let exclusive = |mode: AccessMode| Producer { access_mode: mode.into(), ..producer("q") };
+    for rival in [producer("p"), exclusive(AccessMode::Exclusive), exclusive(AccessMode::WaitForExclusive)] {
+        let mut rig = reconnected(Rig::new());
+        rig.ask(B, rival);
+        rig.pong(A);
+        (0..25).for_each(|_| rig.wait(500));
+        assert!(rig.heard(A).iter().any(|it| matches!(it, Command::CloseProducer(_))));
+        let heard = rig.heard(B);
+        assert!(matches!(&heard[..], [Command::ProducerSuccess(it)] if it.ready), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_producer_that_is_only_idle_keeps_its_name_and_its_connection_and_is_asked_once() {
+    let mut rig = reconnected(Rig::new());
+    for is_first in [true, false] {
+        rig.ask(B, producer("p"));
+        rig.pong(A);
+        rig.wait(500);
+        assert_eq!(rig.heard(A).iter().any(|it| matches!(it, Command::CloseProducer(_))), is_first);
+        if is_first {
+            rig.produce(A, attach(2));
+            rig.wait(500);
+        }
+        assert_eq!(error_in(&rig.heard(B)), Some(ServerError::ProducerBusy));
+    }
+    assert_eq!((rig.send_all(A, [0]), &rig.shared.hang_up[..]), (vec![true], &[][..]));
 }

@@ -39,6 +39,8 @@ pub struct Habits {
     pub hides_its_epoch: bool,
     /// A consumer that reconnects may attach twice in a row, and then drop some of what the first attach brought.
     pub attaches_twice: bool,
+    /// A producer that is closed while it reconnects may attach all the same, and then stays until its connection ends.
+    pub attaches_after_closing: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::Rule;
 use super::name::NameId;
 use super::names::Names;
+use super::session::Stage;
 use crate::api::Events;
 use crate::connections::Connections;
 use crate::entries::Offset;
@@ -53,7 +54,12 @@ impl Names {
         let (mut expired, mut long_absent, mut has_deserters) = (0, Vec::new(), false);
         self.edit_all(|id, name| {
             // A name that is in use has these too: those of its earlier attachments, for which no pong can speak.
-            if is_due {
+            // One that has just asked to return is about to resend, however long it has been refused.
+            let is_returning = match &name.session {
+                Some(session) => session.stage == Stage::Attaching,
+                None => name.away() < Some(RECONNECTION),
+            };
+            if is_due && !is_returning {
                 expired += name.history.remove(0..old_end);
             }
             name.set_away(
@@ -71,6 +77,16 @@ impl Names {
         self.has_deserters = has_deserters;
         self.settle();
         expired as u64
+    }
+
+    /// A producer asks for this name. It has not left for good, even if it is refused.
+    pub fn renew(&mut self, text: &str, subject: &str) {
+        let Some(id) = self.find(text, subject) else { return };
+        let name = self.all.get_mut(&id).expect("it has just been found");
+        if name.away().is_some() {
+            name.set_away(None);
+            self.note_change(id);
+        }
     }
 
     /// Forgets what is stored under each name, because some of the topic's entries may have been given up. A resend

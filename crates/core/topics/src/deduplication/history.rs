@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 use super::fingerprint::Fingerprint;
 use crate::entries::Offset;
 
+/// Twins are looked for among this many of the newest entries.
+const TWINS_SOUGHT: usize = 64;
+
 /// Stretches of a topic. Most lists of them have one.
 pub type Stretches = SmallVec<[Range<Offset>; 1]>;
 
@@ -54,6 +57,18 @@ impl History {
         match newest.find(|entry| entry.offset < offsets.end) {
             Some(last_before_end) => last_before_end.offset >= offsets.start,
             None => self.index_of(offsets.start) < self.index_of(offsets.end),
+        }
+    }
+
+    /// Whether a send with this fingerprint may well be a new *twin* of a stored entry, and not its resend. That is so if
+    /// the producer makes twins, and lost its connection among those with these bytes.
+    pub fn may_be_twin(&self, fingerprint: Fingerprint) -> bool {
+        let latest = || self.entries.iter().rev().take(TWINS_SOUGHT).map(|entry| entry.fingerprint);
+        let is_twin = |fingerprint| latest().filter(|&other| other == fingerprint).count() > 1;
+        match latest().next() {
+            Some(newest) if newest == fingerprint => latest().any(is_twin),
+            Some(newest) => is_twin(newest) && is_twin(fingerprint),
+            None => false,
         }
     }
 

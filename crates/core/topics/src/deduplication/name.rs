@@ -49,6 +49,10 @@ pub struct Name {
     /// Whether the history is all of one producer, which then closed itself. Only a producer that says that it is
     /// reconnecting can then have anything to resend.
     pub(super) is_settled: bool,
+    /// Whether the sends that are not confirmed yet get no receipts, because one of theirs would have come too late.
+    pub(super) is_unanswered: bool,
+    /// Whether another subject has a name with this text, so that an entry does not say whose it is.
+    pub(super) has_namesake: bool,
     /// Its sends that are not confirmed yet. It is not forgotten before they are: a takeover could credit their
     /// numbers to a new producer of the same name, which has been told to count from zero.
     pub(super) unconfirmed: u32,
@@ -76,6 +80,8 @@ impl Name {
             left_spent: false,
             is_closed_for_good: false,
             is_settled: false,
+            is_unanswered: false,
+            has_namesake: false,
             unconfirmed: 0,
             numbers: Numbers::default(),
             count: None,

@@ -159,6 +159,8 @@ impl Names {
             session.stage = Stage::Sending;
             session.resends_from = may_resend.then_some(0);
             session.accepted = name.numbers;
+            session.may_overtake = habits.counting != Counting::Rising;
+            name.is_unanswered = false;
             self.edit_count(id, |count, _, _| count.welcome());
         }
         last
@@ -271,6 +273,11 @@ impl Names {
             Verdict::New(stamp) => {
                 name.unconfirmed += 1;
                 session.resends_from.take_if(|_| !probe::planted(Bug::ResendsNeverEnd));
+                // Go's goroutines send out of order, but never give a number twice.
+                let accepted = session.accepted;
+                let is_repeated =
+                    |it| accepted.covers(it) && (accepted.ends_with(it) || !session.may_overtake);
+                session.repeats_numbers |= !is_by_number && stamp.sequence.is_some_and(is_repeated);
                 stamp.sequence.into_iter().for_each(|sequence| session.accepted.advance(sequence));
             }
             Verdict::Resend(offset) if probe::planted(Bug::OneEntryExcusesMany) => {
@@ -298,6 +305,14 @@ impl Names {
         self.edit(id, |name| name.unconfirmed -= 1);
     }
 
+    /// What to store for a new send. If other subjects spell its name alike, a mark tells a takeover whose it is.
+    pub fn mark(&self, id: NameId, stamp: Stamp, body: Body) -> Body {
+        match self.key.filter(|_| stamp.sequence.is_some() && self.all[&id].has_namesake) {
+            Some(key) => body.marked(mark_of(key, id, key.fingerprint(&[&body.bytes]))),
+            None => body,
+        }
+    }
+
     /// Remembers an entry that has been confirmed at `offset`.
     pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, body: &Body, rule: Rule) {
         self.edit_count(id, |count, _, _| count.confirm(stamp.sequence.map(|_| (metadata_of(body), body))));
@@ -316,6 +331,16 @@ impl Names {
             self.on_absent(id, rule);
         }
         self.settle();
+    }
+
+    /// Whether the receipt for an entry that is confirmed now must be withheld, and its producer sent away.
+    ///
+    /// A receipt names only a sequence ID. If its send has timed out in the client, it completes the next with that ID.
+    /// So a producer that repeats IDs gets none that `is_late`, nor any after it. It resends what it still waits for.
+    pub fn withholds_receipt(&mut self, id: NameId, is_late: bool) -> bool {
+        let Some(name) = self.all.get_mut(&id) else { return false };
+        name.is_unanswered |= is_late && name.session.as_ref().is_some_and(|session| session.repeats_numbers);
+        name.is_unanswered
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent, and follows every so many with a ping.
@@ -375,6 +400,12 @@ impl Names {
         let Some(key) = self.key else { return };
         let text = metadata.producer_name;
         let mut senders: smallvec::SmallVec<[NameId; 2]> = self.spelled(text).collect();
+        let unmarked = body.unmarked().and_then(|(mark, sent)| {
+            let bytes = key.fingerprint(&[&sent.bytes]);
+            Some((*senders.iter().find(|&&id| mark_of(key, id, bytes) == mark)?, sent))
+        });
+        let body = unmarked.as_ref().map_or(body, |(_, sent)| sent);
+        senders.retain(|id| unmarked.as_ref().is_none_or(|(sender, _)| sender == id));
         let is_stray = metadata.is_replicated || text == STRAYS || senders.is_empty();
         let naming = (!is_stray).then(|| Naming::of(text));
         let mut stamp = Stamp::of(metadata, body, key, naming);
@@ -417,6 +448,10 @@ impl Names {
 
     /// The first entry from `from` on of which the send could be a resend.
     fn original(&self, name: &Name, stamp: Stamp, from: Offset) -> Option<Offset> {
+        if name.history.may_be_twin(stamp.fingerprint) {
+            probe::reached("deduplication: a send may be a twin, and is stored");
+            return None;
+        }
         let may_be_stray = stamp.sequence.is_none() && !probe::planted(Bug::ForgetStrays);
         let strays = may_be_stray.then(|| self.find(STRAYS, "")).flatten();
         let strays = strays.into_iter().flat_map(|id| self.all[&id].history.since(from));
@@ -514,7 +549,12 @@ impl Names {
         id
     }
 
-    pub(super) fn insert(&mut self, id: NameId, name: Name) {
+    pub(super) fn insert(&mut self, id: NameId, mut name: Name) {
+        // Any further namesake was told when the second came.
+        let namesake = self.spelled(&name.text).next();
+        if let Some(namesake) = namesake.and_then(|other| self.all.get_mut(&other)) {
+            (namesake.has_namesake, name.has_namesake) = (true, true);
+        }
         self.next = self.next.max(NameId(id.0 + 1));
         self.bytes += name.bytes();
         self.by_text.insert((hash_of(&name.text), id));
@@ -552,6 +592,11 @@ impl Names {
             charge.set(self.bytes);
         }
     }
+}
+
+/// Only the topic's key makes one, so no producer can have its entry credited to another subject.
+fn mark_of(key: HashKey, sender: NameId, bytes: Fingerprint) -> u64 {
+    key.fingerprint(&[&sender.0.to_le_bytes(), &bytes.0.to_le_bytes()]).0
 }
 
 fn hash_of(text: &str) -> u64 {

@@ -65,6 +65,11 @@ impl Numbers {
         sequence.part == Part::Whole && sequence.end <= self.complete_end
     }
 
+    /// Whether the entry ends with the highest number so far.
+    pub fn ends_with(self, sequence: Sequence) -> bool {
+        sequence.end == self.complete_end
+    }
+
     /// What a new producer counts on from, or -1. Under Pulsar's rule an application resumes from here, so an
     /// unfinished message must not count. Otherwise it does: consumers confuse two chunked messages of one number.
     pub fn last(self, rule: Rule) -> i64 {

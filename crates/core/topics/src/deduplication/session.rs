@@ -40,6 +40,10 @@ pub struct Session {
     pub accepted: Numbers,
     /// Whether anything has been sent on this attachment.
     pub has_sent: bool,
+    /// Whether its client gives out sequence IDs in another order than it sends them.
+    pub may_overtake: bool,
+    /// Whether it has stored a message under a sequence ID that it may have used before.
+    pub repeats_numbers: bool,
     /// How many of its sends were dropped for their numbers alone.
     pub used_numbers: u8,
     /// The entries for which it was sent receipts. Others' entries lie between these stretches, never in them.
@@ -66,6 +70,8 @@ impl Session {
             doubt: None,
             accepted: Numbers::default(),
             has_sent: false,
+            may_overtake: false,
+            repeats_numbers: false,
             used_numbers: 0,
             receipted: Stretches::new(),
             receipts: 0,

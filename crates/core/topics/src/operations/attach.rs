@@ -4,7 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, detach, rivals};
-use crate::api::{Access, Attach, Event, Events, Handle, Refusal, Role};
+use crate::api::{Access, Attach, Event, Events, Handle, ProducerOptions, Refusal, Role};
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;
@@ -37,6 +37,14 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     // A repeated request replaces its attachment, and so needs no second place.
     if let Some(earlier) = shard.roster.get(attach.address) {
         cx.shared.attachments[earlier].charge.set(0);
+    }
+    if let Role::Producer(ProducerOptions { name: Some(text), .. }) = &attach.role
+        && let Some(ledger) = shard.table.find(&attach.topic)
+    {
+        shard.table[ledger]
+            .producers
+            .names
+            .renew(text, &cx.shared.connections.subject(attach.address.client));
     }
     let bytes = ATTACHMENT_BYTES + attach.kept_bytes();
     let namespace = attach.topic.namespace();
@@ -109,10 +117,15 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
             if waiting.wait != Wait::Rival {
                 cx.events.emit(waiting.attach.address, Event::ProducerQueued(waiting.attach.request_id));
             }
+            if rivals::is_any_in_doubt(shard, &waiting.attach, cx) {
+                shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+            }
             cx.waitlist.push(waiting, Wait::Rival);
         }
         Obstacle::Rivals(rivals, refusal) => {
-            if rivals::is_any_alive(shard, &rivals, &waiting, cx) {
+            if rivals::is_any_alive(shard, &rivals, &waiting, cx)
+                && !rivals::is_any_in_doubt(shard, &waiting.attach, cx)
+            {
                 rivals::refuse_attach(shard, waiting, refusal, cx);
             } else {
                 shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);

@@ -13,7 +13,7 @@ use crate::api::{
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
+use crate::shared::{Attached, Context, Demand, Party, Presence, Producer, Shared};
 use crate::stored::Record;
 use crate::topic::{AccessGrant, Obstacle};
 
@@ -42,6 +42,7 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
         return false;
     }
     topic.producers.names.expect_stragglers(producer.name);
+    rivals::set_presence(shard, address, Presence::Certain, cx);
     // The answer follows the receipts of all that came before the request, so none of that is written again.
     let handle = shard.roster.get(address).expect("it is attached");
     shard.writer.when_durable(Action::ProducerAttached { address, handle, request_id, schema_version });
@@ -121,7 +122,10 @@ pub fn admit_producer(
         let start = shard.table[ledger].entries.chain.start().offset;
         create::create_subscription(shard, ledger, name, true, start, cx);
     }
-    Ok((ledger, Producer { name, welcomed: false, reconnections: request.reconnections }))
+    let is_doubtful =
+        request.reconnections > 0 && cx.shared.connections.habits(client).attaches_after_closing;
+    let presence = if is_doubtful { Presence::Doubtful } else { Presence::Certain };
+    Ok((ledger, Producer { name, welcomed: false, reconnections: request.reconnections, presence }))
 }
 
 /// The producer that is attached at this address, and its topic.

@@ -10,13 +10,16 @@ use message::{Body, Metadata};
 use probe::Bug;
 use records::TopicName;
 
-use super::{attach_producer, detach};
+use super::{attach_producer, detach, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
 use crate::deduplication::{Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish, Resend};
 use crate::shard::Shard;
-use crate::shared::{Context, Policies, Producer};
+use crate::shared::{Context, Policies, Presence, Producer};
+
+/// A send that has waited this long may have timed out in its client.
+const LATE_RECEIPT_MILLIS: u64 = 1_000;
 
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
 #[inline]
@@ -33,6 +36,15 @@ pub fn publish(
         // Its attach has not been answered, so its topic and its name may not be durable yet.
         detach::evict(shard, address, cx);
         return;
+    }
+    match producer.presence {
+        Presence::Certain => {}
+        Presence::Doubtful => rivals::set_presence(shard, address, Presence::Certain, cx),
+        // It has been told to attach again, and ignores receipts until it has. It will resend this.
+        Presence::AskedAt(_) => {
+            detach::detach(shard, address, cx);
+            return;
+        }
     }
     let (metadata, summary) = match inspect(&body, &shard.table[ledger].name, &cx.shared.policies) {
         Ok(Some(inspected)) => inspected,
@@ -74,6 +86,7 @@ pub fn publish(
                 uploads.append(piece);
             }
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };
+            let body = shard.table[ledger].producers.names.mark(name, stamp, body);
             append(shard, publish, body, cx);
         }
         Verdict::Resend(offset) => {
@@ -153,7 +166,16 @@ pub fn published(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let id = shard.table[publish.ledger].entries.chain.id_at(position);
-    cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
+    // The lane's own clock stands still in a pause.
+    let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS;
+    if !shard.table[publish.ledger].producers.names.withholds_receipt(publish.name, is_late) {
+        cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
+    } else if attach_producer::producer_at(shard, publish.address, cx)
+        .is_some_and(|(ledger, it)| (ledger, it.name) == (publish.ledger, publish.name) && it.welcomed)
+    {
+        probe::reached("publish: a late receipt is withheld");
+        detach::evict(shard, publish.address, cx);
+    }
     cx.shared.latencies.record(cx.now.time - publish.arrived.time);
 
     let body = body_of(payload);

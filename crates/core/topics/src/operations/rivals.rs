@@ -9,11 +9,14 @@ use std::time::Duration;
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::detach;
-use crate::api::{Access, Attach, ClientId, Event, Events, Refusal, RefusalKind, Role};
+use super::{attach_producer, detach};
+use crate::api::{Access, Address, Attach, ClientId, Event, Events, Refusal, RefusalKind, Role};
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Context, Wait, WaitingAttach};
+use crate::shared::{Context, Party, Presence, Wait, WaitingAttach};
+
+/// How long a producer that is asked to attach again has to do so. It must look its topic up first.
+const RETURN: Duration = Duration::from_secs(10);
 
 /// A producer that takes a topic by force also ends the wait of those that were queued for it.
 pub fn fence_queued(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
@@ -67,4 +70,42 @@ pub fn is_any_alive(
         }
     }
     false
+}
+
+/// Whether a producer in the way of this attach may yet turn out to have been closed. Each that is in doubt is told to
+/// attach again, which only a live one does, and is dropped if it has not in time.
+pub fn is_any_in_doubt(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl Log, impl Events>) -> bool {
+    let (Role::Producer(options), Some(ledger)) = (&attach.role, shard.table.find(&attach.topic)) else {
+        return false;
+    };
+    let subject = cx.shared.connections.subject(attach.address.client);
+    let mut is_in_doubt = false;
+    for rival in shard.table[ledger].producers.in_the_way_of(options, &subject) {
+        let (_, producer) = attach_producer::producer_at(shard, rival, cx).expect("it is attached");
+        match producer.presence {
+            Presence::Certain => continue,
+            Presence::Doubtful if producer.welcomed => {
+                set_presence(shard, rival, Presence::AskedAt(cx.now.time), cx);
+                cx.shared.announce_eviction(rival, None, cx.events);
+            }
+            Presence::AskedAt(asked) if cx.now.time >= asked + RETURN => _ = detach::detach(shard, rival, cx),
+            Presence::Doubtful | Presence::AskedAt(_) => {}
+        }
+        is_in_doubt = true;
+    }
+    is_in_doubt
+}
+
+/// Notes what is now known of the producer at this address.
+pub fn set_presence(
+    shard: &Shard,
+    address: Address,
+    presence: Presence,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if let Some(handle) = shard.roster.get(address)
+        && let Party::Producer(producer) = &mut cx.shared.attachments[handle].party
+    {
+        producer.presence = presence;
+    }
 }

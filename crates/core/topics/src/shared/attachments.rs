@@ -46,6 +46,17 @@ pub struct Producer {
     /// Whether its attach has been answered. Only then are its topic and name durable.
     pub welcomed: bool,
     pub reconnections: u64,
+    pub presence: Presence,
+}
+
+/// Whether an application is behind a producer. Its connection can be alive without one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Presence {
+    Certain,
+    /// It may have been closed while it reconnected, unless it has sent something.
+    Doubtful,
+    /// It was then told to attach again, and keeps its place meanwhile.
+    AskedAt(ledger::Time),
 }
 
 /// A lane's attachments. A request finds its own by handle, and the rarer paths find one by address.

@@ -74,6 +74,15 @@ impl Producers {
         }
     }
 
+    /// The producers that would have to leave for this one to be let in.
+    pub fn in_the_way_of(&self, options: &ProducerOptions, subject: &str) -> Vec<Address> {
+        if options.access != Access::Shared {
+            return self.names.attached().map(|(other, _)| other).collect();
+        }
+        let name = options.name.as_deref().and_then(|text| self.names.get(self.names.find(text, subject)?));
+        self.exclusive.or(name.and_then(|name| name.producer())).into_iter().collect()
+    }
+
     /// Gives a producer exclusive access, at the epoch that it had before or at a new one, which is returned.
     pub fn grant_exclusive(&mut self, producer: Address, former_epoch: Option<u64>) -> u64 {
         let next_epoch = self.exclusive_epoch.map_or(0, |epoch| epoch.saturating_add(1));

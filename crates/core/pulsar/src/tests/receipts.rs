@@ -1,0 +1,97 @@
+//! What a producer is told must be true, also where its sequence IDs or its name say little.
+
+use pulsar_wire::{Command, KeyValue, Producer, ServerError};
+
+use super::deduplication::{JAVA, again, by_number};
+use super::rig::*;
+
+#[test]
+fn twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored() {
+    for (stored, lost) in [(&[5, 5][..], &[5, 5, 6][..]), (&[5, 5, 6], &[6]), (&[5, 6, 5, 6], &[5, 6])] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        rig.send_all(A, stored.iter().copied());
+        rig.crash();
+        rig.produce(A, again("p"));
+        rig.send_all(A, lost.iter().copied());
+        assert_eq!(rig.stored(), [stored, lost].concat());
+    }
+}
+
+#[test]
+fn a_late_receipt_is_withheld_only_from_a_producer_whose_numbers_repeat() {
+    for (numbers, millis, receipts) in [([7, 7], 1_000, 0), ([7, 7], 900, 2), ([7, 8], 30_000, 2)] {
+        let mut rig = Rig::new();
+        let frames = || (0..).zip(numbers).map(|(nth, number)| send_with(&metadata("p", number), nth));
+        rig.produce(A, producer("p"));
+        frames().for_each(|frame| rig.tell(A, frame));
+        rig.tick(millis);
+        rig.settle();
+        let heard = rig.heard(A);
+        assert_eq!(heard.iter().filter(|it| matches!(it, Command::SendReceipt(_))).count(), receipts);
+        assert_eq!(matches!(heard[..], [Command::CloseProducer(_)]), receipts == 0);
+
+        // The first has timed out in the client. However slow the disks still are, the second gets its own id.
+        rig.produce(A, again("p"));
+        frames().skip(1).for_each(|frame| rig.tell(A, frame));
+        rig.tick(millis);
+        rig.settle();
+        assert_eq!((rig.receipts(A), rig.stored()), (vec![id_of(1, 1)], vec![0, 1]));
+    }
+}
+
+#[test]
+fn each_subject_is_told_its_own_last_sequence_id_although_two_use_the_name() {
+    let mut rig = by_number();
+    rig.shared.connections.on_authenticated(A, "billing".into());
+    rig.shared.connections.on_authenticated(B, "routing".into());
+    rig.produce(B, producer("p"));
+    rig.produce(A, producer("p"));
+    rig.send_all(A, 0..5);
+    rig.send_all(B, 0..2);
+    rig.crash();
+    assert_eq!([A, B].map(|client| rig.produce(client, again("p")).last_sequence_id), [4, 1]);
+    assert_eq!(rig.ask(A, send("p", 4)).len(), 1);
+    rig.tell(B, send("p", 1));
+    rig.tell(B, send("p", 2));
+    rig.settle();
+    assert_eq!(rig.receipts(B), [id_of(1, 6), id_of(2, 0)]);
+    assert_eq!(rig.stored(), [0, 1, 2, 3, 4, 0, 1, 2]);
+}
+
+#[test]
+fn a_producer_that_keeps_asking_for_room_is_not_forgotten_meanwhile() {
+    let properties = vec![KeyValue { key: "owner".into(), value: "x".repeat(1_000) }];
+    let request = |epoch| Producer { epoch, properties: properties.clone(), ..producer("p") };
+    let trucks = || (0..400).map(|number| (topics::ClientId(100 + number), format!("truck-{number}")));
+    let mut rig = Rig::new();
+    rig.connect(A, JAVA);
+    rig.produce(A, request(0));
+    rig.send_all(A, 0..5);
+    trucks().for_each(|(truck, name)| _ = rig.produce(truck, producer(&name)));
+    rig.wait(100);
+    rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 100_000);
+    trucks().for_each(|(truck, name)| _ = rig.produce(truck, again(&name)));
+    for minute in 1..=13 * 60 {
+        assert_eq!(error_in(&rig.ask(A, request(minute))), Some(ServerError::ServiceNotReady));
+        rig.wait(60_000);
+    }
+    trucks().for_each(|(truck, _)| rig.disconnect(truck));
+    (0..3).for_each(|_| rig.wait(120_000));
+    rig.produce(A, request(1_000));
+    rig.send_all(A, 0..5);
+    assert_eq!(rig.stored(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "both twins are stored")]
+fn known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    // The client reads this receipt. Its second message has the same bytes, and does not arrive.
+    rig.send_all(A, [5]);
+    rig.disconnect(A);
+    rig.produce(B, again("p"));
+    rig.send_all(B, [5]);
+    assert_eq!(rig.stored(), [5, 5], "both twins are stored");
+}

@@ -1,0 +1,23 @@
+# A late receipt completed another send with the same sequence ID
+
+**Symptom.** Storage stalled for longer than a producer's send timeout, and its application gave every message one sequence ID. Messages were then
+acknowledged before two disks had them, and with other messages' IDs. One was acknowledged and never stored.
+
+**Cause.** A receipt names only the sequence ID. Java's, Go's and C++'s clients credit it to their oldest waiting send with that ID. Once a send
+has timed out, its receipt completes the next, and every later receipt is one send early too.
+
+**Fix.** A producer that has repeated an ID is sent no receipt that is a second late, nor any after it. It is told to attach again, and resends
+what it still waits for. Those resends are recognised by their bytes and always answered, so it makes progress however slow the disks are.
+
+**Rejected.** To hold a receipt while a later send with its ID is unconfirmed keeps that send from being lost, but still gives it the wrong
+ID. A producer that never pauses would get no receipt at all.
+
+**Cost.** While storage takes over a second, such a producer reconnects for each round of sends. In Go that costs the connection.
+
+**What no broker can fix.** The broker stores a send at once, and writes its receipt. The network holds that back until the send has timed out, and
+the application sends another with the same ID. The receipt arrives and completes it, and the connection breaks before the broker has read it. Up to the
+break, the broker has seen one send and nothing else, exactly as in a run in which all went well and the receipt was owed. The receipt has no field that
+a client compares but the IDs that the application chose. A client does not say its timeout either, so one under a second is not covered, and neither
+is a first repeat that is still on its way when the late receipt leaves, or a resend that times out again.
+
+**Test.** `a_late_receipt_is_withheld_only_from_a_producer_whose_numbers_repeat`, and for what remains the case `producers/late_receipt`.

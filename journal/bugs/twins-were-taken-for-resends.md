@@ -1,0 +1,20 @@
+# Messages with the very same bytes were taken for each other's resends
+
+**Symptom.** An application sent twenty *twins*: messages with one sequence ID and one content, within a millisecond or two. Ten were stored and
+acknowledged, and the connection broke. The other ten were then acknowledged as resends of the first, and lost.
+
+**Cause.** A fingerprint stays until a pong shows that its receipt was read, and excuses one send with those bytes meanwhile.
+
+**Fix.** If the newest 64 fingerprints of a name include twins, a send that matches the newest is stored. So is one that matches any of those
+twins, if the newest is a twin too. Twins that other messages have followed are still recognised, or all those others would be doubled.
+
+**Cost.** A producer that makes twins may have the messages of its last millisecond stored twice when its connection breaks.
+
+**What no broker can fix.** Take two runs. In the first, the application sends X; it is stored, and the connection breaks before the receipt is read.
+In the second, the receipt is read, the application sends a twin, and the connection breaks before that arrives. In both, the broker gets X, loses the
+connection, gets the same attach, and gets X again. A client says nothing else of its receipts: a pong that would have told is lost in the same break.
+So the broker does the same in both. To store is to double every resend that is the only one in flight, and to drop is to lose a lone twin. We drop,
+since the first run is every producer's at every failover, and the second needs an application that repeats an ID and its content within a millisecond.
+
+**Test.** `twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored`, and for what remains
+`known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored`.
