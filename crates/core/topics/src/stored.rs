@@ -80,6 +80,8 @@ pub enum Record {
     Counted(Vec<SavedCount>),
     /// The newest limits that the shard has seen. It is written about the first topic, and outlives it.
     LimitsSeen(LimitsVersion),
+    /// The offsets of deleted ledgers whose entries may yet be resent, each with the ledger number in their ids.
+    Bygone(Vec<(Range<u64>, i64)>),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -1,6 +1,7 @@
 //! What a producer is told must be true, also where its sequence IDs or its name say little.
 
 use pulsar_wire::{Command, KeyValue, Producer, ServerError};
+use records::Retention;
 
 use super::deduplication::{JAVA, again, by_number};
 use super::rig::*;
@@ -94,4 +95,21 @@ fn known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored() {
     rig.produce(B, again("p"));
     rig.send_all(B, [5]);
     assert_eq!(rig.stored(), [5, 5], "both twins are stored");
+}
+
+#[test]
+fn the_receipt_of_a_resend_names_an_original_that_retention_has_deleted() {
+    for snapshot_gap_bytes in [0, 1 << 20] {
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = snapshot_gap_bytes);
+        let retention = Retention { age_seconds: Some(0), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(retention));
+        rig.produce(A, producer("p"));
+        let originals = [0, 1].map(|number| rig.ask(A, send("p", number)));
+        rig.crash();
+        (0..3).for_each(|_| rig.wait(5_000));
+        assert_eq!(rig.stored(), [0; 0]);
+        rig.crash();
+        rig.produce(A, again("p"));
+        assert_eq!(rig.ask(A, send("p", 1)), originals[1]);
+    }
 }

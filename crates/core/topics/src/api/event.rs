@@ -30,7 +30,7 @@ pub trait Events {
 /// Something that a producer or a consumer is told.
 #[derive(Debug)]
 pub enum Event<'a> {
-    /// A send is durable. It has no id if it was dropped by its number, or if its entry has been deleted since.
+    /// A send is durable. It has no id if it was dropped by its number, or if its entry was deleted long ago.
     Stored(SendId, Option<MessageId>),
     /// A send was not stored, and neither will a later one be until the producer has attached again.
     SendRefused(SendId, Refusal),

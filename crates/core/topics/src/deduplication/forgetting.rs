@@ -10,10 +10,14 @@ use super::Rule;
 use super::name::NameId;
 use super::names::Names;
 use super::session::Stage;
-use crate::api::Events;
+use crate::api::{Events, MessageId};
 use crate::connections::Connections;
-use crate::entries::Offset;
+use crate::entries::{Chain, Offset};
 use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
+use crate::stored::Record;
+
+/// A resend of an entry that lies more deleted ledgers back than this gets a receipt without an id.
+const BYGONE_MAX: usize = 16;
 
 impl Names {
     /// Call it every few seconds. Pings the producers that have gone quiet, and takes the answers to earlier pings.
@@ -79,6 +83,42 @@ impl Names {
         expired as u64
     }
 
+    /// Retention is about to delete the ledgers of `chain` before `start`. Keeps the ids of the entries that may yet be
+    /// resent.
+    pub fn keep_ids(&mut self, chain: &Chain, start: Offset) {
+        let oldest =
+            self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset).min();
+        let mut first = chain.start().offset;
+        for link in chain.links().iter().take_while(|link| link.end <= start) {
+            self.bygone.push((
+                std::mem::replace(&mut first, link.end)..link.end,
+                chain.ledger_number(link.generation),
+            ));
+        }
+        self.bygone.retain(|(offsets, _)| oldest.is_some_and(|oldest| oldest < offsets.end));
+        self.bygone.drain(..self.bygone.len().saturating_sub(BYGONE_MAX));
+        self.bygone.shrink_to_fit();
+    }
+
+    /// The id of the entry at `offset`, which retention may have deleted.
+    pub fn id_of(&self, chain: &Chain, offset: Offset) -> Option<MessageId> {
+        if (chain.start().offset..chain.end()).contains(&offset) {
+            return Some(chain.id(offset));
+        }
+        let (offsets, ledger) = self.bygone.iter().find(|(offsets, _)| offsets.contains(&offset))?;
+        Some(MessageId { ledger: *ledger, entry: (offset - offsets.start).cast_signed() })
+    }
+
+    /// What [`Self::keep_ids`] has kept, unless that is nothing.
+    pub fn save_ids(&self) -> Option<Record> {
+        (!self.bygone.is_empty()).then(|| Record::Bygone(self.bygone.clone()))
+    }
+
+    /// Replaces that.
+    pub fn load_ids(&mut self, bygone: Vec<(Range<Offset>, i64)>) {
+        self.bygone = bygone;
+    }
+
     /// A producer asks for this name. It has not left for good, even if it is refused.
     pub fn renew(&mut self, text: &str, subject: &str) {
         let Some(id) = self.find(text, subject) else { return };
@@ -92,7 +132,7 @@ impl Names {
     /// Forgets what is stored under each name, because some of the topic's entries may have been given up. A resend
     /// of one of those must not be taken for a duplicate, by its bytes or by its number.
     pub fn forget_entries(&mut self) {
-        self.ageing = Default::default();
+        (self.ageing, self.bygone) = Default::default();
         self.edit_all(|_, name| (name.history, name.numbers, name.count) = Default::default());
     }
 

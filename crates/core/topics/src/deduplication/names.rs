@@ -84,6 +84,8 @@ pub struct Names {
     /// Where the topic's entries ended some time ago, and how long ago at least. The fingerprints before that offset
     /// expire together.
     pub(super) ageing: (Offset, Duration),
+    /// The latest deleted ledgers whose entries may yet be resent: their offsets, and the ledger number in their ids.
+    pub(super) bygone: Vec<(Range<Offset>, i64)>,
     /// Whether producers have left this topic with unread receipts, and have not come back.
     pub(super) has_deserters: bool,
 }

@@ -139,10 +139,10 @@ pub fn resume(
     }
 }
 
-/// Sends the receipt for a resend. It names the original, unless retention has deleted that.
+/// Sends the receipt for a resend. It names the original.
 pub fn resent(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
-    let chain = &shard.table[resend.ledger].entries.chain;
-    let id = (chain.start().offset..chain.end()).contains(&resend.offset).then(|| chain.id(resend.offset));
+    let topic = &shard.table[resend.ledger];
+    let id = topic.producers.names.id_of(&topic.entries.chain, resend.offset);
     cx.events.emit(resend.address, Event::Stored(resend.send, id));
     let names = &mut shard.table[resend.ledger].producers.names;
     names.receipt_sent(resend.name, resend.offset, &cx.shared.tuning, &mut cx.shared.connections, cx.events);

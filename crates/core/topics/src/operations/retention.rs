@@ -134,6 +134,10 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl
             fetcher.cancel_before(start.offset, &mut shard.reads, cx);
         }
     }
+    topic.producers.names.keep_ids(&topic.entries.chain, start.offset);
+    if let Some(record) = topic.producers.names.save_ids() {
+        shard.writer.record(ledger, &record, cx.now);
+    }
     topic.entries.chain.trim(start);
     shard.agenda.wake(topic.ledger);
     shard.writer.touch(topic.ledger, cx.now);

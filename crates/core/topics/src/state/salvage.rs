@@ -68,6 +68,7 @@ pub fn gather<'a>(
                 Record::Trimmed(_)
                 | Record::Checkpoint { .. }
                 | Record::Aged(_)
+                | Record::Bygone(_)
                 | Record::Place(..)
                 | Record::Uploads(_)
                 | Record::Crossings(_)
