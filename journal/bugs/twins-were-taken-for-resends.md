@@ -5,8 +5,9 @@ acknowledged, and the connection broke. The other ten were then acknowledged as 
 
 **Cause.** A fingerprint stays until a pong shows that its receipt was read, and excuses one send with those bytes meanwhile.
 
-**Fix.** If the newest 64 fingerprints of a name include twins, a send that matches the newest is stored. So is one that matches any of those
-twins, if the newest is a twin too. Twins that other messages have followed are still recognised, or all those others would be doubled.
+**Fix.** If a name's fingerprints end in twins, a send that matches one of those is stored. So is one that matches the newest, if that follows a
+twin. Twins that other messages have followed are still recognised. A first attempt stored those too, and so doubled all that followed them, and
+had the last chunk of a complete message refused.
 
 **Cost.** A producer that makes twins may have the messages of its last millisecond stored twice when its connection breaks.
 

@@ -60,16 +60,15 @@ impl History {
         }
     }
 
-    /// Whether a send with this fingerprint may well be a new *twin* of a stored entry, and not its resend. That is so if
-    /// the producer makes twins, and lost its connection among those with these bytes.
-    pub fn may_be_twin(&self, fingerprint: Fingerprint) -> bool {
-        let latest = || self.entries.iter().rev().take(TWINS_SOUGHT).map(|entry| entry.fingerprint);
-        let is_twin = |fingerprint| latest().filter(|&other| other == fingerprint).count() > 1;
-        match latest().next() {
-            Some(newest) if newest == fingerprint => latest().any(is_twin),
-            Some(newest) => is_twin(newest) && is_twin(fingerprint),
-            None => false,
+    /// Whether a send with the bytes of this entry may well be a new *twin* of it, and not its resend. That is so if its
+    /// producer lost its connection among twins: all from this entry on are twins, or it is the newest and follows one.
+    pub fn may_have_new_twin(&self, entry: Entry) -> bool {
+        let latest = || self.entries.iter().rev().take(TWINS_SOUGHT);
+        let is_twin = |entry: &Entry| latest().filter(|it| it.fingerprint == entry.fingerprint).count() > 1;
+        if self.entries.back() == Some(&entry) {
+            return latest().take(2).any(is_twin);
         }
+        is_twin(&entry) && latest().take_while(|later| later.offset > entry.offset).all(is_twin)
     }
 
     /// Removes the entries in `offsets`, and returns how many there were.

@@ -257,7 +257,12 @@ impl Names {
             // The bytes come first even if the number is used, because only they lead to the stored entry's id.
             let from =
                 session.resends_from.filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT);
-            match from.and_then(|from| self.original(name, stamp, from)) {
+            // In doubt it is stored. A chunk is not, since its message could not be completed twice.
+            let may_be_new = |offset| {
+                let entry = Entry { offset, fingerprint: stamp.fingerprint };
+                metadata.chunk.is_none() && !is_used && name.history.may_have_new_twin(entry)
+            };
+            match from.and_then(|from| self.original(name, stamp, from)).filter(|&it| !may_be_new(it)) {
                 Some(offset) => Verdict::Resend(offset),
                 None if is_used => Verdict::UsedNumber,
                 None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
@@ -450,10 +455,6 @@ impl Names {
 
     /// The first entry from `from` on of which the send could be a resend.
     fn original(&self, name: &Name, stamp: Stamp, from: Offset) -> Option<Offset> {
-        if name.history.may_be_twin(stamp.fingerprint) {
-            probe::reached("deduplication: a send may be a twin, and is stored");
-            return None;
-        }
         let may_be_stray = stamp.sequence.is_none() && !probe::planted(Bug::ForgetStrays);
         let strays = may_be_stray.then(|| self.find(STRAYS, "")).flatten();
         let strays = strays.into_iter().flat_map(|id| self.all[&id].history.since(from));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{attach_producer, detach};
+use super::detach;
 use crate::api::{Access, Address, Attach, ClientId, Event, Events, Refusal, RefusalKind, Role};
 use crate::log::Action;
 use crate::shard::Shard;
@@ -81,7 +81,8 @@ pub fn is_any_in_doubt(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl
     let subject = cx.shared.connections.subject(attach.address.client);
     let mut is_in_doubt = false;
     for rival in shard.table[ledger].producers.in_the_way_of(options, &subject) {
-        let (_, producer) = attach_producer::producer_at(shard, rival, cx).expect("it is attached");
+        let handle = shard.roster.get(rival).expect("it is attached");
+        let Party::Producer(producer) = cx.shared.attachments[handle].party else { continue };
         match producer.presence {
             Presence::Certain => continue,
             Presence::Doubtful if producer.welcomed => {
