@@ -8,17 +8,19 @@ not what the second thread has yet to sort. The old owner delivered up to the la
 
 **Fix.** Only time between the last delivery and the reconnection helps. A planned move now begins 400 ms after it is announced, and from the announcement
 on the owner sends nothing to Java's consumers, unless they are Shared. It still takes their acks and answers their questions. It also no longer names its
-successor to them, so they back off for 100 ms more. If the move does not happen, deliveries go on after 4 s.
+successor to them, so they back off for 100 ms more. If the move does not happen, deliveries go on after 4 s. An unload leaves those consumers in quiet for 400 ms too, if
+they have anything unacked.
 
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.
 
-**What is left.** The race is the client's. After a crash or an unload, only its own backoff of 100 ms and the takeover lie between the last delivery and
+**What is left.** The race is the client's. After a crash or a lost connection, only its own backoff of 100 ms and the takeover lie between the last delivery and
 the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
-what a client that has processed them all would send. With individual acks the skipped messages come again.
+what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
 **Cost.** A clean stop and a balancer's move take 400 ms longer. Deliveries to those consumers pause from the announcement until their shard has moved,
-which is 0.5 to 3.5 s. Publishes do not pause.
+which is 0.5 to 3.5 s. Publishes do not pause. An unload may be answered up to 400 ms before it evicts them.
 
 **Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,
-`deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`.
+`deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`,
+`an_unload_leaves_java_in_quiet_before_it_evicts`.

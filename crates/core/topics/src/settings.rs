@@ -16,6 +16,9 @@ pub const CLOCK_POLL: Duration = Duration::from_secs(10);
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that attaches a consumer twice in a row needs only a lookup in between, which takes far less than this.
 pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
+/// A client that is still sorting messages into its queue when it is sent on can lose their order. So before an eviction
+/// that is planned, it is sent nothing for this long.
+pub const QUIET: Duration = Duration::from_millis(400);
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long a client that was sent away may take to come back, if one attempt fails.

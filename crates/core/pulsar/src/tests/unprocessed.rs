@@ -2,6 +2,7 @@
 
 use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Flow, MessageId, Seek, SubType};
 use topics::ClientId;
+use topics::admin::Verb;
 
 use super::deduplication::JAVA;
 use super::rig::*;
@@ -117,4 +118,20 @@ fn a_go_consumer_that_returns_is_sent_nothing_until_a_second_subscribe_would_hav
     }
     rig.wait(1);
     assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
+fn an_unload_leaves_java_in_quiet_before_it_evicts() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(1);
+    greet(&mut rig, A, JAVA);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    assert_eq!(rig.received(A), [0]);
+    super::operator::run(&mut rig, Verb::Unload);
+    rig.heard(FILLER);
+    rig.fill(1);
+    rig.wait(399);
+    assert!(is_receipt(&rig.ask(A, ack(&ids))), "it is still attached, and is sent nothing");
+    rig.wait(1);
+    assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]));
 }

@@ -133,7 +133,7 @@ pub fn welcome_consumer(
         && !subscription.is_shared()
         && subscription.consumer(handle).habits.attaches_twice
     {
-        subscription.quiet_until = cx.now.time + SECOND_ATTACH;
+        subscription.quiet_until = subscription.quiet_until.max(cx.now.time + SECOND_ATTACH);
     }
     cx.events.emit(address, Event::Done(request_id));
     if subscription.kind == SubscriptionKind::Failover {

@@ -5,8 +5,7 @@ use std::time::Duration;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
-use super::retention;
-use super::seek;
+use super::{retention, seek, unload};
 use crate::api::Events;
 use crate::settings::SWEEP_INTERVAL;
 use crate::shard::Shard;
@@ -20,6 +19,7 @@ const STEPS_MIN: usize = 64;
 /// Serves every topic that is awake. A search that finishes wakes its topic again.
 pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     while let Some(ledger) = shard.agenda.next_awake() {
+        unload::finish_if_due(shard, ledger, cx);
         serve_topic(shard, ledger, cx);
     }
 }

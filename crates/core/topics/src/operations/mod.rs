@@ -22,4 +22,5 @@ pub mod retention;
 pub mod rivals;
 pub mod seek;
 pub mod takeover;
+pub mod unload;
 pub mod waiting;

@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{create, detach, peek, report, seek};
+use super::{create, detach, peek, report, seek, unload};
 use crate::api::admin::{self, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
@@ -49,7 +49,7 @@ fn apply_verb(
         Verb::Inspect { .. } | Verb::Locate => {
             return Ok(Some(Outcome::Report(report::report(shard, ledger?, cx.shared).into())));
         }
-        Verb::Unload => unload(shard, ledger?, cx),
+        Verb::Unload => unload::begin(shard, ledger?, cx),
         Verb::Delete => delete(shard, ledger?, cx),
         Verb::Terminate => {
             let ledger = create::topic_for(shard, topic, cx)?;
@@ -208,13 +208,6 @@ fn limit_unacked(
     shard.writer.record(ledger, &Record::UnackedMax(limit), cx.now);
 }
 
-fn unload(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    detach::evict_producers(shard, ledger, cx);
-    for key in shard.table[ledger].subscription_keys() {
-        detach::evict_consumers(shard, key, cx);
-    }
-}
-
 /// The topic is gone at once. Housekeeping trims its chain, and then frees its ledger id.
 fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     // Let in later, these would create the topic again without the catalogue's knowing.
@@ -223,7 +216,7 @@ fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl E
         cx.shared.attachments.vacate(standby.attach.address);
         standby.refuse(Refusal::overtaken(), cx.events);
     }
-    unload(shard, ledger, cx);
+    unload::at_once(shard, ledger, cx);
     for key in shard.table[ledger].subscription_keys() {
         create::remove_subscription(shard, key, cx);
     }
