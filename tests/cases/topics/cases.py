@@ -53,6 +53,13 @@ def nacks_through_restarts(site):
 
 
 @case
+def java_sorts_too_slowly(site):
+    """A consumer's broker is killed while its client has queued one message, and is held up over the next. Control: it is not killed."""
+    cluster = Cluster(site)
+    return java(cluster, "sorts-too-slowly", kill=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def order_through_restarts(site):
     """Failover consumers read while brokers are stopped cleanly. Control: they are killed, and nothing else moves."""
     cluster = Cluster(site, *(["--set", "broker:balance=false"] if CONTROL else []))
