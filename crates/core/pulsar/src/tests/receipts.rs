@@ -113,3 +113,23 @@ fn the_receipt_of_a_resend_names_an_original_that_retention_has_deleted() {
         assert_eq!(rig.ask(A, send("p", 1)), originals[1]);
     }
 }
+
+#[test]
+fn a_producer_with_more_resends_than_may_wait_still_gets_receipts_for_them_all() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, 0..1_000);
+    rig.crash_to(|tuning| tuning.budgets.elastic_bytes = 64 << 10);
+    let (mut answered, mut attaches) = (0, 0);
+    while answered < 1_000 {
+        attaches += 1;
+        rig.produce(A, again("p"));
+        (answered..1_000).for_each(|number| rig.tell(A, send("p", number)));
+        rig.settle();
+        let receipts = rig.heard(A).iter().filter(|it| matches!(it, Command::SendReceipt(_))).count() as u64;
+        assert!(receipts > 0 && rig.shared.hang_up.is_empty(), "its receipts must reach it");
+        answered += receipts;
+    }
+    assert!(attaches > 1, "its resends met the limit");
+    assert_eq!(rig.stored(), Vec::from_iter(0..1_000));
+}

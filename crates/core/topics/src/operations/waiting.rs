@@ -2,7 +2,8 @@
 //!
 //! While storage is healthy they are answered within milliseconds. While it is not, a client could queue them
 //! without end. They have taken effect already and cannot be refused, so a namespace that is overdrawn
-//! loses the connection that sent the last one.
+//! loses the connection that sent the last one. A producer is only sent away, behind its receipts: without them it would
+//! come back with the very same resends, and meet the same end.
 
 use budget::Limit;
 use ledger::log::Log;
@@ -10,7 +11,7 @@ use ledger::log::Log;
 use super::detach;
 use crate::api::{Events, Handle, MessageId, Request};
 use crate::shard::Shard;
-use crate::shared::{Attached, Context};
+use crate::shared::{Attached, Context, Party};
 
 /// A shard's first waiting requests are not charged, so that an ordinary ack pays nothing for this.
 const UNCHARGED_REQUESTS: usize = 128;
@@ -49,7 +50,7 @@ pub fn charge_if_waiting(
         return;
     }
     let Some(attached) = cx.shared.attachments.get(handle) else { return };
-    let Attached { address, ledger, .. } = *attached;
+    let Attached { address, ledger, party, .. } = *attached;
     let namespace = shard.table[ledger].name.namespace();
     let budgets = &mut cx.shared.budgets;
     let account = budgets.waiting.account(namespace);
@@ -57,9 +58,12 @@ pub fn charge_if_waiting(
         budgets.limits_hit.count(Limit::Memory);
         if budgets.log_rate.allows(cx.now.time) {
             let limit = Limit::Memory;
-            tracing::warn!(namespace, %limit, "too many requests wait for storage; closing a connection");
+            tracing::warn!(namespace, %limit, "too many requests wait for storage; sending a client away");
         }
-        detach::hang_up(shard, address.client, cx);
+        match party {
+            Party::Producer(_) => detach::evict(shard, address, cx),
+            Party::Consumer(_) => detach::hang_up(shard, address.client, cx),
+        }
     }
     shard.keep_until_answered(account.charge(bytes));
 }
