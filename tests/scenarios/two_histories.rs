@@ -48,6 +48,22 @@ fn next_id(cluster: &Cluster) -> (i64, i64) {
     }
 }
 
+/// Every disk that runs is as if nothing had been lost, so the shortened history is served.
+#[test]
+fn a_restore_that_nobody_can_notice_gives_no_id_out_twice() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    let backups = ["meta-0", "storage-0", "storage-1", "storage-2"].map(|name| cluster.snapshot(name));
+    cluster.start_all();
+    let (lost, since) = (next_id(&cluster), std::time::Instant::now());
+    cluster.kill_all();
+    eventually("a restore takes some seconds", || since.elapsed().as_secs() >= 3);
+    backups.iter().for_each(|backup| cluster.roll_back(backup));
+    cluster.start_all();
+    assert!(next_id(&cluster) > lost);
+}
+
 fn await_stopped_shards(cluster: &Cluster, shards: f64) {
     eventually("the broker stops what has lost history", || {
         cluster.metric("broker", "ledgerline_broker_shards_forked") == shards

@@ -1,6 +1,7 @@
 //! Identifiers. Each is its own type, so that one cannot be passed for another.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -40,7 +41,8 @@ identifier! {
     Epoch(u64), "{}"
 }
 identifier! {
-    /// Numbers a shard's generations from 1. Only a loss that is accepted or risked leaves a gap.
+    /// Numbers a shard's generations from 1. A loss that is accepted or risked leaves a gap, and so does a cold start of
+    /// the metadata store.
     GenerationId(u64), "{}"
 }
 identifier! {
@@ -107,10 +109,45 @@ impl GenerationId {
     /// How many numbers an accepted loss skips. A shard that rolls every ten seconds takes 21 years to use as many.
     const SKIPPED: u64 = 1 << 26;
 
+    /// The [skips](Self::skips) that a message ID has room for, besides none. The lower ones were used by earlier builds,
+    /// whose IDs had another layout.
+    pub const SKIPS: Range<u64> = 512..768;
+    /// This many of them are kept for numbers that merely count on.
+    const SKIPS_RESERVED: u64 = 16;
+
+    /// The generation with this [count](Self::count) after so many skips.
+    pub fn new(skips: u64, count: u64) -> Self {
+        Self(skips * Self::SKIPPED + count)
+    }
+
     /// The number at which a shard goes on once an operator has accepted a loss. What was lost may have included later
     /// generations, whose message IDs must not be used again.
     pub fn after_loss(self) -> Self {
-        Self(self.0 + Self::SKIPPED)
+        Self(self.0 + Self::SKIPPED + 1).usable()
+    }
+
+    /// Whether message IDs have room for [another skip](Self::after_loss).
+    pub fn may_skip(self) -> bool {
+        self.after_loss().skips() < Self::SKIPS.end - Self::SKIPS_RESERVED
+    }
+
+    /// This number, unless it is among those that only earlier builds used. The order is kept.
+    pub fn usable(self) -> Self {
+        let is_retired = (1..Self::SKIPS.start).contains(&self.skips());
+        if is_retired { Self::new(self.skips() + Self::SKIPS.start - 1, self.count()) } else { self }
+    }
+
+    /// This number, or a higher one if the cluster's `first_free` has passed it. That goes for a shard that has made
+    /// skips of its own too.
+    pub fn kept_up_with(self, first_free: Self) -> Self {
+        let own_skips = (self.0.saturating_sub(first_free.0) + Self::SKIPPED / 2) / Self::SKIPPED;
+        let floor = if self.skips() == 0 { first_free } else { Self::new(own_skips, first_free.0) };
+        self.max(floor).usable()
+    }
+
+    /// What is left of the number without its skips.
+    pub fn count(self) -> u64 {
+        self.0 % Self::SKIPPED
     }
 
     /// How many times the numbering has skipped ahead before this generation.

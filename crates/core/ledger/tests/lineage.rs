@@ -77,7 +77,7 @@ fn newer_evidence_does_not_hide_that_an_import_has_begun() {
 #[test]
 fn the_numbers_go_on_far_beyond_the_newest_of_either_history() {
     let first_free = |newest| fork(newest).first_free_number(GenerationId(5)).0;
-    assert_eq!([2, 8].map(first_free), [5 + (1 << 26), 8 + (1 << 26)]);
+    assert_eq!([2, 8].map(first_free), [6 + (512 << 26), 9 + (512 << 26)]);
 }
 
 #[test]

@@ -42,6 +42,15 @@ fn message_ids_and_key_slots() {
             format_args!("{:#x}:{}", id.ledger, id.entry),
         );
     }
+    golden.heading("The same for topic 2 of shard 7, after one skip and after two");
+    for generation in [GenerationId(4).after_loss(), GenerationId(3).after_loss().after_loss()] {
+        let mut chain = Chain::default();
+        chain.set_tag(2, ShardId(7), 1024);
+        golden.value(
+            format!("generation {generation}"),
+            format_args!("{:#x}", chain.ledger_number(generation)),
+        );
+    }
     golden.heading("The slot of a key, in a Key_Shared subscription");
     for key in ["", "a", "freight-42", "größe"] {
         golden.value(format!("{key:?}"), message::key_slot(key.as_bytes()));

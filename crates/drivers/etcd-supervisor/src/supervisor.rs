@@ -284,7 +284,15 @@ async fn monitor(
     while !state.facts().is_unbroken {
         // Only the answer to a write is sure to name the present term.
         let is_begun = local.can_write().await
-            && roll_call::begin(local, rand::random(), config.absent_nodes_max, may_share).await.is_ok();
+            && roll_call::begin(
+                local,
+                rand::random(),
+                config.absent_nodes_max,
+                may_share,
+                transport::Clock::start().now().wall,
+            )
+            .await
+            .is_ok();
         state.facts().is_unbroken = is_begun;
     }
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);

@@ -51,7 +51,7 @@ impl Embedded {
         // The file may be an old copy, and every start of this store is a cold one.
         let start = async {
             cluster::create(&store, settings).await?;
-            roll_call::begin(&store, rand::random(), 0, false).await
+            roll_call::begin(&store, rand::random(), 0, false, transport::Clock::start().now().wall).await
         };
         match crate::memory::without_waiting(start) {
             Err(Error::Fatal(fatal)) => Err(fatal),

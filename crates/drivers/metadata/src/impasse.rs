@@ -86,6 +86,10 @@ pub async fn accept(
     store: &impl Store,
     Pending { shard, impasse, revision, .. }: Pending,
 ) -> Result<bool, Error> {
+    let fork = store.get::<ShardRecord>(key::shard(shard)).await?.and_then(|record| record.value.fork);
+    if !impasse.generation.max(fork.map(|fork| fork.newest.generation).unwrap_or_default()).may_skip() {
+        return Err(Error::Unknown(crate::roll_call::NO_ROOM_TO_SKIP.into()));
+    }
     write(store, Record { shard, impasse, is_accepted: true }, revision).await
 }
 

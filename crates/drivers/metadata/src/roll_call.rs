@@ -9,12 +9,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::meta::LimitsVersion;
 use ledger::roll_call::{Edit, Roll, RollCall, Signature};
-use ledger::{ClusterSettings, Key, NodeName, Revision, RollCallId, StorageRecord};
+use ledger::{ClusterSettings, GenerationId, Key, NodeName, Revision, RollCallId, StorageRecord, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::starts::{self, Starts};
 use crate::{Error, Fatal, key, lineage};
+
+/// Why neither a loss can be accepted any more, nor a roll call ended without its nodes.
+pub const NO_ROOM_TO_SKIP: &str = "message IDs have no room for another skip; bring back what is missing";
 
 /// The last Raft term that was vouched for, and the members that have so far vouched for a later one.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -63,13 +66,25 @@ fn unvouched() -> Error {
 }
 
 /// Begins a roll call after a cold start. With `may_share`, one that another member has begun since will do.
-pub async fn begin(store: &impl Store, random: u32, absent_max: u32, may_share: bool) -> Result<(), Error> {
+pub async fn begin(
+    store: &impl Store,
+    random: u32,
+    absent_max: u32,
+    may_share: bool,
+    now: WallTime,
+) -> Result<(), Error> {
     loop {
-        let reading = Reading::of(store).await?;
+        let mut reading = Reading::of(store).await?;
         if may_share && reading.is_vouched {
             return Ok(());
         }
-        let call = reading.roll.next_call(RollCallId::NONE, random, absent_max);
+        let mut call = reading.roll.next_call(RollCallId::NONE, random, absent_max);
+        // A store that has never begun a roll call, and has no nodes, is new. Its clock only starts.
+        let is_new = reading.roll.nodes.is_empty() && !reading.revisions.contains_key(key::STARTS);
+        let leap = reading.starts.leap(now, random);
+        if !is_new && call.first_free_number.may_skip() {
+            call.first_free_number = GenerationId(call.first_free_number.0 + leap).usable();
+        }
         let term = Term { vouched: reading.term, ..Term::default() };
         let ops =
             [Op::put(key::ROLL_CALL.into(), &call), Op::put(key::TERM.into(), &term), reading.note_start()];
@@ -203,6 +218,9 @@ impl Reading {
                 tracing::warn!("the roll call ends without {}", roll.absent().join(", "));
                 let newest = lineage::newest(store).await?;
                 let highest = newest.iter().map(|key| key.generation).max().unwrap_or_default();
+                if !highest.max(roll.call.first_free_number).may_skip() {
+                    return Err(Error::Unknown(NO_ROOM_TO_SKIP.into()));
+                }
                 vec![put_call(&roll.call.ended(Some(highest)))]
             }
             Edit::End => vec![put_call(&roll.call.ended(None))],

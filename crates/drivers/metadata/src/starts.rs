@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ledger::meta::LimitsVersion;
-use ledger::{Revision, RollCallId, Versioned};
+use ledger::{Revision, RollCallId, Versioned, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::key;
@@ -11,12 +11,22 @@ use crate::kv::Op;
 
 /// A shard that sleeps through more roll calls than this is believed.
 const KEPT_MAX: usize = 1024;
+/// The beginning of 2026, in seconds since 1970.
+const EPOCH: u64 = 1_767_225_600;
+/// A clock counts for no more than this many seconds in all, and [`LEAP_MAX`] at one start. So a wrong one can use up
+/// only a sixteenth of the generations' numbers.
+const CLOCK_MAX: u64 = 1 << 30;
+const LEAP_MAX: u64 = 1 << 26;
+/// Where the clock cannot be believed, chance makes up for it.
+const RANDOM_LEAP_MAX: u32 = 1 << 16;
 
 /// Written when a roll call begins.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Starts {
     /// For each earlier roll call, when a limit had last been written as the next one began.
     limits: BTreeMap<RollCallId, Revision>,
+    /// The latest time that a member's clock has shown at a cold start, in seconds since [`EPOCH`].
+    clock: u64,
 }
 
 impl Starts {
@@ -26,6 +36,16 @@ impl Starts {
         if self.limits.len() > KEPT_MAX {
             self.limits.pop_first();
         }
+    }
+
+    /// By how much the generations' numbers leap at a cold start: one for each second since the last. A restore does not
+    /// take the clock back, so even one that nobody notices gives no lost generation's number out again.
+    pub fn leap(&mut self, now: WallTime, random: u32) -> u64 {
+        let now = (now.0 / 1000).saturating_sub(EPOCH);
+        let elapsed = now.min(CLOCK_MAX).saturating_sub(self.clock);
+        let is_believed = (self.clock..CLOCK_MAX).contains(&now) && elapsed <= LEAP_MAX;
+        self.clock += elapsed;
+        elapsed.min(LEAP_MAX) + if is_believed { 0 } else { u64::from(random % RANDOM_LEAP_MAX) }
     }
 
     /// Whether a store whose limits are at `now` has had the version that a shard has `seen`.
@@ -51,4 +71,17 @@ pub(crate) fn restored(up_to: Option<Revision>) -> [Op; 2] {
 /// Reads what [`restored`] has written.
 pub(crate) fn restored_at(record: Option<Versioned<Option<Revision>>>) -> Revision {
     record.map_or(Revision::ABSENT, |record| record.value.unwrap_or(record.revision))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_clock_cannot_use_up_the_numbers() {
+        let mut starts = Starts::default();
+        let clocks = (0..1000).map(|start| WallTime(if start % 2 == 0 { 0 } else { start << 36 }));
+        let total: u64 = clocks.map(|clock| starts.leap(clock, u32::MAX)).sum();
+        assert!(total < 18 * LEAP_MAX, "{total}");
+    }
 }

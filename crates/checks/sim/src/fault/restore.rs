@@ -121,7 +121,7 @@ impl World {
         let copy = self.metadata.store.clone();
         copy.raise_term();
         if self.nemesis.dice.chance(0.5) {
-            at_once(roll_call::begin(&copy, self.nemesis.dice.any() as u32, 0, true));
+            at_once(roll_call::begin(&copy, self.nemesis.dice.any() as u32, 0, true, Default::default()));
         }
         (0..self.brokers.len()).for_each(|other| copy.expire_broker(&Host::Broker(other).name()));
         copy.put_broker(&host.name(), record.clone());

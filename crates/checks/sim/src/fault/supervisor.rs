@@ -33,7 +33,7 @@ impl World {
     pub(super) fn supervise(&mut self) {
         let store = &self.metadata.store;
         if std::mem::take(&mut self.metadata.is_cold) {
-            at_once(roll_call::begin(store, self.nemesis.dice.any() as u32, 0, true));
+            at_once(roll_call::begin(store, self.nemesis.dice.any() as u32, 0, true, Default::default()));
         } else {
             at_once(roll_call::vouch(store, "meta", 1));
         }

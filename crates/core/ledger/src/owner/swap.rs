@@ -9,8 +9,8 @@ use super::{Env, Loss};
 use crate::meta::{MetaId, MetaReply, MetaRequest, Swap};
 use crate::timeouts::RETRY_SWAP;
 use crate::{
-    ClosedGeneration, OpenGeneration, Revision, RollCallId, Seat, ShardId, ShardRecord, StorageRecord,
-    StorageState, SwapId, Tenure, Time, Versioned,
+    ClosedGeneration, GenerationId, OpenGeneration, Revision, RollCallId, Seat, ShardId, ShardRecord,
+    StorageRecord, StorageState, SwapId, Tenure, Time, Versioned,
 };
 
 #[derive(Debug)]
@@ -79,7 +79,11 @@ impl PendingSwap {
             id = fork.first_free_number(record.open_number());
             record.given_up_below = id.max(fork.newest.generation.next());
         }
-        let id = id.max(env.roll_call.first_free_number);
+        let id = id.kept_up_with(env.roll_call.first_free_number);
+        // Operators' commands refuse long before this, so it takes centuries of rolls to get here.
+        if id.skips() >= GenerationId::SKIPS.end {
+            return None;
+        }
         let seats = env.choose_seats()?;
         let is_extra = |run: &&Seat| closed.iter().any(|closed| closed.extra_holders.contains(&run.holder()));
         let runs: Vec<_> = seats.iter().flatten().chain(copied_to.iter().filter(is_extra)).cloned().collect();

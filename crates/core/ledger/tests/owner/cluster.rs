@@ -138,7 +138,7 @@ impl Cluster {
         self.starts += 1;
         self.meta = store;
         self.meta.raise_term();
-        at_once(roll_call::begin(&self.meta, self.starts as u32, 0, true));
+        at_once(roll_call::begin(&self.meta, self.starts as u32, 0, true, Default::default()));
     }
 
     pub fn roll_call(&self) -> Roll {

@@ -56,7 +56,7 @@ fn with_consent_it_goes_on_far_beyond_the_forgotten_numbers_and_keeps_what_the_s
     let mut cluster = stopped();
     accept(&mut cluster);
     let record = cluster.record().unwrap().value;
-    assert_eq!((cluster.open_generation(), record.given_up_below.0), (2 + (1 << 26), 2 + (1 << 26)));
+    assert_eq!((cluster.open_generation(), record.given_up_below.0), (3 + (512 << 26), 3 + (512 << 26)));
     assert_eq!((record.fork, cluster.history("new")), (None, vec!["x".into()]));
     cluster.append("new", "z");
     assert_eq!(cluster.confirmed("new").len(), 1);
@@ -108,4 +108,21 @@ fn what_a_recovery_learns_of_a_lost_seat_while_it_waits_for_consent_is_not_forgo
     cluster.wait(1_000);
     accept(&mut cluster);
     assert!(cluster.is_serving("new"));
+}
+
+/// The nodes that the new owner asks have not heard of the lost generation, as when it had other seats.
+#[test]
+#[should_panic(expected = "the number is used again")]
+fn known_issue_a_store_that_is_resumed_without_a_cold_start_reuses_no_number() {
+    let mut cluster = Cluster::serving();
+    cluster.append("old", "x");
+    let snapshot = cluster.meta.clone();
+    cluster.hold("old", &["a", "b", "c"]);
+    cluster.roll("old");
+    let lost = cluster.open_generation();
+    cluster.hold("old", &[META]);
+    cluster.meta = snapshot;
+    cluster.claim("new");
+    assert!(lost > 1 && cluster.open_generation() > 1);
+    assert_ne!(cluster.open_generation(), lost, "the number is used again");
 }

@@ -77,7 +77,7 @@ fn going_on_without_the_absent_nodes_reuses_no_number_and_their_return_stops_the
     let mut cluster = restored(false);
     assert!(at_once(roll_call::skip_absent(&cluster.meta, &cluster.roll_call())));
     cluster.claim("new");
-    assert_eq!(cluster.open_generation(), 1 + (1 << 26));
+    assert_eq!(cluster.open_generation(), 2 + (512 << 26));
     cluster.start("d");
     assert!(is_stopped(&cluster));
 }
@@ -87,13 +87,13 @@ fn a_cluster_that_allows_more_absent_nodes_goes_on_without_them_only_once_they_a
     let mut cluster = Cluster::new(3, &[FIRST, LATER].concat());
     let presence = ledger::Presence { incarnation: Default::default(), free_bytes: 0 };
     cluster.meta.set_presence("f", Some(presence));
-    at_once(roll_call::begin(&cluster.meta, 0, 2, false));
+    at_once(roll_call::begin(&cluster.meta, 0, 2, false, Default::default()));
     sign(&mut cluster, &["a", "b", "c", "d"]);
     assert!(!cluster.roll_call().call.is_over);
     cluster.meta.set_presence("f", None);
     cluster.sign("a");
     cluster.claim("new");
-    assert_eq!(cluster.open_generation(), 1 << 26);
+    assert_eq!(cluster.open_generation(), 1 + (512 << 26));
 }
 
 #[test]

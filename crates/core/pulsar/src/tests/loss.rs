@@ -100,6 +100,37 @@ fn ids_rise_although_the_topics_of_a_lost_history_come_back_in_another_order() {
 }
 
 #[test]
+fn ids_rise_after_a_loss_however_many_topics_the_lost_history_had() {
+    let mut rig = Rig::new();
+    let topics: Vec<_> = (0..2100).map(|number| format!("topic-{number}")).collect();
+    let before = topics.iter().map(|topic| publish_to(&mut rig, topic)).max_by_key(|id| id.ledger).unwrap();
+    go_on_from(&mut rig, 0);
+    let after = publish_to(&mut rig, &topics[2099]);
+    assert!(after.ledger > before.ledger, "{before:?}, and then {after:?}");
+}
+
+#[test]
+fn ids_rise_after_a_loss_however_many_came_before_it() {
+    let mut rig = Rig::new();
+    for round in 1..=40 {
+        let before = ["first", "second"].map(|topic| publish_to(&mut rig, topic))[1];
+        go_on_from(&mut rig, 0);
+        let after = publish_to(&mut rig, "second");
+        assert!(after.ledger > before.ledger, "round {round}: {before:?}, and then {after:?}");
+        go_on_from(&mut rig, 0);
+    }
+}
+
+#[test]
+fn a_topic_is_refused_rather_than_given_a_tag_that_has_wrapped_around() {
+    let mut rig = Rig::new();
+    rig.shared = topics::Shared::new(Default::default(), 1 << 26, [0; 32]);
+    let _ = ["first", "second"].map(|topic| publish_to(&mut rig, topic));
+    let answer = rig.ask(B, Producer { topic: "third".into(), ..producer("p") });
+    assert_eq!(error_in(&answer), Some(pulsar_wire::ServerError::NotAllowed));
+}
+
+#[test]
 fn ids_rise_although_a_topics_deletion_and_its_successor_are_lost_and_the_older_ids_stay() {
     let mut rig = Rig::new();
     let kept = rig.fill(1)[0];

@@ -8,7 +8,12 @@
 //! A shard's tags rise from topic to topic, so ids rise even when a topic is deleted and made anew.
 //!
 //! A loss can take the memory of which tags were given out, so that a topic comes back with a lower one. Generation
-//! numbers skip ahead after an accepted loss, and each skip therefore raises every tag in the generations that follow.
+//! numbers skip ahead after an accepted loss, and from then on the skips come before the tag. So each raises every id.
+//!
+//! | Generation | The 63 bits of the ledger number |
+//! |---|---|
+//! | Without skips | 27 of the tag, which never begins with two ones, and 36 of the generation |
+//! | With skips | Two ones, 8 of the skips, 27 of the tag, and 26 of the generation's count |
 
 use std::ops::Range;
 
@@ -23,20 +28,43 @@ pub type Offset = u64;
 /// Java's helper that packs an id into 64 bits keeps this many bits of the ledger number, so it drops just the tag.
 const GENERATION_BITS: u32 = 36;
 const TAGS: u64 = 1 << (63 - GENERATION_BITS);
-/// How far one skip raises the tags. With 1,024 shards, it covers 2,048 topics that one shard made and forgot.
-const TAGS_SKIPPED: u64 = TAGS / 64;
-/// Later skips raise nothing, or the tags would wrap around and every topic's ids would fall.
-const SKIPS_MAX: u64 = 32;
+/// A higher tag would look like the beginning of an id with skips.
+const TAGS_USABLE: u64 = TAGS / 4 * 3;
+/// The lowest ledger number of a generation with skips.
+const SKIPPED_FROM: u64 = TAGS_USABLE << GENERATION_BITS;
+const COUNT_BITS: u32 = 26;
+/// Earlier builds raised the tags by this much for each skip, up to so many times. Their ids keep their meaning.
+const EARLIER_SKIPS: (u64, u64) = (TAGS / 64, 32);
 
 /// The generation that the ledger number of a message id names. `None` is before them all.
 pub fn generation_of(ledger: i64) -> Option<GenerationId> {
-    u64::try_from(ledger).ok().map(|number| GenerationId(number % (1 << GENERATION_BITS)))
+    let number = u64::try_from(ledger).ok()?;
+    Some(match number.checked_sub(SKIPPED_FROM) {
+        Some(rest) => GenerationId::new(
+            GenerationId::SKIPS.start + (rest >> COUNT_BITS) / TAGS,
+            rest % (1 << COUNT_BITS),
+        ),
+        None => GenerationId(number % (1 << GENERATION_BITS)),
+    })
 }
 
 fn ledger_number(tag: u64, generation: GenerationId) -> i64 {
-    let skips =
-        if probe::planted(probe::Bug::ReuseGivenUpTags) { 0 } else { generation.skips().min(SKIPS_MAX) };
-    (((tag + skips * TAGS_SKIPPED) % TAGS) << GENERATION_BITS | generation.0).cast_signed()
+    let number = match generation.skips().checked_sub(GenerationId::SKIPS.start) {
+        Some(_) if probe::planted(probe::Bug::ReuseGivenUpTags) => {
+            (tag % TAGS) << GENERATION_BITS | generation.0
+        }
+        Some(skips) => SKIPPED_FROM + ((skips * TAGS + tag % TAGS) << COUNT_BITS) + generation.count(),
+        None => {
+            let raised = tag + generation.skips().min(EARLIER_SKIPS.1) * EARLIER_SKIPS.0;
+            (raised % TAGS) << GENERATION_BITS | generation.0
+        }
+    };
+    number.cast_signed()
+}
+
+/// From 1, so that an id without its tag is never taken for an earlier topic's.
+fn tag_of(ordinal: u32, shard: ShardId, shards: u32) -> u64 {
+    1 + u64::from(shard.0) + u64::from(ordinal.saturating_sub(1)) * u64::from(shards)
 }
 
 /// Where a chain begins. Deleting its older ledgers takes a while, so any that still exist are ignored.
@@ -68,14 +96,38 @@ pub struct Chain {
 impl Chain {
     /// Call it before any id is given out. Every owner comes to the same tag.
     pub fn set_tag(&mut self, ordinal: u32, shard: ShardId, shards: u32) {
-        // From 1, so that an id without its tag is never taken for an earlier topic's.
-        self.first_tag = 1 + u64::from(shard.0);
-        self.tag = self.first_tag + u64::from(ordinal.saturating_sub(1)) * u64::from(shards);
+        self.first_tag = tag_of(1, shard, shards);
+        self.tag = tag_of(ordinal, shard, shards);
+    }
+
+    /// Whether a shard has a tag for the topic with this ordinal.
+    pub fn has_tag_for(ordinal: u32, shard: ShardId, shards: u32) -> bool {
+        tag_of(ordinal, shard, shards) < TAGS_USABLE
+    }
+
+    /// The generation that a ledger number names, if it is meant for this topic.
+    pub fn generation_of(&self, ledger: i64) -> Option<GenerationId> {
+        let low = GenerationId(u64::try_from(ledger).ok()? % (1 << GENERATION_BITS));
+        let first_skipped = GenerationId::new(GenerationId::SKIPS.start, 0);
+        if low < first_skipped && ledger == self.ledger_number(low) {
+            // An earlier build may have given out a tag that is no longer usable.
+            Some(low)
+        } else if low.0.cast_signed() == ledger {
+            // Java's helper has dropped the skips, if there were any. The count tells our generations apart.
+            let skipped = &self.links[self.links.partition_point(|link| link.generation < first_skipped)..];
+            let mut generations = skipped.iter().map(|link| link.generation);
+            let is_meant = |&generation: &GenerationId| {
+                self.ledger_number(generation) % (1 << GENERATION_BITS) == ledger
+            };
+            Some(generations.find(is_meant).unwrap_or(low.min(first_skipped)))
+        } else {
+            generation_of(ledger)
+        }
     }
 
     /// Whether a ledger number has another topic's tag.
     pub fn is_foreign(&self, ledger: i64) -> bool {
-        generation_of(ledger).is_some_and(|generation| ledger != self.ledger_number(generation))
+        self.generation_of(ledger).is_some_and(|generation| ledger != self.ledger_number(generation))
     }
 
     /// Whether it has a tag at all, and that is another topic's. Java's helper drops the tag, and the latest id has none.
@@ -155,7 +207,7 @@ impl Chain {
 
     /// The offset of the entry with this id or else, as the error, that of the first one after it.
     pub fn find(&self, ledger: i64, entry: i64) -> Result<Offset, Offset> {
-        let Some(generation) = generation_of(ledger) else { return Err(self.start.offset) };
+        let Some(generation) = self.generation_of(ledger) else { return Err(self.start.offset) };
         let index = self.links.partition_point(|link| link.generation < generation);
         let first = self.first_of(index);
         match (self.links.get(index), u64::try_from(entry)) {
@@ -175,7 +227,7 @@ impl Chain {
     pub fn offset_from(&self, ledger: i64, entry: i64) -> Offset {
         let earlier_topics =
             |generation| ledger_number(self.first_tag, generation)..self.ledger_number(generation);
-        if generation_of(ledger).is_some_and(|generation| earlier_topics(generation).contains(&ledger)) {
+        if self.generation_of(ledger).is_some_and(|generation| earlier_topics(generation).contains(&ledger)) {
             return self.start.offset;
         }
         self.find(ledger, entry).unwrap_or_else(|next| next)
@@ -224,5 +276,31 @@ impl Chain {
 
     fn first_of(&self, index: usize) -> Offset {
         index.checked_sub(1).map_or(self.start.offset, |before| self.links[before].end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ids_of_earlier_builds_keep_their_meaning() {
+        for (ordinal, skips, number) in [(1, 3, 0x600_0010_0c00_0005), (131_000, 0, 0x7fed_c010_0000_0005)] {
+            let mut chain = Chain::default();
+            chain.set_tag(ordinal, ShardId(0), 1024);
+            chain.extend(GenerationId::new(skips, 5), Extent { entries: 9, bytes: 9 }, WallTime(0));
+            assert_eq!((chain.id(7).ledger, chain.find(number, 7)), (number, Ok(7)));
+        }
+    }
+
+    #[test]
+    fn every_skip_raises_every_id_until_no_more_are_allowed() {
+        let mut generation = GenerationId(5);
+        while generation.may_skip() {
+            let highest = ledger_number(TAGS_USABLE - 1, generation);
+            generation = generation.after_loss();
+            assert!(highest < ledger_number(1, generation), "at {generation}");
+            assert_eq!(generation_of(ledger_number(TAGS_USABLE - 1, generation)), Some(generation));
+        }
     }
 }

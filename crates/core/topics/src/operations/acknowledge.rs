@@ -7,7 +7,6 @@ use crate::api::{
     Ack, Address, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId, Redeliver,
     Refusal, RefusalKind,
 };
-use crate::entries::generation_of;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -119,7 +118,7 @@ fn apply_ack(
             // Entry -1 is how clients name the place before a ledger.
             Err(next) if cumulative && id.entry < 0 && next < chain.end() => subscription.ack_before(next),
             // The entry has been trimmed, so there is nothing left to ack.
-            Err(_) if generation_of(id.ledger) < Some(chain.start().generation) => {}
+            Err(_) if chain.generation_of(id.ledger) < Some(chain.start().generation) => {}
             Ok(_) | Err(_) => {
                 outcome = Err(RefusalKind::NotAllowed.because("this topic has no message with that id"))
             }

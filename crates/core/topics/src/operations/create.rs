@@ -4,8 +4,10 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::TopicName;
 
+use crate::api::RefusalKind;
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal};
+use crate::entries::Chain;
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -21,6 +23,13 @@ pub fn topic_for(
 ) -> Result<LedgerId, Refusal> {
     if let Some(ledger) = shard.table.find(name) {
         return Ok(ledger);
+    }
+    if !Chain::has_tag_for(shard.table.next_ordinal(), shard.id, cx.shared.shards) {
+        let reason = format!(
+            "shard {} has made as many topics as message IDs can tell apart; choose another name",
+            shard.id
+        );
+        return Err(RefusalKind::NotAllowed.because(reason));
     }
     shard.topic_budget.check(name, &mut cx.shared.budgets)?;
     let ledger = shard.table.create(name.clone());

@@ -76,11 +76,16 @@ impl Table {
     /// Adds a topic, under a deleted one's ledger id if one is free. Only a higher ordinal ever replaces
     /// another, so the highest that was given out is always still here.
     pub fn create(&mut self, name: TopicName) -> LedgerId {
-        let highest = self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0);
+        let ordinal = self.next_ordinal();
         let ledger = self.free.pop_last().unwrap_or_else(|| self.add_vacant());
         self.reuse(ledger, name);
-        self[ledger].ordinal = highest.saturating_add(1);
+        self[ledger].ordinal = ordinal;
         ledger
+    }
+
+    /// The ordinal that a new topic gets.
+    pub fn next_ordinal(&self) -> u32 {
+        self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0).saturating_add(1)
     }
 
     /// Puts a new topic in the place of a deleted one.
