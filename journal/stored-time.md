@@ -45,7 +45,8 @@ that shows in a takeover's time, the spans that every subscription has acked can
 Lateness is also cut by the ledgers' closing times, which are known anyway; the figures above leave that out.
 
 A span is saved with the checkpoint that covers it. Entries beyond the last checkpoint are replayed by the next owner, and count as
-stored when their generation was closed. So they expire later by the length of the outage, and never early.
+stored when their generation was closed. So they expire later by the length of the outage, and never early. Under a time to live
+that is only so for entries [whose receipts had not been sent](bugs/younger-after-a-takeover.md).
 
 ## Seeking by time
 

@@ -56,11 +56,13 @@ fn a_restore_that_nobody_can_notice_gives_no_id_out_twice() {
     cluster.kill_all();
     let backups = ["meta-0", "storage-0", "storage-1", "storage-2"].map(|name| cluster.snapshot(name));
     cluster.start_all();
+    assert_eq!(cluster.consume("topic -n 1"), ["a"]);
     let (lost, since) = (next_id(&cluster), std::time::Instant::now());
     cluster.kill_all();
     eventually("a restore takes some seconds", || since.elapsed().as_secs() >= 3);
     backups.iter().for_each(|backup| cluster.roll_back(backup));
     cluster.start_all();
+    assert_eq!(cluster.consume("topic -n 1"), ["a"]);
     assert!(next_id(&cluster) > lost);
 }
 

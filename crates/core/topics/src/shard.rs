@@ -1,9 +1,12 @@
 //! The parts that one shard's topics have in common. Each owns its state, and the operations combine them.
 
+use std::collections::BTreeMap;
+
 use budget::Charge;
 use ledger::ShardId;
 
 use crate::agenda::Agenda;
+use crate::api::Address;
 use crate::log::{Pending, Reads, WaitingCharges};
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
@@ -24,6 +27,8 @@ pub struct Shard {
     pub writer: Writer,
     /// What waits for its log.
     pub pending: Pending,
+    /// For each producer, how many actions wait for the times of its entries to be saved.
+    pub undated: BTreeMap<Address, usize>,
     /// Its reads in flight.
     pub reads: Reads,
     /// Which of its topics need attention, and when.
@@ -45,6 +50,7 @@ impl Shard {
             roster: Roster::default(),
             writer: Writer::default(),
             pending: Pending::default(),
+            undated: BTreeMap::new(),
             reads: Reads::default(),
             agenda: Agenda::default(),
             load: 0,

@@ -208,6 +208,11 @@ impl Topic {
         self.saved = self.saved.max(self.length_at(step));
     }
 
+    /// The entry's time is saved, and so are those of all before it.
+    pub fn note_dated(&mut self, ordinal: Ordinal) {
+        self.saved = self.saved.max(ordinal + 1);
+    }
+
     fn entries_in(&self, generation: GenerationId) -> u64 {
         let last = self.log.last().filter(|last| last.position.generation == generation);
         last.map_or(0, |last| last.position.entry + 1)

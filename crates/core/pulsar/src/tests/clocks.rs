@@ -77,12 +77,26 @@ fn an_entry_whose_time_died_with_its_owner_counts_as_stored_at_the_takeover() {
     let mut rig = rig();
     let retention = Retention { ttl_seconds: Some(60), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
-    publish_at(&mut rig, 0);
+    rig.produce(B, producer("p"));
+    rig.tell(B, send("p", 0));
+    rig.confirm_one();
+    assert_eq!(rig.receipts(B), []);
     rig.now.wall.0 += 2_000;
     rig.crash();
     rig.wait(60_000);
     assert_eq!(rig.unacked(), [0]);
     rig.wait(1);
+    assert_eq!(rig.unacked(), [0; 0]);
+}
+
+#[test]
+fn an_acknowledged_entry_is_not_made_younger_by_a_takeover() {
+    let mut rig = rig();
+    let retention = Retention { ttl_seconds: Some(6), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    publish_at(&mut rig, 0);
+    rig.now.wall.0 += 47_000;
+    rig.crash();
     assert_eq!(rig.unacked(), [0; 0]);
 }
 

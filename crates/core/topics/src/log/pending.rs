@@ -12,7 +12,7 @@ use ledger::{GenerationId, LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, ClientId, Event, Handle, Redeliver, SendId};
+use crate::api::{Address, ClientId, Event, Handle, MessageId, Redeliver, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{Offset, Summary};
 
@@ -29,6 +29,10 @@ pub enum Action {
     Publish(Publish),
     /// Answers a send whose bytes are stored already.
     Resent(Resend),
+    /// Answers a send whose entry has been given this ID and this offset.
+    Receipt(Publish, MessageId, Offset),
+    /// An action for this producer that has waited for the times of its entries to be saved.
+    Dated(Address, Box<Action>),
     /// Tells the state ledger's writer where one of its entries is stored.
     State,
     /// The last entry of a write to the state ledger is confirmed.
@@ -72,12 +76,25 @@ pub enum Action {
 }
 
 impl Action {
+    /// Whom it tells something, if that may be a producer.
+    pub fn addressee(&self) -> Option<Address> {
+        match *self {
+            Self::Emit(address, _)
+            | Self::AnnounceEviction(address)
+            | Self::ProducerAttached { address, .. }
+            | Self::Resent(Resend { address, .. }) => Some(address),
+            _ => None,
+        }
+    }
+
     /// The client that waits for this action even if it has nothing attached any more.
     pub fn client(&self) -> Option<ClientId> {
         match self {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
             | Self::Unsubscribed(address, _)
+            | Self::Dated(address, _)
+            | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
             | Self::State
@@ -211,7 +228,7 @@ impl Pending {
 }
 
 /// A send whose entry is not confirmed yet.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Publish {
     pub address: Address,
     pub send: SendId,

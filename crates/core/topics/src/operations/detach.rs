@@ -60,7 +60,9 @@ pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, imp
     if !detach(shard, address, cx) {
         return;
     }
-    if matches!(address.attachment, Attachment::Producer(_)) && !shard.pending.is_empty() {
+    if matches!(address.attachment, Attachment::Producer(_))
+        && (!shard.pending.is_empty() || shard.undated.contains_key(&address))
+    {
         shard.pending.after(Confirmation::default(), cx.log, Action::AnnounceEviction(address));
     } else {
         cx.shared.announce_eviction(address, None, cx.events);

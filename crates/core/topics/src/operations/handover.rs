@@ -77,9 +77,11 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::Outcome(id, Outcome::Done) => shared.outcomes.push((id, Outcome::Interrupted)),
         Action::Outcome(id, _) => shared.outcomes.push((id, Outcome::NotNow)),
         Action::AnnounceEviction(address) => shared.announce_eviction(address, next_address, events),
+        Action::Dated(_, action) => give_up(*action, next_address, events, shared),
         // A producer resends what it has no answer to.
         Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
         | Action::Publish(_)
+        | Action::Receipt(..)
         | Action::Resent(_) => {}
         // These events are emitted at once, and never wait for the log.
         Action::Emit(_, Event::Delivery(_) | Event::Active(_) | Event::EndOfTopic | Event::Evicted(_))

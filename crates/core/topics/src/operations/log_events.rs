@@ -5,7 +5,7 @@ use ledger::protocol::ReadId;
 use ledger::{Payload, Position};
 
 use super::takeover::Phase;
-use super::{acknowledge, attach_consumer, attach_producer, operator, peek, publish};
+use super::{acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish};
 use crate::api::{Event, Events};
 use crate::log::{Action, Reader};
 use crate::shard::Shard;
@@ -20,11 +20,14 @@ pub fn on_confirmed(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     while let Some((ticket, action)) = shard.pending.pop(confirmed) {
+        let Some(action) = dating::admit(shard, action, &cx.shared.policies) else { continue };
         let mut own_entry =
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
             Action::Resent(resend) => publish::resent(shard, &resend, cx),
+            Action::Receipt(send, id, offset) => publish::dated(shard, &send, id, offset, cx),
+            Action::Dated(..) => unreachable!("an action is postponed only once"),
             Action::State => {
                 let (position, payload) = own_entry();
                 shard.writer.entry_confirmed(position, payload.bytes.len(), cx.now);

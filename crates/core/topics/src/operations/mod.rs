@@ -5,6 +5,7 @@ pub mod attach;
 pub mod attach_consumer;
 pub mod attach_producer;
 pub mod create;
+pub mod dating;
 pub mod detach;
 pub mod dispatch;
 pub mod epochs;

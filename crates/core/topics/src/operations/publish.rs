@@ -10,10 +10,10 @@ use message::{Body, Metadata};
 use probe::Bug;
 use records::TopicName;
 
-use super::{attach_producer, detach, rivals};
+use super::{attach_producer, dating, detach, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
 use crate::deduplication::{Piece, Rule, Verdict};
-use crate::entries::{CachedEntry, Summary, body_of, metadata_of};
+use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish, Resend};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies, Presence, Producer};
@@ -133,7 +133,9 @@ pub fn resume(
     producer: Producer,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections) {
+    if !shard.undated.contains_key(&address)
+        && shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections)
+    {
         probe::reached("publish: a paused producer goes on");
         detach::evict(shard, address, cx);
     }
@@ -166,15 +168,9 @@ pub fn published(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let id = shard.table[publish.ledger].entries.chain.id_at(position);
-    // The lane's own clock stands still in a pause.
-    let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS;
-    if !shard.table[publish.ledger].producers.names.withholds_receipt(publish.name, is_late) {
-        cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
-    } else if attach_producer::producer_at(shard, publish.address, cx)
-        .is_some_and(|(ledger, it)| (ledger, it.name) == (publish.ledger, publish.name) && it.welcomed)
-    {
-        probe::reached("publish: a late receipt is withheld");
-        detach::evict(shard, publish.address, cx);
+    let must_wait = dating::must_wait(shard, publish.ledger, publish.address, &cx.shared.policies);
+    if !must_wait {
+        answer(shard, publish, id, cx);
     }
     cx.shared.latencies.record(cx.now.time - publish.arrived.time);
 
@@ -201,15 +197,50 @@ pub fn published(
     if let Some(chunk) = chunk {
         topic.note_chunk(offset, &metadata_of(&chunk), &mut cx.shared.budgets);
     }
-    topic.producers.names.receipt_sent(
-        publish.name,
-        offset,
-        &cx.shared.tuning,
-        &mut cx.shared.connections,
-        cx.events,
-    );
     shard.writer.touch(topic.ledger, cx.now);
     shard.agenda.wake(topic.ledger);
+    if must_wait {
+        dating::postpone(shard, publish.address, Action::Receipt(*publish, id, offset));
+    } else {
+        note_answer(shard, publish, offset, cx);
+    }
+}
+
+/// Sends the receipt for an entry whose time is now saved.
+pub fn dated(
+    shard: &mut Shard,
+    publish: &Publish,
+    id: MessageId,
+    offset: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    answer(shard, publish, id, cx);
+    note_answer(shard, publish, offset, cx);
+}
+
+#[inline]
+fn answer(shard: &mut Shard, publish: &Publish, id: MessageId, cx: &mut Context<impl Log, impl Events>) {
+    // The lane's own clock stands still in a pause.
+    let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS;
+    if !shard.table[publish.ledger].producers.names.withholds_receipt(publish.name, is_late) {
+        cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
+    } else if attach_producer::producer_at(shard, publish.address, cx)
+        .is_some_and(|(ledger, it)| (ledger, it.name) == (publish.ledger, publish.name) && it.welcomed)
+    {
+        probe::reached("publish: a late receipt is withheld");
+        detach::evict(shard, publish.address, cx);
+    }
+}
+
+#[inline]
+fn note_answer(
+    shard: &mut Shard,
+    publish: &Publish,
+    offset: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let names = &mut shard.table[publish.ledger].producers.names;
+    names.receipt_sent(publish.name, offset, &cx.shared.tuning, &mut cx.shared.connections, cx.events);
 }
 
 /// Drops a send for which there is no room, and makes its producer attach again and resend.

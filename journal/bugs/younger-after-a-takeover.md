@@ -1,0 +1,18 @@
+# A message outlived its time to live after a takeover
+
+**How it showed.** Under a limit of 6 s, a message was delivered 47 s after its receipt. Its broker had died just after sending that.
+
+**Cause.** An entry's time is saved up to 80 ms after it is confirmed. A successor dates the entries whose times are not saved by the takeover, which may be
+much later.
+
+**Fix.** Under a time to live, a receipt waits for the commit that saves its entry's time, and so does all that the same producer is told after it. An entry
+without a saved time has then never been acknowledged, and the takeover is its right date.
+
+Nothing cheaper is exact. A time that is written with the entry, or ahead of it, is there whether or not the receipt was sent. An entry that is first
+acknowledged after a long outage would then expire at once, undelivered.
+
+**Cost.** A publish to a topic with a time to live takes two to three round trips to storage instead of one, and its shard commits its state that often. Other
+topics pay one comparison. The broker's histogram of latencies leaves that wait out. A time to live that is first set after the broker died still finds those
+last messages dated by the takeover.
+
+**Test.** `an_acknowledged_entry_is_not_made_younger_by_a_takeover`. The simulator no longer lets a takeover date an acknowledged entry anew.
