@@ -18,3 +18,4 @@ Disks that are restored from copies older than etcd's now stop their shards unti
 had after a crash. Only a write to etcd before every receipt would tell them apart.
 
 **Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`.
+The remainder is shown by `known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing` in the same file.

@@ -151,3 +151,26 @@ fn a_read_whose_holders_are_all_down_raises_an_alert_until_one_returns() {
     assert_eq!(reader.wait_with_output().unwrap().stdout, b"a\n");
     eventually("the alert ends", || cluster.metric("broker", "ledgerline_broker_shards_stuck") == 0.0);
 }
+
+/// No fix is possible: such a disk is in a state that it could have had after a crash.
+#[test]
+#[should_panic(expected = "a shortened topic is served")]
+fn known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing() {
+    // The third seat is empty from the start, so that no roll comes between the copy and the loss.
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 3"));
+    cluster.start_all_with_spares(&["storage-2"]);
+    cluster.produce("topic", &["first"]);
+    let old = cluster.snapshot("storage-0");
+    cluster.produce("topic", &["second"]);
+    ["broker", "storage-0", "storage-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    // However slow this test is, the copy must have the node's last mark.
+    let mark = cluster.data_dir("storage-0").join("mark");
+    let last = std::fs::read(&mark).unwrap();
+    cluster.roll_back(&old);
+    std::fs::write(&mark, last).unwrap();
+    cluster.wipe("storage-1");
+    cluster.start("storage");
+    cluster.start("broker");
+    cluster.produce("topic", &["third"]);
+    assert_eq!(cluster.consume("topic -n 2"), ["first", "second"], "a shortened topic is served");
+}
