@@ -1,8 +1,17 @@
 //! An operator's change acts once, on what was meant, and a request that is refused changes nothing.
 
-use pulsar_wire::{Command, Subscribe};
+use std::io::Write;
+use std::net::TcpStream;
+use std::thread;
+use std::time::Duration;
 
-use crate::harness::{Cluster, RawClient};
+use metadata::catalogue::deletions::{self, Start};
+use metadata::catalogue::growths;
+use pulsar_wire::{Command, Subscribe};
+use records::intents::IntentId;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, RawClient, eventually, http};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --shards 4";
 
@@ -39,4 +48,160 @@ fn a_refused_subscription_creates_no_topic() {
         client_of(&cluster, "orders").ask(Subscribe { topic: "orders".into(), ..Default::default() });
     assert!(matches!(refusal, Command::Error(_)), "{refusal:?}");
     assert_eq!(expect(&cluster, "GET N", "", 200), "[]");
+}
+
+fn backlog(cluster: &Cluster, topic: &str) -> Value {
+    let stats: Value =
+        serde_json::from_str(&expect(cluster, &format!("GET N/{topic}/stats"), "", 200)).unwrap();
+    stats["subscriptions"]["billing"]["msgBacklog"].clone()
+}
+
+/// Records a deletion as a broker does, which then says nothing more.
+fn begin_deletion(cluster: &Cluster, topic: &str) -> IntentId {
+    cluster.with_etcd(async |etcd| {
+        let (path, asked) = (format!("public/default/{topic}"), deletions::now(etcd).await.unwrap());
+        let Ok(Start::Begun(deletion)) = deletions::begin(etcd, &path, asked, true).await else { panic!() };
+        deletion.id
+    })
+}
+
+/// Asks each broker as the author of a deletion does, until one is the owner.
+fn hold(cluster: &Cluster, topic: &str, IntentId(id): IntentId) {
+    let verb = json!({ "Hold": { "deletion": id, "force": false, "subscription": null } });
+    let body = json!({ "format": 2, "body": verb }).to_string();
+    let line = format!("POST /admin/v2/persistent/public/default/{topic}/owner");
+    let holds =
+        |broker| http(cluster.http_port(broker), &line, &["Host: 127.0.0.1"], &body).body.contains("Done");
+    eventually("the owner holds it", || ["broker-0", "broker-1"].into_iter().any(holds));
+}
+
+#[test]
+fn a_broker_that_wakes_does_not_carry_out_what_its_callers_have_repeated_elsewhere() {
+    let cluster = Cluster::up(SHAPE);
+    cluster.pause("broker-1");
+    let late = [
+        "DELETE /admin/v2/persistent/public/default/orders",
+        "POST /admin/v2/namespaces/public/default/clearBacklog",
+    ]
+    .map(|line| {
+        let mut socket = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-1"))).unwrap();
+        write!(socket, "{line} HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n").unwrap();
+        socket
+    });
+    // This is the length of the fault.
+    thread::sleep(Duration::from_secs(3));
+    eventually("the other broker serves", || {
+        cluster.admin("PUT persistent/public/default/orders/subscription/billing", "").status == 409
+    });
+    let mut producer = client_of(&cluster, "orders");
+    producer.attach_producer("orders");
+    producer.publish(0);
+    drop(producer);
+    cluster.resume("broker-1");
+    for socket in late {
+        let answer = std::io::read_to_string(socket).unwrap();
+        assert!(answer.contains(" 503 "), "{answer}");
+    }
+    assert_eq!(backlog(&cluster, "orders"), 1);
+}
+
+#[test]
+fn a_deletion_that_was_abandoned_before_its_decision_is_called_off() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    cluster.produce("orders", &["old"]);
+    let mut producer = client_of(&cluster, "orders");
+    let id = begin_deletion(&cluster, "orders");
+    hold(&cluster, "orders", id);
+    producer.attach_producer("orders");
+    let left = cluster.with_etcd(async |etcd| deletions::all(etcd).await.unwrap());
+    assert_eq!(left, [], "the attach did not wait for the deletion to end");
+    producer.publish(0);
+    assert_eq!(backlog(&cluster, "orders"), 2);
+}
+
+#[test]
+fn a_deletion_that_was_abandoned_after_its_decision_is_finished() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "8", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    eventually("a deletion is decided", || {
+        let id = begin_deletion(&cluster, "orders");
+        (0..8).for_each(|index| hold(&cluster, &format!("orders-partition-{index}"), id));
+        let decide = async |etcd: &_| {
+            deletions::update(etcd, "public/default/orders", id, |it| it.is_decided = true).await
+        };
+        cluster.with_etcd(decide).unwrap().is_some()
+    });
+    eventually("the topic is gone", || expect(&cluster, "GET N", "", 200) == "[]");
+    expect(&cluster, "PUT N/orders/partitions", "8", 204);
+    assert_eq!(expect(&cluster, "GET N/orders/subscriptions", "", 200), "[]");
+}
+
+#[test]
+fn a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "1", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    // The subscription came after the first copy, and the broker died before the second.
+    cluster.with_etcd(async |etcd| {
+        let (path, asked) = ("public/default/orders", deletions::now(etcd).await.unwrap());
+        let growth = growths::begin(etcd, path, 2, asked).await.unwrap().unwrap();
+        metadata::catalogue::topics::grow(etcd, path, 2, Some(growth.id)).await.unwrap();
+    });
+    cluster.produce("orders-partition-1", &["first"]);
+    expect(&cluster, "POST N/orders/partitions", "2", 204);
+    assert_eq!(backlog(&cluster, "orders-partition-1"), 1);
+}
+
+#[test]
+fn a_subscription_that_is_in_use_on_one_partition_stays_on_all() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    let topic = "orders-partition-1";
+    let mut consumer = client_of(&cluster, topic);
+    let answer =
+        consumer.ask(Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() });
+    assert!(matches!(answer, Command::Success(_)), "{answer:?}");
+    expect(&cluster, "DELETE N/orders/subscription/billing", "", 412);
+    assert_eq!(backlog(&cluster, "orders-partition-0"), 0);
+    drop(consumer);
+    eventually("it is deleted", || {
+        cluster.admin("DELETE persistent/public/default/orders/subscription/billing", "").status == 204
+    });
+    assert_eq!(expect(&cluster, "GET N/orders/subscriptions", "", 200), "[]");
+}
+
+#[test]
+fn two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too() {
+    let cluster = Cluster::up(SHAPE);
+    assert!(cluster.operate("retention set public/east --ttl 1h").0);
+    (0..40).for_each(|n| {
+        drop(expect(&cluster, &format!("PUT persistent/public/east/t{n}/subscription/s"), "", 204))
+    });
+    thread::scope(|scope| {
+        for port in ["broker-0", "broker-1"].map(|broker| cluster.http_port(broker)) {
+            scope.spawn(move || {
+                let call = |line: &str| http(port, line, &["Host: 127.0.0.1"], "").status;
+                assert!([204, 404].contains(&call("DELETE /admin/v2/namespaces/public/east?force=true")));
+                assert_eq!(call("GET /admin/v2/namespaces/public/east"), 404);
+            });
+        }
+    });
+    expect(&cluster, "PUT namespaces/public/east", "", 204);
+    assert!(!cluster.admin("GET namespaces/public/east/messageTTL", "").body.contains("3600"));
+}
+
+#[test]
+fn one_partition_is_emptied_only_if_it_is_unused() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "2", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    let mut producer = client_of(&cluster, "orders-partition-1");
+    producer.attach_producer("orders-partition-1");
+    expect(&cluster, "DELETE N/orders-partition-1", "", 412);
+    expect(&cluster, "DELETE N/orders-partition-0", "", 204);
+    assert_eq!(expect(&cluster, "GET N/orders-partition-0/subscriptions", "", 200), "[]");
+    assert_eq!(backlog(&cluster, "orders-partition-1"), 0);
 }

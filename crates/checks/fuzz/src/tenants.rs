@@ -97,6 +97,13 @@ fn run(seed: u64) {
         kinds: (0..=c.below(3)).map(|_| c.below(4) as i32).collect(),
         delay_odds: c.pick(&[2, 8, 100]),
     };
+    for tenant in TENANTS {
+        let whole = format!("{tenant}/u");
+        let created = metadata::at_once(async {
+            Ok(metadata::catalogue::topics::create(&run.rig.meta, &whole, 2).await)
+        });
+        created.expect("the name is free");
+    }
     run.rig.now.wall.0 = 1_800_000_000_000;
     for _ in 0..3 {
         run.rig.port.sent = Some(Vec::new());
@@ -389,6 +396,12 @@ impl Run {
             23..26 => Verb::Expire { name, before: time },
             26..29 => Verb::Skip { name, entries: c.number(4) },
             _ => Verb::SetProperties { name, properties: [("a".into(), "b".into())].into() },
+        };
+        let deletion = records::intents::IntentId(c.below(2) as u64);
+        let verb = match c.below(12) {
+            0 => Verb::Hold { deletion, force: c.one_in(2), subscription: c.maybe(2, |_| "s".into()) },
+            1 => Verb::If(admin::Condition::HeldFor(deletion), verb.into()),
+            _ => verb,
         };
         let request = admin::Request { topic: TopicName::parse(&self.topic(c, tenant)).unwrap(), verb };
         self.rig.input(Input::Cluster(lane::Input::Admin(RequestId(self.requests + tenant as u64), request)));

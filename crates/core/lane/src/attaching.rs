@@ -2,12 +2,13 @@
 //!
 //! A refusal sends a stock client into a backoff that can double an outage. So an attach that comes during a takeover
 //! waits until the shard is ready. One that would create a topic, or brings a schema, also waits until the catalogue
-//! has admitted it, so that the catalogue lists every topic that a shard has. The first producers of a watched topic
+//! has admitted it, so that the catalogue lists every topic that a shard has. So does one to a topic that a deletion
+//! holds. The first producers of a watched topic
 //! then wait for a moment more, so that its consumers come first. All of them wait in their shard's `Waitlist`.
 
 use ledger::{Now, ShardId, Time};
-use records::SchemaVersion;
-use records::catalogue::{Admission, Answer, SchemaUse};
+use records::catalogue::{Admission, Answer, Refusal, SchemaUse};
+use records::{SchemaVersion, TopicName};
 use topics::{Attach, Event, RefusalKind, Role, Wait, WaitingAttach};
 
 use crate::catalogue::{AdmissionId, Catalogue};
@@ -63,7 +64,8 @@ impl<P: Protocol> Attaching<'_, P> {
             let attach = &waiting.attach;
             let open = self.shards.table.get(shard).and_then(OwnedShard::open);
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
-            if is_known && attach.schema.is_none() {
+            let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));
+            if is_known && !is_held && attach.schema.is_none() {
                 self.pass(shard, waiting, None);
             } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
                 self.shards.withdraw(shard, attach.address, self.now, self.out);
@@ -87,11 +89,23 @@ impl<P: Protocol> Attaching<'_, P> {
         }
     }
 
-    /// Takes the catalogue's answer. Without one the attaches go on waiting, and the next tick asks again.
+    /// Disregards the admissions to a topic that are under way, because they may have been granted before its
+    /// deletion was recorded. The next tick asks again.
+    pub fn forget_admissions(&mut self, shard: ShardId, topic: &TopicName) {
+        self.catalogue.forget_admissions(&topic.path());
+        let Some(owned) = self.shards.table.touch(shard) else { return };
+        for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| waiting.attach.topic == *topic) {
+            waiting.wait = Wait::Shard;
+        }
+    }
+
+    /// Takes the catalogue's answer. Without one, or during a deletion, the attaches go on waiting, and the next tick
+    /// asks again.
     pub fn on_admission(&mut self, shard: ShardId, id: AdmissionId, answer: Option<Answer>) {
         let Some(owned) = self.shards.table.touch(shard) else { return };
         let is_answered = |waiting: &WaitingAttach| waiting.wait == Wait::Catalogue(id.0);
-        let Some(answer) = answer else {
+        let Some(answer) = answer.filter(|answer| !matches!(answer, Answer::Refused(Refusal::NotNow(_))))
+        else {
             for waiting in owned.waitlist.arriving().iter_mut().filter(|waiting| is_answered(waiting)) {
                 waiting.wait = Wait::Shard;
             }

@@ -225,6 +225,7 @@ fn catalogue_error_code(refusal: &catalogue::Refusal) -> ServerError {
         catalogue::Refusal::NotFound(_) => ServerError::TopicNotFound,
         catalogue::Refusal::Conflict(_) | catalogue::Refusal::OverLimit(_) => ServerError::NotAllowed,
         catalogue::Refusal::IncompatibleSchema(_) => ServerError::IncompatibleSchema,
+        catalogue::Refusal::NotNow(_) => TRY_AGAIN,
     }
 }
 

@@ -144,4 +144,7 @@ pub enum Refusal {
     /// The request would pass a quota or another limit, which the text names. Asking again will not help.
     #[error("{0}")]
     OverLimit(String),
+    /// The topic, or one of its subscriptions, is being deleted. Asking again will soon help.
+    #[error("{0}")]
+    NotNow(String),
 }

@@ -9,6 +9,7 @@ pub mod avro;
 pub mod catalogue;
 mod change;
 pub mod compatibility;
+pub mod intents;
 pub mod listing;
 pub mod partitions;
 pub mod pattern;

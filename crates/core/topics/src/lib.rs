@@ -25,6 +25,7 @@
 
 mod agenda;
 mod api;
+mod attendance;
 mod connections;
 mod deduplication;
 mod entries;

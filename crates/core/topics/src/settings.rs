@@ -21,6 +21,10 @@ pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
 pub const QUIET: Duration = Duration::from_millis(400);
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
+/// How long after a takeover the last owner's clients are awaited. Stock clients take up to 90 s to find that a broker is silent.
+pub const RETURN_AFTER_TAKEOVER: Duration = Duration::from_secs(120);
+/// The same after an unload or an operator's seek, of which they are told at once.
+pub const RETURN_AFTER_UNLOAD: Duration = Duration::from_secs(8);
 /// How long a client that was sent away may take to come back, if one attempt fails.
 pub const RECONNECTION: Duration = CLIENT_BACKOFF.saturating_mul(2);
 /// A ledger goes only once its newest message has expired, and a busy topic's open one never has. So under an age

@@ -37,7 +37,25 @@ pub struct Shard {
     pub load: u64,
     /// Whether another broker is about to take it, by a planned move.
     pub is_moving: bool,
+    /// What tells a late request of an operator from one that is in time.
+    pub changes: Changes,
     waiting_charges: WaitingCharges,
+}
+
+/// Counts the topics and subscriptions that this owner has made, and the changes that operators have.
+#[derive(Debug, Default)]
+pub struct Changes {
+    pub count: u64,
+    /// The count when a topic that the shard does not have was last deleted or held.
+    pub absent_at: u64,
+}
+
+impl Changes {
+    /// Counts one more, and returns the count.
+    pub fn note(&mut self) -> u64 {
+        self.count += 1;
+        self.count
+    }
 }
 
 impl Shard {
@@ -54,6 +72,7 @@ impl Shard {
             reads: Reads::default(),
             agenda: Agenda::default(),
             load: 0,
+            changes: Changes::default(),
             is_moving: false,
             waiting_charges: WaitingCharges::default(),
         }

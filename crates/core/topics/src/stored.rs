@@ -82,6 +82,10 @@ pub enum Record {
     LimitsSeen(LimitsVersion),
     /// The offsets of deleted ledgers whose entries may yet be resent, each with the ledger number in their ids.
     Bygone(Vec<(Range<u64>, i64)>),
+    /// The deletion with this number holds the topic's attaches, or none does any more.
+    Held(Option<u64>),
+    /// Whether this subscription has consumers; or, without one, whether the topic has producers or readers.
+    InUse(Option<SubscriptionId>, bool),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -183,6 +183,11 @@ impl Topics {
         self.shard.table.find(topic).is_some()
     }
 
+    /// Whether a deletion holds this topic, so that the catalogue must admit each attach.
+    pub fn is_held(&self, topic: &TopicName) -> bool {
+        self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())
+    }
+
     /// The topic whose ledger this is. `None` for the state ledger.
     pub fn name_of(&self, ledger: LedgerId) -> Option<&TopicName> {
         (1..=self.shard.table.len()).contains(&(ledger.0 as usize)).then(|| &self.shard.table[ledger].name)

@@ -8,13 +8,14 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use ledger::BrokerRecord;
-use metadata::catalogue::{Pass, Service, Share, Work};
+use ledger::{BrokerRecord, Revision};
+use metadata::catalogue::{Pass, Service, Share, Work, deletions};
 use serde_json::Value;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 use topics::admin::{Outcome, Request};
 
+use crate::caller::{Caller, Pauses};
 use crate::failure::Failure;
 use crate::path::Names;
 
@@ -46,6 +47,9 @@ pub trait Broker: Send + Sync + 'static {
 
     /// How many entries a consumer may hold on a topic without a limit of its own.
     fn unacked_entries_max(&self) -> u32;
+
+    /// Always the same, which [`attend`](crate::attend) keeps up to date.
+    fn pauses(&self) -> &Pauses;
 }
 
 pub type Answer = Result<Json<Value>, Failure>;
@@ -67,6 +71,7 @@ pub struct Api {
     pub authorization: Option<HeaderValue>,
     /// Whether the caller is a web browser, which any page can make send a `GET`.
     pub is_browser: bool,
+    pub(crate) caller: Arc<Caller>,
 }
 
 impl Api {
@@ -76,6 +81,7 @@ impl Api {
         broker: &Arc<dyn Broker>,
         work: Work,
     ) -> Result<Self, Failure> {
+        let caller = Caller::arrive();
         let catalogue =
             broker.catalogue().ok_or_else(|| Failure::unavailable("this broker is waiting for etcd"))?;
         // Requests about the whole cluster share a placeholder for a namespace.
@@ -92,7 +98,19 @@ impl Api {
             sockets: Arc::new(Semaphore::new(AT_ONCE)),
             authorization: parts.headers.get(header::AUTHORIZATION).cloned(),
             is_browser: transport::browser::is_browser(&parts.headers),
+            caller,
         })
+    }
+
+    /// Fails if the caller may have given up, and repeated the request elsewhere.
+    pub(crate) async fn check_caller(&self) -> Result<(), Failure> {
+        self.caller.check(self.broker.pauses()).await
+    }
+
+    /// A revision of the catalogue from before the caller could have given up.
+    pub(crate) async fn asked_at(&self) -> Result<Revision, Failure> {
+        let now = deletions::now(&self.store).await?;
+        self.check_caller().await.and(Ok(now))
     }
 }
 

@@ -124,15 +124,16 @@ async fn update(api: Api, names: Names, Body(info): Body<TenantInfo>) -> Done {
 }
 
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
+    let asked = api.asked_at().await?;
     namespaces::tenant(&api.store, names.tenant()).await?;
     if force {
         let all = namespaces::list(&api.store, names.tenant()).await?;
         all.iter().try_for_each(|namespace| namespaces::check_removable(namespace))?;
         for namespace in &all {
-            remove_with_topics(&api, namespace).await?;
+            remove_with_topics(&api, namespace, asked).await?;
         }
     }
-    match namespaces::remove_tenant(&api.store, names.tenant()).await {
+    match namespaces::remove_tenant(&api.store, names.tenant(), asked).await {
         // One that only its namespaces implied has gone with them.
         Err(catalogue::Failure::Refused(Refusal::NotFound(_))) => DONE,
         outcome => outcome.map_err(Failure::from).and(DONE),

@@ -78,6 +78,7 @@ impl From<catalogue::Failure> for Failure {
             catalogue::Failure::Store(error) => error.into(),
             catalogue::Failure::Refused(Refusal::NotFound(reason)) => Self::missing(reason),
             catalogue::Failure::Refused(Refusal::OverLimit(reason)) => Self::refused(reason),
+            catalogue::Failure::Refused(Refusal::NotNow(reason)) => Self::unavailable(reason),
             catalogue::Failure::Refused(conflict) => Self::conflict(conflict),
         }
     }

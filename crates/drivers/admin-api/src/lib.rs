@@ -5,9 +5,13 @@
 //! would fail to honour. What is true anyway, or only a hint, is accepted, and an unknown name is passed over (`input.rs`).
 
 mod api;
+mod caller;
+mod change;
 mod cluster;
 mod deduplication;
+mod deletion;
 mod failure;
+mod growth;
 mod input;
 mod listing;
 mod namespaces;
@@ -22,6 +26,7 @@ mod schemas;
 mod stats;
 mod subscriptions;
 mod topics;
+mod unfinished;
 
 use std::sync::Arc;
 
@@ -30,6 +35,7 @@ use axum::http::{Method, Uri};
 use axum::routing::any;
 
 pub use self::api::{Api, Broker};
+pub use self::caller::Pauses;
 pub use self::failure::Failure;
 pub use self::path::{escape, escape_subscription};
 use self::route::Routes;
@@ -57,6 +63,11 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
         .route("/admin/{*rest}", any(unsupported))
         .method_not_allowed_fallback(unsupported)
         .with_state(broker)
+}
+
+/// What the API does between requests. It must run on the same thread as the routes, and never ends.
+pub async fn attend(broker: Arc<dyn Broker>) {
+    tokio::join!(broker.pauses().watch(), unfinished::attend(&*broker));
 }
 
 async fn unsupported(method: Method, uri: Uri) -> Failure {

@@ -3,11 +3,11 @@
 use ::topics::admin::Verb;
 use axum::Json;
 use axum::response::Response;
+use ledger::Revision;
 use metadata::catalogue::listing::TopicPages;
-use metadata::catalogue::{self, namespaces};
+use metadata::catalogue::namespaces;
 use pulsar_wire::TopicsMode;
 use records::TopicName;
-use records::catalogue::Refusal;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -19,7 +19,7 @@ use crate::owner::for_each;
 use crate::path::{NAMESPACE, Names};
 use crate::route::{Routes, get, post, put};
 use crate::topics::Force;
-use crate::{policies, topics};
+use crate::{deletion, policies};
 
 /// Topics with more partitions than this are deleted one at a time.
 const WIDE_PARTITIONS: u32 = 256;
@@ -47,25 +47,29 @@ async fn create(api: Api, names: Names, Body(policies): Body<Value>) -> Done {
 }
 
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
-    if force {
-        return remove_with_topics(&api, names.namespace()).await;
+    let (namespace, asked) = (names.namespace(), api.asked_at().await?);
+    let found = namespaces::policies(&api.store, namespace).await;
+    let was_recorded = if force {
+        remove_with_topics(&api, namespace, asked).await?
+    } else {
+        namespaces::remove(&api.store, namespace, asked).await?
+    };
+    if !was_recorded {
+        found?;
     }
-    namespaces::remove(&api.store, names.namespace()).await?;
     DONE
 }
 
-pub async fn remove_with_topics(api: &Api, namespace: &str) -> Done {
+/// Deletes what the namespace had at the revision `asked`. Returns whether it had any record of its own.
+pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> Result<bool, Failure> {
     // Refuse before any topic goes, and not after all have.
     namespaces::check_removable(namespace)?;
-    namespaces::policies(&api.store, namespace).await?;
     let mut pages = TopicPages::of(namespace);
     while let Some(page) = pages.next(&api.store).await? {
-        let delete = |(path, partitions): (records::TopicPath, u32)| async move {
-            let topic = TopicName::from_path(&path).map_err(Failure::refused)?;
-            match partitions {
-                0 => topics::delete_plain(api, &topic, true).await,
-                _ => topics::delete_partitioned(api, &topic, true).await,
-            }
+        // A topic that is newer stays, and so then does the namespace.
+        let delete = |(path, _): (records::TopicPath, u32)| async move {
+            deletion::delete(api, &TopicName::from_path(&path).map_err(Failure::refused)?, true, asked, true)
+                .await
         };
         // The names of a wide topic's partitions are all in memory while it is deleted.
         let (wide, narrow): (Vec<_>, Vec<_>) =
@@ -75,11 +79,7 @@ pub async fn remove_with_topics(api: &Api, namespace: &str) -> Done {
             delete(topic).await?;
         }
     }
-    match namespaces::remove(&api.store, namespace).await {
-        // One that only its topics implied has gone with them.
-        Err(catalogue::Failure::Refused(Refusal::NotFound(_))) => DONE,
-        outcome => outcome.map_err(Failure::from).and(DONE),
-    }
+    Ok(namespaces::remove(&api.store, namespace, asked).await?)
 }
 
 #[derive(Deserialize)]
@@ -121,18 +121,21 @@ async fn clear_backlogs(api: Api, names: Names) -> Done {
     let api = &api;
     let skip_all = |name| Verb::Skip { name, entries: u64::MAX };
     listing::in_batches(api, names.namespace(), |topics| async move {
-        api.ask_every_subscription(&topics, skip_all).await
+        api.change_every_subscription(&topics, skip_all).await
     })
     .await
 }
 
 async fn unsubscribe(api: Api, names: Names) -> Done {
+    let (check, asker) = (&Verb::CheckUnused(Some(names.get("subscription")?)), &api);
+    let check = |topics: Vec<TopicName>| async move { asker.ask_all(&topics, check).await.and(DONE) };
+    listing::in_batches(&api, names.namespace(), check).await?;
     let verb = Verb::Unsubscribe { name: names.get("subscription")?, force: false };
     apply_to_all(&api, &names, &verb).await
 }
 
 /// Passes over the topics that lack the verb's subscription, so that a request can be repeated.
 async fn apply_to_all(api: &Api, names: &Names, verb: &Verb) -> Done {
-    let apply = |topics: Vec<TopicName>| async move { api.ask_all(&topics, verb).await.and(DONE) };
+    let apply = |topics: Vec<TopicName>| async move { api.change_all(&topics, verb).await.and(DONE) };
     listing::in_batches(api, names.namespace(), apply).await
 }

@@ -11,17 +11,18 @@ use axum::http::{StatusCode, header};
 use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
 use records::TopicName;
-use smol_str::SmolStr;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::call::{self, Error};
 
-use crate::api::{AT_ONCE, Api, DONE, Done};
+use crate::api::{AT_ONCE, Api, Broker};
 use crate::failure::Failure;
 use crate::input::Body;
 use crate::path::{Names, escape};
 
 /// A question can be asked again. So it need not wait for a frozen owner, whose successor is soon ready.
 pub const QUESTION_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a deletion without force waits to see whether clients return. It outlasts what an unload allows them.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(10);
 pub const RETRY: Duration = Duration::from_millis(25);
 /// The largest answer that is read from another broker.
 const FORWARDED_BYTES_MAX: usize = 32 << 20;
@@ -33,15 +34,20 @@ const UNCERTAIN: &str =
 impl Api {
     /// Has the topic's owner carry out `verb`, waiting for a takeover if need be.
     pub async fn ask(&self, topic: &TopicName, verb: Verb) -> Result<Outcome, Failure> {
+        let clients_due = Instant::now() + CLIENTS_PATIENCE.min(self.broker.patience() / 2);
         let until_answered = async {
             loop {
-                let outcome = match self.ask_lane(topic, verb.clone()).await {
+                let outcome = match ask_lane(&*self.broker, topic, verb.clone()).await {
                     Outcome::At(owner) if verb != Verb::Locate => self.forward(&owner, topic, &verb).await,
                     outcome => outcome,
                 };
                 match outcome {
                     Outcome::At(_) if verb == Verb::Locate => return outcome,
                     Outcome::At(_) | Outcome::NotNow => sleep(RETRY).await,
+                    // They mostly return at once. No other verb may wait for them, since its deletion keeps them out.
+                    Outcome::ClientsAwaited if matches!(verb, Verb::CheckUnused(_)) && Instant::now() < clients_due => {
+                        sleep(10 * RETRY).await
+                    }
                     Outcome::Done
                     | Outcome::Report(_)
                     | Outcome::Entry(..)
@@ -50,12 +56,19 @@ impl Api {
                     | Outcome::NoSubscription
                     | Outcome::SubscriptionExists
                     | Outcome::Refused(_)
+                    | Outcome::Mark(_)
+                    | Outcome::Changed
+                    | Outcome::ClientsAwaited
                     | Outcome::Interrupted => return outcome,
                 }
             }
         };
         match timeout(self.broker.patience(), until_answered).await {
             Ok(Outcome::Refused(reason)) => Err(Failure::refused(format!("{topic}: {reason}"))),
+            Ok(Outcome::ClientsAwaited) => Err(Failure::unavailable(format!(
+                "{topic} had clients when it last moved or was unloaded, and they may be on their way back; \
+                 try again in two minutes, or force it"
+            ))),
             Ok(Outcome::Interrupted) | Err(_) => Err(Failure::unavailable(UNCERTAIN)),
             Ok(outcome) => Ok(outcome),
         }
@@ -63,19 +76,6 @@ impl Api {
 
     pub async fn ask_all(&self, topics: &[TopicName], verb: &Verb) -> Result<Vec<Outcome>, Failure> {
         for_each(topics, |topic| self.ask(topic, verb.clone())).await
-    }
-
-    /// Goes topic by topic, so that only a few topics' subscriptions are in memory at a time.
-    pub async fn ask_every_subscription(&self, topics: &[TopicName], verb: impl Fn(SmolStr) -> Verb) -> Done {
-        let verb = &verb;
-        for_each(topics, |topic| async move {
-            let subscriptions = self.inspect(topic, true).await?.subscriptions;
-            let durable: Vec<_> =
-                subscriptions.into_iter().filter(|each| each.durable).map(|each| each.name).collect();
-            for_each(durable, |name| self.ask(topic, verb(name))).await.map(drop)
-        })
-        .await
-        .and(DONE)
     }
 
     /// Keeps of each report what `shorten` leaves, and fails once that is more than one answer may hold.
@@ -113,6 +113,9 @@ impl Api {
             | Outcome::SubscriptionExists
             | Outcome::Refused(_)
             | Outcome::NotNow
+            | Outcome::Mark(_)
+            | Outcome::Changed
+            | Outcome::ClientsAwaited
             | Outcome::Interrupted => TopicReport::default(),
         })
     }
@@ -136,17 +139,11 @@ impl Api {
         (self.members(topic).await?[0] == *topic).then_some(()).ok_or_else(|| Failure::missing(reason()))
     }
 
-    async fn ask_lane(&self, topic: &TopicName, verb: Verb) -> Outcome {
-        let answer = self.broker.ask(Request { topic: topic.clone(), verb });
-        let answer = timeout(self.broker.patience(), answer).await;
-        answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow))
-    }
-
     async fn forward(&self, owner: &Location, topic: &TopicName, verb: &Verb) -> Outcome {
         let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
         let url =
             format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-        let is_question = matches!(verb, Verb::Inspect { .. });
+        let is_question = matches!(verb, Verb::Inspect { .. } | Verb::Mark | Verb::CheckUnused(_));
         let patience = if is_question { QUESTION_PATIENCE } else { self.broker.patience() };
         let mut request = call::Request::post(url);
         if let Some(credentials) = &self.authorization {
@@ -178,6 +175,12 @@ impl Api {
             Err(_) => Outcome::Interrupted,
         }
     }
+}
+
+/// Asks this broker's own lane, once.
+pub async fn ask_lane(broker: &dyn Broker, topic: &TopicName, verb: Verb) -> Outcome {
+    let answer = timeout(broker.patience(), broker.ask(Request { topic: topic.clone(), verb })).await;
+    answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow))
 }
 
 fn bytes_of(report: &TopicReport) -> usize {
@@ -231,7 +234,7 @@ pub fn members_of(topic: &TopicName, partitions: u32) -> Result<Vec<TopicName>, 
 /// The other end of [`Api::forward`]. It passes nothing on, so stale views cannot make a loop.
 pub async fn serve(api: Api, names: Names, Body(json): Body<serde_json::Value>) -> Result<String, Failure> {
     let verb = transport::json::decode(json.to_string()).map_err(Failure::malformed)?;
-    Ok(transport::json::encode(&api.ask_lane(&names.topic, verb).await))
+    Ok(transport::json::encode(&ask_lane(&*api.broker, &names.topic, verb).await))
 }
 
 #[cfg(test)]

@@ -41,6 +41,9 @@ async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
         Outcome::Done
         | Outcome::Report(_)
         | Outcome::NoEntry
+        | Outcome::Mark(_)
+        | Outcome::Changed
+        | Outcome::ClientsAwaited
         | Outcome::At(_)
         | Outcome::UnusedTopic
         | Outcome::SubscriptionExists

@@ -9,7 +9,7 @@ use axum::Router;
 use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, Request, State};
 use axum::handler::Handler;
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
@@ -106,6 +106,10 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     }
     let api = Api::enter(&mut parts, &broker, work).await?;
     let pass = Arc::clone(&api.pass);
+    let _connected = api.caller.connected();
+    if parts.method != Method::GET && matches!(work, Work::Request) {
+        api.check_caller().await?;
+    }
     parts.extensions.insert(api);
     if !T::READS_BODY {
         let request = Request::new(std::mem::take(&mut body));

@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::api::{Answer, Api, DONE, Done};
+use crate::deletion;
 use crate::failure::Failure;
 use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC};
@@ -140,12 +141,9 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
         None => Start { id: MessageId::LATEST, unacked: Vec::new() },
     };
     let topic = &*names.topic.path();
-    if topics::partitions(&api.store, topic, true).await? == 0 {
-        topics::admit(
-            &api.store,
-            &Admission { topic: topic.into(), is_new: false, may_create: true, schema: None },
-        )
-        .await?;
+    if api.after_deletion(&names.topic, || topics::partitions(&api.store, topic, true)).await? == 0 {
+        let admission = Admission { topic: topic.into(), is_new: false, may_create: true, schema: None };
+        api.after_deletion(&names.topic, || topics::admit(&api.store, &admission)).await?;
     }
     apply(&api, &names, Verb::Subscribe { name: names.get("subscription")?, start: id, properties }).await?;
     if unacked.is_empty() {
@@ -174,7 +172,8 @@ async fn set_properties(api: Api, names: Names, Body(properties): Body<Option<Pr
 }
 
 async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
-    apply(&api, &names, Verb::Unsubscribe { name: names.get("subscription")?, force }).await
+    let name = names.get("subscription")?;
+    conclude(&names, &deletion::unsubscribe(&api, &names.topic, name, force).await?)
 }
 
 async fn skip_all(api: Api, names: Names) -> Done {
@@ -195,7 +194,8 @@ async fn expire(api: Api, names: Names) -> Done {
 
 async fn expire_all(api: Api, names: Names) -> Done {
     let before = expiry(&names)?;
-    api.ask_every_subscription(&api.members(&names.topic).await?, |name| Verb::Expire { name, before }).await
+    api.change_every_subscription(&api.members(&names.topic).await?, |name| Verb::Expire { name, before })
+        .await
 }
 
 fn expiry(names: &Names) -> Result<WallTime, Failure> {
@@ -220,9 +220,12 @@ async fn seek_time(api: Api, names: Names) -> Done {
     .await
 }
 
-/// Succeeds if the verb applied to any partition, so that a request that failed half-way can be repeated.
 async fn apply(api: &Api, names: &Names, verb: Verb) -> Done {
-    let outcomes = api.ask_all(&api.members(&names.topic).await?, &verb).await?;
+    conclude(names, &api.change(&names.topic, &verb).await?)
+}
+
+/// Succeeds if the verb applied to any partition, so that a request that failed half-way can be repeated.
+fn conclude(names: &Names, outcomes: &[Outcome]) -> Done {
     let name: String = names.get("subscription")?;
     if outcomes.contains(&Outcome::Done) {
         DONE

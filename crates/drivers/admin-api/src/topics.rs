@@ -1,7 +1,6 @@
 //! Creating, listing, finding and deleting topics.
 
-use ::topics::MessageId;
-use ::topics::admin::{Outcome, TopicReport, Verb};
+use ::topics::admin::{Outcome, Verb};
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -16,14 +15,14 @@ use serde_json::{Value, json};
 use transport::credentials;
 
 use crate::api::{Answer, Api, DONE, Done, Reading, if_set};
+use crate::deletion::{delete_partitioned, delete_plain};
 use crate::failure::Failure;
 use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
-use crate::owner::{self, for_each, members_of};
 use crate::path::{Names, TOPIC};
 use crate::retention::View;
 use crate::route::{Methods, Routes, get, lookup, post, put};
-use crate::stats;
+use crate::{growth, owner, stats};
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{TOPIC}/{rest}");
@@ -123,7 +122,8 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: 
     }
     topic.partition(PARTITIONS_MAX).map_err(Failure::refused)?;
     namespaces::policies(&api.store, topic.namespace()).await?;
-    topics::create_with(&api.store, &topic.path(), partitions, &properties.unwrap_or_default()).await?;
+    let (path, properties) = (topic.path(), properties.unwrap_or_default());
+    api.after_deletion(topic, || topics::create_with(&api.store, &path, partitions, &properties)).await?;
     DONE
 }
 
@@ -149,34 +149,8 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
     Ok(Json(json!({ "partitions": topics::partitions(&api.store, &names.topic.path(), may_create).await? })))
 }
 
-/// The new partitions get the old ones' subscriptions before any producer can learn of them, so that
-/// no subscription misses their first messages.
 async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
-    let before = api.partitions(&names.topic).await?;
-    if !(before.len()..=PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
-        let reason =
-            format!("{} can have from {} to {} partitions", names.topic, before.len(), PARTITIONS_MAX);
-        return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, reason));
-    }
-    topics::check_growth(&api.store, &names.topic.path(), partitions).await?;
-    let added = members_of(&names.topic, partitions)?.split_off(before.len());
-    let TopicReport { subscriptions, unacked_max, .. } = api.inspect(&before[0], true).await?;
-    if unacked_max.is_some() {
-        api.ask_all(&added, &Verb::LimitUnacked(unacked_max)).await?;
-    }
-    for subscription in subscriptions.into_iter().filter(|subscription| subscription.durable) {
-        api.ask_all(
-            &added,
-            &Verb::Subscribe {
-                name: subscription.name,
-                start: MessageId::EARLIEST,
-                properties: subscription.properties,
-            },
-        )
-        .await?;
-    }
-    topics::grow(&api.store, &names.topic.path(), partitions).await?;
-    DONE
+    growth::grow(&api, &names.topic, partitions).await
 }
 
 /// A partition has no record of its own, so none can be missing.
@@ -191,7 +165,7 @@ async fn unload(api: Api, names: Names) -> Done {
 /// Answers with the last message's id.
 async fn terminate(api: Api, names: Names) -> Answer {
     api.check_single(&names.topic).await?;
-    api.ask(&names.topic, Verb::Terminate).await?;
+    api.change(&names.topic, &Verb::Terminate).await?;
     stats::last_message_id(api, names).await
 }
 
@@ -202,7 +176,7 @@ async fn unacked_max(api: Api, names: Names, Query(View { applied }): Query<View
 }
 
 async fn limit_unacked(api: Api, names: Names, Body(limit): Body<Option<u32>>) -> Done {
-    api.ask_all(&api.members(&names.topic).await?, &Verb::LimitUnacked(limit)).await.and(DONE)
+    api.change(&names.topic, &Verb::LimitUnacked(limit)).await.and(DONE)
 }
 
 async fn lift_unacked(api: Api, names: Names) -> Done {
@@ -239,53 +213,4 @@ async fn remove(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Don
 
 async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
     delete_partitioned(&api, &names.topic, deletion.is_forced()?).await
-}
-
-/// The catalogue forgets a topic before its owner does, or a client that came in between would create
-/// one that is not listed. If the second step fails, asking again finishes it.
-pub async fn delete_plain(api: &Api, topic: &TopicName, force: bool) -> Done {
-    let listed = match api.members(topic).await {
-        Ok(members) if members[0] != *topic => {
-            return Err(Failure::conflict(format!("{topic} is partitioned; delete it as such")));
-        }
-        Err(failure) if failure.status != StatusCode::NOT_FOUND => return Err(failure),
-        listed => listed,
-    };
-    check_unused(api, topic, force).await?;
-    topics::remove(&api.store, &topic.path()).await?;
-    match api.ask(topic, Verb::Delete).await? {
-        Outcome::Done => DONE,
-        Outcome::Report(_)
-        | Outcome::Entry(..)
-        | Outcome::NoEntry
-        | Outcome::At(_)
-        | Outcome::UnusedTopic
-        | Outcome::NoSubscription
-        | Outcome::SubscriptionExists
-        | Outcome::Refused(_)
-        | Outcome::NotNow
-        | Outcome::Interrupted => listed.and(DONE),
-    }
-}
-
-/// Partitions are listed through their parent, so here the catalogue comes last: if an owner cannot be
-/// reached, asking again still finds them all. A second pass catches clients that came in between.
-pub async fn delete_partitioned(api: &Api, topic: &TopicName, force: bool) -> Done {
-    let partitions = api.members(topic).await?;
-    if partitions[0] == *topic {
-        return Err(Failure::conflict(format!("{topic} is not partitioned; delete it as a plain topic")));
-    }
-    for_each(&partitions, |partition| check_unused(api, partition, force)).await?;
-    api.ask_all(&partitions, &Verb::Delete).await?;
-    topics::remove(&api.store, &topic.path()).await?;
-    api.ask_all(&partitions, &Verb::Delete).await.and(DONE)
-}
-
-async fn check_unused(api: &Api, topic: &TopicName, force: bool) -> Result<(), Failure> {
-    let report = api.inspect(topic, true).await?;
-    let is_unused =
-        report.producers.is_empty() && report.subscriptions.iter().all(|each| each.consumers.is_empty());
-    (is_unused || force)
-        .then_some(())
-        .ok_or_else(|| Failure::refused(format!("{topic} has clients; close them first, or force it")))
 }

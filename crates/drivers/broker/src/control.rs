@@ -43,7 +43,9 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone(), config));
     let console = Console::new(config.name.clone(), overview.clone());
-    let admin = threads::serve_on(threads::spawn("admin")?, admin_api::router(desk.clone()));
+    let admin_thread = threads::spawn("admin")?;
+    admin_thread.spawn(admin_api::attend(desk.clone()));
+    let admin = threads::serve_on(admin_thread, admin_api::router(desk.clone()));
     let routes = transport::status::router(overview.clone()).merge(admin);
     let hosts = Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
     tokio::spawn(transport::status::serve(http, routes.merge(console.router(desk.clone())), hosts));

@@ -21,6 +21,7 @@ pub struct Desk {
     started: OnceLock<(Service, Vec<LaneHandle>)>,
     requests: AtomicU64,
     config: Config,
+    pauses: admin_api::Pauses,
     /// The namespaces of which the lanes have been told that they require encryption.
     encrypted: Mutex<BTreeSet<String>>,
     /// The revision of the newest change of limits that they have been told of.
@@ -34,6 +35,7 @@ impl Desk {
             started: OnceLock::new(),
             requests: AtomicU64::new(0),
             config: config.clone(),
+            pauses: admin_api::Pauses::default(),
             encrypted: Mutex::default(),
             limits_heard: AtomicU64::new(0),
         }
@@ -101,5 +103,9 @@ impl admin_api::Broker for Desk {
 
     fn unacked_entries_max(&self) -> u32 {
         self.config.unacked_entries_max
+    }
+
+    fn pauses(&self) -> &admin_api::Pauses {
+        &self.pauses
     }
 }

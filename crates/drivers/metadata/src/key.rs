@@ -38,6 +38,9 @@ pub const MOVES: &str = "/ledgerline/live/moves";
 pub const TENANTS: &str = "/ledgerline/tenant/";
 /// Every topic, with its number of partitions. A partitioned one is under [`PARTITIONED`] as well.
 pub const TOPICS: &str = "/ledgerline/topic/";
+/// The topics that are being deleted, and those that are being given more partitions.
+pub const DELETIONS: &str = "/ledgerline/deletion/";
+const GROWTHS: &str = "/ledgerline/growth/";
 const NOTES: &str = "/ledgerline/notes/";
 const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -116,6 +119,14 @@ pub fn topic(path: &str) -> String {
 
 pub fn partitioned(path: &str) -> String {
     format!("{PARTITIONED}{path}")
+}
+
+pub fn deletion(path: &str) -> String {
+    format!("{DELETIONS}{path}")
+}
+
+pub fn growth(path: &str) -> String {
+    format!("{GROWTHS}{path}")
 }
 
 pub fn schema_index(path: &str) -> String {

@@ -55,5 +55,7 @@ records! {
     "impasse" => impasse::Record,
     "barrier, clock, seat" => (),
     "mark" => u64,
+    "deletion" => records::intents::Deletion,
+    "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,
 }

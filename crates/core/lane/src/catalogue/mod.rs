@@ -100,6 +100,16 @@ impl Catalogue {
         Some(id)
     }
 
+    /// Lets no further attach share an admission to this topic that has been asked for.
+    pub fn forget_admissions(&mut self, topic: &str) {
+        self.admissions.retain(|admission, _| admission.topic != topic);
+    }
+
+    /// The same for all topics, since another broker may have held some for a deletion while it owned their shard.
+    pub fn forget_all_admissions(&mut self) {
+        self.admissions.clear();
+    }
+
     /// Passes on the queued questions.
     pub fn flush(&mut self, cluster: &mut Cluster, out: &mut impl Protocol) {
         for (id, question) in self.watchers.unsent.drain(..) {

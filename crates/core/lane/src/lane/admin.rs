@@ -21,8 +21,8 @@ pub fn administer(
         return;
     }
     let is_unused = cluster.directory.shard(shard).is_none() && shards.table.get(shard).is_none();
-    let creates_state =
-        matches!(request.verb, Verb::Subscribe { .. } | Verb::Terminate | Verb::LimitUnacked(_));
+    // This lane may not have heard yet that another has claimed the shard, so only its owner answers for a change.
+    let needs_owner = request.verb.may_create_topic() || matches!(request.verb, Verb::Mark | Verb::If(..));
     let me = cluster.directory.me().incarnation;
     let outcome = match broker_for(shard, shards, cluster).map(|broker| &broker.record) {
         Some(broker) if request.verb == Verb::Locate || broker.incarnation != me => Outcome::At(Location {
@@ -30,7 +30,7 @@ pub fn administer(
             host: broker.host.clone(),
             http_port: broker.http_port,
         }),
-        Some(_) if creates_state => {
+        Some(_) if needs_owner => {
             shards.claim_if_unused(shard, cluster);
             Outcome::NotNow
         }

@@ -18,6 +18,7 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::ClientId;
+use topics::admin::Verb;
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
@@ -124,6 +125,10 @@ impl Lane {
                 }
             }
             Input::Admin(id, request) => {
+                if matches!(request.verb.bare(), Verb::Hold { .. }) {
+                    let shard = self.cluster.shard_of(&request.topic);
+                    self.attaching(out).forget_admissions(shard, &request.topic);
+                }
                 admin::administer(id, request, &mut self.shards, &mut self.cluster, out)
             }
         }
@@ -230,6 +235,7 @@ impl Lane {
     fn flush_shard(&mut self, shard: ShardId, out: &mut impl Protocol) {
         loop {
             if let Some(attaches) = self.shards.serve_if_loaded(shard, &self.cluster) {
+                self.catalogue.forget_all_admissions();
                 self.attaching(out).release(shard, attaches);
             }
             if self.shards.flush(shard, &mut self.cluster.env, out) {

@@ -16,6 +16,7 @@ mod deletion;
 mod encryption;
 mod failures;
 mod forged;
+mod holds;
 mod hostile;
 mod large_state;
 mod log;

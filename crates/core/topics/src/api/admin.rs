@@ -9,6 +9,7 @@ use std::hash::Hash;
 use bytes::Bytes;
 use ledger::{GenerationId, WallTime};
 use records::TopicName;
+use records::intents::IntentId;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
@@ -108,6 +109,59 @@ pub enum Verb {
         /// What it is to be labelled with.
         properties: BTreeMap<String, String>,
     },
+    /// Answered at once with [`Outcome::Mark`].
+    Mark,
+    /// Carries out the verb in one step with a check, or else answers [`Outcome::Changed`]. A request can be held up
+    /// anywhere for any time, so every change is sent in this way.
+    If(Condition, Box<Verb>),
+    /// Refused if clients use the topic, or its subscription of this name.
+    CheckUnused(Option<SmolStr>),
+    /// Sends the topic's attaches to the catalogue, which keeps them waiting while this deletion is recorded there.
+    /// The first that it admits ends the hold.
+    Hold {
+        /// The deletion that needs the hold.
+        deletion: IntentId,
+        /// Whether to hold it even if it has clients.
+        force: bool,
+        /// Whether only the clients of one subscription count.
+        subscription: Option<SmolStr>,
+    },
+    /// Ends a hold, so that attaches no longer need the catalogue.
+    Release,
+}
+
+impl Verb {
+    /// What is to be done, whatever the condition.
+    pub fn bare(&self) -> &Self {
+        if let Self::If(_, verb) = self { verb.bare() } else { self }
+    }
+
+    /// Whether it gives its topic a place in the shard, if it has none.
+    pub fn may_create_topic(&self) -> bool {
+        matches!(self.bare(), Self::Subscribe { .. } | Self::Terminate | Self::LimitUnacked(_))
+    }
+}
+
+/// Names the topic that a change is meant for, among all that have had its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    /// It has the same owner as at the mark, and what the verb is about has not been made or changed by an operator since.
+    Unchanged(Mark),
+    /// This deletion holds it.
+    HeldFor(IntentId),
+    /// It has no clients. Otherwise the answer is that of [`Verb::CheckUnused`].
+    Unused,
+}
+
+/// A moment in the life of a topic and its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// No two owners have the same generation open.
+    pub(crate) generation: GenerationId,
+    /// How many changes this owner had counted.
+    pub(crate) changes: u64,
+    /// Where the topic ended. No skip goes further.
+    pub(crate) end: u64,
 }
 
 /// The answer to a [`Request`].
@@ -135,6 +189,12 @@ pub enum Outcome {
     NotNow,
     /// The shard was lost meanwhile, and the change may or may not have been made.
     Interrupted,
+    /// The present moment, for a [`Condition`].
+    Mark(Mark),
+    /// Nothing was done, because the condition does not hold.
+    Changed,
+    /// Nothing was done, because clients that were sent away may be on their way back.
+    ClientsAwaited,
 }
 
 /// Where a topic's owner is.

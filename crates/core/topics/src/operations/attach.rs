@@ -3,8 +3,8 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{attach_consumer, attach_producer, detach, rivals};
 use crate::api::{Access, Attach, Event, Events, Handle, ProducerOptions, Refusal, Role};
+use super::{attach_consumer, attach_producer, detach, holds, rivals};
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;
@@ -27,6 +27,10 @@ pub fn validate(attach: &Attach, shared: &Shared) -> Result<(), Refusal> {
 
 /// Attaches a producer or a consumer, and creates its topic if that is new.
 pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {
+    // The lane passes on an attach to a topic that is held only once the catalogue has admitted it.
+    if let Some(ledger) = shard.table.find(&waiting.attach.topic) {
+        holds::release(shard, ledger, cx.now);
+    }
     if attach_producer::repeat_attach(shard, &waiting.attach, cx) {
         return shard.keep_until_answered(waiting.charge);
     }
@@ -193,6 +197,14 @@ fn enrol(
     party: Party,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Handle {
+    let topic = &mut shard.table[ledger];
+    topic.producers.count += usize::from(matches!(party, Party::Producer(_)));
+    let subscription = if let Party::Consumer(id) = party { topic.subscriptions.with_id(id) } else { None };
+    let attendance =
+        subscription.filter(|it| it.durable).map_or(&mut topic.attendance, |it| &mut it.attendance);
+    if attendance.note_arrival() {
+        shard.writer.touch(ledger, cx.now);
+    }
     let attached = Attached {
         address: waiting.attach.address,
         ledger,

@@ -34,6 +34,7 @@ pub fn topic_for(
     shard.topic_budget.check(name, &mut cx.shared.budgets)?;
     let ledger = shard.table.create(name.clone());
     let topic = &mut shard.table[ledger];
+    topic.changed_at = shard.changes.note();
     topic.charge = Some(shard.topic_budget.take(name, &mut cx.shared.budgets));
     topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);
     shard.writer.record(ledger, &Record::Created(name.clone()), cx.now);
@@ -61,6 +62,7 @@ pub fn create_subscription(
     let mut subscription = Subscription::new(id, name.into(), durable);
     subscription.reset(start);
     subscription.has_lost_consumer = false;
+    subscription.changed_at = shard.changes.note();
     subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
     topic.subscriptions.add(subscription);
     if durable {

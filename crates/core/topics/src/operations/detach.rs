@@ -39,7 +39,8 @@ pub fn remove_attachment(
             // If Pulsar's rule has just been turned on, the name's number must stay.
             producers.rule = cx.shared.policies.rule_of(name);
             producers.remove(address, producer.name, cx.shared);
-            if producers.names.has_changes() {
+            producers.count -= 1;
+            if producers.names.has_changes() || producers.count == 0 {
                 shard.writer.touch(ledger, cx.now);
             }
             if producer.welcomed {
@@ -193,6 +194,7 @@ fn remove_consumers(
         subscription.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
         subscription.drop_delays(&mut cx.shared.stats);
         subscription.drop_chunks();
+        shard.writer.touch(key.ledger, cx.now);
         if !subscription.durable && subscription.kept_until <= cx.now.time {
             create::remove_subscription(shard, key, cx);
         }

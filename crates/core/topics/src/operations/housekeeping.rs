@@ -76,6 +76,9 @@ impl Housekeeper {
             topic.offer_to(&mut cx.shared.top_ten, shard.id);
             let policy = cx.shared.policies.retention_of(&topic.name);
             topic.review_ttl(&cx.shared.policies);
+            if topic.attendances().map(|each| each.expire(cx.now.time)).filter(|&did| did).count() > 0 {
+                shard.writer.touch(ledger, cx.now);
+            }
             drop_lost_readers(shard, ledger, cx);
             readers::review(shard, ledger, elapsed, cx);
             epochs::review(shard, ledger, cx);

@@ -10,6 +10,7 @@ pub mod detach;
 pub mod dispatch;
 pub mod epochs;
 pub mod handover;
+pub mod holds;
 pub mod housekeeping;
 pub mod invariants;
 pub mod log_events;

@@ -6,11 +6,12 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{create, detach, peek, report, seek, unload};
-use crate::api::admin::{self, Outcome, RequestId, Verb};
+use super::{create, detach, holds, peek, report, seek, unload};
+use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
+use crate::settings::RETURN_AFTER_UNLOAD;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::Record;
@@ -24,8 +25,8 @@ pub fn administer(
     request: admin::Request,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let is_hasty = request.verb == Verb::Inspect { barrier: false };
-    let outcome = match apply_verb(shard, id, &request.topic, request.verb, cx) {
+    let is_hasty = matches!(request.verb, Verb::Inspect { barrier: false } | Verb::Mark);
+    let outcome = match apply_verb(shard, id, &request.topic, request.verb, Offset::MAX, cx) {
         Ok(Some(outcome)) | Err(outcome) => outcome,
         Ok(None) => return,
     };
@@ -37,11 +38,13 @@ pub fn administer(
 }
 
 /// `None` if a seek or a read will answer later. The error is the outcome of a request that was not carried out.
+/// What lies at `asked_end` or beyond was published after the request was made, and is not passed over.
 fn apply_verb(
     shard: &mut Shard,
     id: RequestId,
     topic: &TopicName,
     verb: Verb,
+    asked_end: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<Option<Outcome>, Outcome> {
     let ledger = shard.table.find(topic).ok_or(Outcome::UnusedTopic);
@@ -49,7 +52,32 @@ fn apply_verb(
         Verb::Inspect { .. } | Verb::Locate => {
             return Ok(Some(Outcome::Report(report::report(shard, ledger?, cx.shared).into())));
         }
-        Verb::Unload => unload::begin(shard, ledger?, cx),
+        Verb::Mark => return Ok(Some(Outcome::Mark(holds::mark(shard, topic, cx.log)))),
+        Verb::If(Condition::Unused, verb) => {
+            holds::check_unused(shard, ledger?, None, cx)?;
+            return apply_verb(shard, id, topic, *verb, asked_end, cx);
+        }
+        Verb::If(condition, verb) => {
+            if !holds::pass(shard, topic, condition, &verb, cx.log) {
+                return Err(Outcome::Changed);
+            }
+            let end = if let Condition::Unchanged(mark) = condition { mark.end } else { asked_end };
+            return apply_verb(shard, id, topic, *verb, end, cx);
+        }
+        Verb::CheckUnused(subscription) => holds::check_unused(shard, ledger?, subscription.as_deref(), cx)?,
+        Verb::Hold { deletion, force, subscription } => {
+            let ledger = ledger.inspect_err(|_| shard.changes.absent_at = shard.changes.note())?;
+            if !force {
+                holds::check_unused(shard, ledger, subscription.as_deref(), cx)?;
+            }
+            holds::hold(shard, ledger, deletion, cx.now);
+        }
+        Verb::Release => holds::release(shard, ledger?, cx.now),
+        Verb::Unload => {
+            let (ledger, until) = (ledger?, cx.now.time + RETURN_AFTER_UNLOAD);
+            shard.table[ledger].attendances().for_each(|each| each.await_return(until));
+            unload::begin(shard, ledger, cx);
+        }
         Verb::Delete => delete(shard, ledger?, cx),
         Verb::Terminate => {
             let ledger = create::topic_for(shard, topic, cx)?;
@@ -82,8 +110,9 @@ fn apply_verb(
         Verb::SeekId { name, id: to, unacked } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let chain = &shard.table[key.ledger].entries.chain;
-            let offset = place_of(to, chain)?;
+            let offset = place_of(to, chain)?.min(asked_end.max(chain.start().offset));
             let is_there = chain.find(to.ledger, to.entry) == Ok(offset);
+            shard.table.subscription(key).0.attendance.await_return(cx.now.time + RETURN_AFTER_UNLOAD);
             seek::move_cursor(
                 shard,
                 key,
@@ -96,24 +125,25 @@ fn apply_verb(
         }
         Verb::SeekTime { name, time } => {
             let key = idle_key_of(shard, ledger?, &name)?;
+            shard.table.subscription(key).0.attendance.await_return(cx.now.time + RETURN_AFTER_UNLOAD);
             seek::search_for(shard, key, time, Asker::Operator(id));
             return Ok(None);
         }
         Verb::Expire { name, before } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let end = shard.table[key.ledger].entries.stored_before(before, cx.now.wall);
-            skip_to(shard, key, end, cx.now);
+            skip_to(shard, key, end.min(asked_end), cx.now);
         }
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
-            let end = subscription.cursor.after_unacked(entries).min(chain.end());
+            let end = subscription.cursor.after_unacked(entries).min(chain.end()).min(asked_end);
             skip_to(shard, key, end, cx.now);
         }
         Verb::Unsubscribe { name, force } => {
             let key = idle_key_of(shard, ledger?, &name)?;
-            if !force && !shard.table.subscription(key).0.consumers.is_empty() {
-                return Err(Outcome::Refused("it has consumers; close them first, or force it".into()));
+            if !force {
+                holds::check_unused(shard, key.ledger, Some(&name), cx)?;
             }
             detach::evict_consumers(shard, key, cx);
             create::remove_subscription(shard, key, cx);
@@ -221,6 +251,7 @@ fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl E
         create::remove_subscription(shard, key, cx);
     }
     shard.table.delete(ledger);
+    shard.changes.absent_at = shard.changes.note();
     shard.writer.record(ledger, &Record::Deleted, cx.now);
     shard.writer.when_durable(Action::Deleted(ledger));
     cx.shared.stats.topics -= 1;

@@ -77,6 +77,8 @@ pub fn gather<'a>(
                 | Record::Acked(..)
                 | Record::Rewound(_)
                 | Record::Terminated
+                | Record::Held(_)
+                | Record::InUse(..)
                 | Record::UnackedMax(_)
                 | Record::Properties(..)
                 | Record::Stored(_)

@@ -15,6 +15,7 @@ use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId, Time, WallTime};
 use message::Metadata;
 use records::TopicName;
+use records::intents::IntentId;
 
 use self::meter::Meter;
 pub use self::obstacle::Obstacle;
@@ -31,6 +32,7 @@ use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
 use crate::deduplication::Piece;
+use crate::attendance::Attendance;
 use crate::entries::{Entries, Offset};
 use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Policies, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
@@ -59,6 +61,12 @@ pub struct Topic {
     pub subscriptions: Subscriptions,
     pub places: Places,
     pub meter: Meter,
+    /// Of its producers and readers.
+    pub attendance: Attendance,
+    /// The deletion for which its attaches go to the catalogue.
+    pub held_for: Option<IntentId>,
+    /// The shard's count of changes when it was made, or last changed by an operator.
+    pub changed_at: u64,
     /// Its time to live, as of the last [review](Self::review_ttl).
     pub ttl_seconds: Option<u64>,
     /// The edition of the policies at that review.
@@ -84,12 +92,25 @@ impl Topic {
             subscriptions: Subscriptions::default(),
             places: Places::default(),
             meter: Meter::default(),
+            attendance: Attendance::default(),
+            held_for: None,
+            changed_at: 0,
             ttl_seconds: None,
             ttl_edition: 0,
             limits_seen: None,
             unload_at: None,
             charge: None,
         }
+    }
+
+    pub fn has_producers_or_readers(&self) -> bool {
+        self.producers.count > 0
+            || self.subscriptions.iter().any(|each| !each.durable && !each.consumers.is_empty())
+    }
+
+    /// Its own, and each subscription's.
+    pub fn attendances(&mut self) -> impl Iterator<Item = &mut Attendance> {
+        self.subscriptions.iter_mut().map(|each| &mut each.attendance).chain([&mut self.attendance])
     }
 
     /// Whether its tail cache, or any subscription's own window, holds an entry.

@@ -27,6 +27,8 @@ pub struct Producers {
     /// Boxed, since most topics never have a chunk.
     pub uploads: Option<Box<Uploads>>,
     pub intake: Intake,
+    /// How many are attached. The names of those that have left can be far more.
+    pub count: usize,
     /// It rises whenever a new producer gets exclusive access.
     pub exclusive_epoch: Option<u64>,
     exclusive: Option<Address>,

@@ -62,6 +62,7 @@ impl Table {
         for topic in &self.topics {
             live += usize::from(topic.life == Life::Live);
             assert_eq!(topic.life == Life::Free, self.free.contains(&topic.ledger));
+            assert_eq!(topic.producers.count, topic.producers.names.attached().count());
             assert!(topic.subscriptions.is_sorted_by(|first, second| first.id < second.id));
         }
         assert_eq!(self.by_name.len(), live, "exactly the live topics can be found by name");
@@ -96,6 +97,8 @@ impl Table {
         topic.life = Life::Live;
         topic.meter = Meter::default();
         topic.ttl_seconds = None;
+        topic.held_for = None;
+        topic.attendance = Default::default();
         topic.ttl_edition = 0;
     }
 

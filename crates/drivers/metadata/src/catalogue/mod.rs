@@ -7,7 +7,9 @@
 //! [quota], and the [`Service`] shares its time fairly among the namespaces.
 
 mod answer;
+pub mod deletions;
 mod failure;
+pub mod growths;
 pub mod listing;
 pub mod namespaces;
 pub mod quota;

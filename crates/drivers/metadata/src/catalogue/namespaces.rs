@@ -45,15 +45,20 @@ pub async fn update_tenant(store: &impl CatalogueStore, name: &str, new: &Tenant
     update(store, key::tenant(name), |tenant: &mut Tenant| tenant.clone_from(new)).await
 }
 
-pub async fn remove_tenant(store: &impl CatalogueStore, name: &str) -> Result<(), Failure> {
+/// Deletes a tenant that has no namespaces, unless it has been made or changed since the revision `asked`.
+pub async fn remove_tenant(store: &impl CatalogueStore, name: &str, asked: Revision) -> Result<(), Failure> {
     tenant(store, name).await?;
+    let revision = revision_of(&store.get::<Tenant>(key::tenant(name)).await?);
     if let Some(namespace) = list(store, name).await?.first() {
         return Err(Refusal::Conflict(format!(
             "the tenant {name} still has namespaces, such as {namespace}"
         ))
         .into());
     }
-    store.transact(Txn::of([Op::Delete(key::tenant(name))])).await?;
+    let txn = Txn::of([Op::Delete(key::tenant(name))]).guarded(key::tenant(name), revision);
+    if revision > asked || !store.transact(txn).await?.guards_held {
+        return Err(changed(name));
+    }
     Ok(())
 }
 
@@ -110,11 +115,21 @@ pub fn check_removable(namespace: &str) -> Result<(), Failure> {
     (namespace != DEFAULT_NAMESPACE).then_some(()).ok_or_else(|| Refusal::Conflict(reason()).into())
 }
 
-/// Deletes a namespace that has no topics. Its quota stays, since that is the operator's.
-pub async fn remove(store: &impl CatalogueStore, namespace: &str) -> Result<(), Failure> {
+/// Deletes a namespace that has no topics, unless it has been made or changed since the revision `asked`. Its quota
+/// stays, since that is the operator's. Returns whether anything was left of it: one that only its topics implied has
+/// gone with them, but its limits have not.
+pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revision) -> Result<bool, Failure> {
     check_removable(namespace)?;
-    policies(store, namespace).await?;
+    let keys = [key::namespace(namespace), key::retention(namespace), key::notes(namespace)];
     loop {
+        let read = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
+        let revisions =
+            read.reads.iter().map(|found| found.first().map_or(Revision::ABSENT, |item| item.revision));
+        let guards: Vec<_> = keys.iter().cloned().zip(revisions).collect();
+        if guards.iter().any(|&(_, revision)| revision > asked) {
+            return Err(changed(namespace));
+        }
+        let was_recorded = guards.iter().any(|&(_, revision)| revision != Revision::ABSENT);
         if let Some((topic, _)) = TopicPages::of(namespace).next(store).await?.iter().flatten().next() {
             let reason = format!("the namespace {namespace} still has topics, such as {topic}");
             return Err(Refusal::Conflict(reason).into());
@@ -122,7 +137,7 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str) -> Result<(), 
         // A schema can be uploaded for a topic that is never created.
         let mut orphans = Pages::under(key::schema_index(&format!("{namespace}/")));
         while let Some(page) = orphans.next(store).await? {
-            for item in page {
+            for item in page.iter().filter(|item| item.revision <= asked) {
                 topics::remove_orphan(store, &item.key[key::SCHEMA_INDEXES.len()..]).await?;
             }
         }
@@ -133,16 +148,15 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str) -> Result<(), 
             );
         }
         let stripes = (0..STRIPES).map(|stripe| key::usage(namespace, stripe));
-        let txn = Txn::of(
-            stripes
-                .chain([key::namespace(namespace), key::retention(namespace), key::notes(namespace)])
-                .map(Op::Delete)
-                .chain(limits::forget(namespace)),
-        );
+        let txn = Txn { guards, ..Txn::of(stripes.chain(keys.clone()).map(Op::Delete).chain(limits::forget(namespace))) };
         if store.transact(account.guard_all(namespace, txn)).await?.guards_held {
-            return Ok(());
+            return Ok(was_recorded);
         }
     }
+}
+
+fn changed(name: &str) -> Failure {
+    Refusal::Conflict(format!("{name} has been made anew or changed since its deletion was asked for")).into()
 }
 
 pub async fn update_policies(

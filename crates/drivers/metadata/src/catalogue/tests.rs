@@ -6,7 +6,9 @@ use records::quota::Amounts;
 use records::{Compatibility, Schema};
 use serde_json::{Value, json};
 
-use super::{CatalogueStore, Failure, answer, listing, namespaces, quota, schemas, topics};
+use super::{
+    CatalogueStore, Failure, answer, deletions, growths, listing, namespaces, quota, schemas, topics,
+};
 use crate::kv::{Outcome, Store, Txn};
 use crate::{Error, MemoryStore};
 
@@ -53,7 +55,7 @@ async fn a_topic_is_listed_on_first_use_and_implies_its_namespace_and_tenant() {
     assert_eq!(listed(&store, "harbor/east").await, [TOPIC]);
     assert!(listed(&store, "harbor/eas").await.is_empty());
     assert!(namespaces::tenants(&store).await.unwrap().iter().eq(["harbor", "public"]));
-    assert!(namespaces::remove(&store, "harbor/east").await.is_err());
+    assert!(namespaces::remove(&store, "harbor/east", deletions::now(&store).await.unwrap()).await.is_err());
 }
 
 #[tokio::test]
@@ -63,8 +65,8 @@ async fn a_name_is_plain_or_partitioned_and_partitions_only_grow() {
     assert!(topics::create(&store, TOPIC, 0).await.is_err() && !admits(&store, TOPIC, true).await);
     let third = format!("{TOPIC}-partition-2");
     assert!(!admits(&store, &third, true).await);
-    assert!(topics::grow(&store, TOPIC, 1).await.is_err());
-    topics::grow(&store, TOPIC, 3).await.unwrap();
+    assert!(topics::grow(&store, TOPIC, 1, None).await.is_err());
+    topics::grow(&store, TOPIC, 3, None).await.unwrap();
     assert!(admits(&store, &third, false).await);
     assert_eq!(topics::partitions(&store, &third, false).await, Ok(0));
     assert_eq!(listed(&store, "harbor/east").await.len(), 3);
@@ -115,6 +117,57 @@ async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions(
     assert_eq!(topics::partitions(&store, TOPIC, false).await, Ok(4));
 }
 
+async fn begin_deletion(store: &MemoryStore) -> records::intents::Deletion {
+    let start = deletions::begin(store, TOPIC, deletions::now(store).await.unwrap(), true).await;
+    let Ok(deletions::Start::Begun(deletion)) = start else { panic!("{start:?}") };
+    deletion
+}
+
+#[tokio::test]
+async fn a_deletion_keeps_the_name_until_it_ends_and_never_takes_a_successor() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let (asked, partition) = (deletions::now(&store).await.unwrap(), format!("{TOPIC}-partition-0"));
+    let id = begin_deletion(&store).await.id;
+    assert!(!admits(&store, &partition, true).await && topics::grow(&store, TOPIC, 3, None).await.is_err());
+    deletions::call_off(&store, TOPIC, id).await.unwrap();
+    assert!(admits(&store, &partition, true).await);
+
+    let id = begin_deletion(&store).await.id;
+    deletions::update(&store, TOPIC, id, |it| it.is_decided = true).await.unwrap();
+    deletions::call_off(&store, TOPIC, id).await.unwrap();
+    topics::remove(&store, TOPIC, Some(id)).await.unwrap();
+    assert_eq!(deletions::begin(&store, TOPIC, asked, true).await, Ok(deletions::Start::Gone));
+
+    topics::create(&store, TOPIC, 0).await.unwrap();
+    topics::remove(&store, TOPIC, Some(id)).await.unwrap();
+    assert_eq!(deletions::begin(&store, TOPIC, asked, true).await, Ok(deletions::Start::Newer));
+    assert_eq!(listed(&store, "harbor/east").await, [TOPIC]);
+}
+
+#[tokio::test]
+async fn a_deletion_covers_the_partitions_of_an_unfinished_growth_and_ends_it() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let growth =
+        growths::begin(&store, TOPIC, 8, deletions::now(&store).await.unwrap()).await.unwrap().unwrap();
+    let deletion = begin_deletion(&store).await;
+    assert_eq!(deletion.partitions, 8);
+    topics::remove(&store, TOPIC, Some(deletion.id)).await.unwrap();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    topics::grow(&store, TOPIC, 8, Some(growth.id)).await.unwrap();
+    assert_eq!(topics::partitions(&store, TOPIC, false).await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_late_deletion_spares_the_next_namespace_of_that_name() {
+    let store = store();
+    let asked = deletions::now(&store).await.unwrap();
+    namespaces::create(&store, "harbor/east").await.unwrap();
+    assert!(namespaces::remove(&store, "harbor/east", asked).await.is_err());
+    assert!(namespaces::policies(&store, "harbor/east").await.is_ok());
+}
+
 #[tokio::test]
 async fn schemas_get_versions_and_an_incompatible_one_is_refused() {
     let store = store();
@@ -140,7 +193,7 @@ async fn schemas_get_versions_and_an_incompatible_one_is_refused() {
         Ok((1, optional.clone()))
     );
     assert_eq!(schemas::get(&store, TOPIC, None).await, Ok((2, required.clone())));
-    topics::remove(&store, TOPIC).await.unwrap();
+    topics::remove(&store, TOPIC, None).await.unwrap();
     assert!(schemas::get(&store, TOPIC, None).await.is_err());
 }
 
@@ -202,7 +255,7 @@ async fn each_quota_refuses_by_name_and_deleting_refunds_all_of_it() {
 
     set(Amounts { topics: 4, ..default }).await;
     topics::create(&store, TOPIC, 3).await.unwrap();
-    assert!(is_over_limit(topics::grow(&store, TOPIC, 5).await, "4 topics"));
+    assert!(is_over_limit(topics::grow(&store, TOPIC, 5, None).await, "4 topics"));
     assert!(is_over_limit(topics::check_growth(&store, TOPIC, 5).await, "4 topics"));
     assert!(admits(&store, "harbor/east/ non-persistent:x", true).await);
     assert!(!admits(&store, "harbor/east/y", true).await && admits(&store, "harbor/west/y", true).await);
@@ -223,9 +276,9 @@ async fn each_quota_refuses_by_name_and_deleting_refunds_all_of_it() {
     // A quota that is already passed stops no deletion, and outlives the namespace.
     set(Amounts::default()).await;
     assert!(admits(&store, "harbor/east/ non-persistent:x", true).await);
-    topics::remove(&store, TOPIC).await.unwrap();
-    topics::remove(&store, "harbor/east/ non-persistent:x").await.unwrap();
-    namespaces::remove(&store, "harbor/east").await.unwrap();
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    topics::remove(&store, "harbor/east/ non-persistent:x", None).await.unwrap();
+    namespaces::remove(&store, "harbor/east", deletions::now(&store).await.unwrap()).await.unwrap();
     let left = store.list("/ledgerline/".into()).await.unwrap().into_iter().map(|item| item.key);
     assert!(left.filter(|key| key.contains("east")).eq(["/ledgerline/quota/harbor/east"]));
 }

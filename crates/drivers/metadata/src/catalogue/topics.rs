@@ -4,13 +4,15 @@
 
 use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
+use records::intents::IntentId;
 use records::partitions::{check_count, partition_of};
 use records::quota::Amounts;
 use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
+use super::growths::being_deleted;
 use super::schemas::Index;
 use super::usage::Change;
-use super::{CatalogueStore, Failure, quota};
+use super::{CatalogueStore, Failure, deletions, growths, quota};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
 use records::LimitKinds;
@@ -20,16 +22,24 @@ struct Standing {
     policies: Policies,
     /// The number of partitions, if the topic exists. Zero is not partitioned.
     record: Option<Versioned<u32>>,
+    has_deletion: bool,
 }
 
 impl Standing {
     async fn of(store: &impl Store, topic: &str) -> Result<Self, Failure> {
-        let keys = [key::namespace(namespace_of(topic)), key::topic(topic)];
+        let keys = [key::namespace(namespace_of(topic)), key::topic(topic), key::deletion(topic)];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         Ok(Self {
             policies: read.record(0)?.map(|record| record.value).unwrap_or_default(),
             record: read.record(1)?,
+            has_deletion: !read.reads[2].is_empty(),
         })
+    }
+
+    /// The same, for a request that has to wait while a deletion is under way.
+    async fn settled(store: &impl Store, topic: &str) -> Result<Self, Failure> {
+        let standing = Self::of(store, topic).await?;
+        if standing.has_deletion { Err(being_deleted(topic)) } else { Ok(standing) }
     }
 
     fn count(&self) -> Option<u32> {
@@ -37,12 +47,14 @@ impl Standing {
     }
 }
 
-/// Writes a topic's number of partitions in place of `before`, if that still stands.
+/// Writes a topic's number of partitions in place of `before`, if that still stands and no deletion is under way.
 fn write(topic: &str, before: Option<Versioned<u32>>, partitions: u32) -> Change {
     // Brokers follow the second copy, so that clients can find partitions while the store does not answer.
     let keys = [Some(key::topic(topic)), (partitions > 0).then(|| key::partitioned(topic))];
     let puts = keys.into_iter().flatten().map(|key| Op::put(key, &partitions));
-    let txn = Txn::of(puts).guarded(key::topic(topic), revision_of(&before));
+    let txn = Txn::of(puts)
+        .guarded(key::topic(topic), revision_of(&before))
+        .guarded(key::deletion(topic), Revision::ABSENT);
     let charge = Amounts::of_topic(topic, partitions) - cost_of(topic, &before);
     Change { txn, charge }
 }
@@ -73,7 +85,7 @@ pub async fn create_with(
     properties: &Notes,
 ) -> Result<(), Failure> {
     check_count(partitions)?;
-    while Standing::of(store, topic).await?.record.is_none() {
+    while Standing::settled(store, topic).await?.record.is_none() {
         let mut change = write(topic, None, partitions);
         if !properties.is_empty() {
             change.txn.then.push(Op::put(key::notes(topic), properties));
@@ -113,6 +125,9 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
         if !may_create {
             return Err(missing(topic));
         }
+        if standing.has_deletion {
+            return Err(being_deleted(topic));
+        }
         try_create(store, topic, auto_partitions).await?;
     }
 }
@@ -121,13 +136,13 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
 pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result<Policies, Failure> {
     let Admission { topic, may_create, .. } = admission;
     if let Some((parent, index)) = partition_of(topic)
-        && let Standing { record: Some(count), policies } = Standing::of(store, parent).await?
+        && let Standing { record: Some(count), policies, .. } = Standing::settled(store, parent).await?
         && count.value > 0
     {
         return if index < count.value { Ok(policies) } else { Err(missing(topic)) };
     }
     loop {
-        let standing = Standing::of(store, topic).await?;
+        let standing = Standing::settled(store, topic).await?;
         let rule = standing.policies.auto_creation();
         let exists = match standing.count() {
             Some(0) => true,
@@ -157,11 +172,22 @@ pub async fn check_growth(store: &impl Store, topic: &str, partitions: u32) -> R
     Ok(quota.check(namespace, used, Amounts::of_topic(topic, partitions) - cost_of(topic, &before))?)
 }
 
-/// Raises a partitioned topic's count.
-pub async fn grow(store: &impl CatalogueStore, topic: &str, partitions: u32) -> Result<(), Failure> {
+/// Raises a partitioned topic's count. If that is part of a `growth` which is no longer recorded, it does nothing.
+pub async fn grow(
+    store: &impl CatalogueStore,
+    topic: &str,
+    partitions: u32,
+    growth: Option<IntentId>,
+) -> Result<(), Failure> {
     check_count(partitions)?;
     loop {
-        let record = Standing::of(store, topic).await?.record;
+        let record = Standing::settled(store, topic).await?.record;
+        // It goes with its topic, so if it is still there, the record that was just read is that topic's.
+        if let Some(id) = growth
+            && growths::find(store, topic).await?.is_none_or(|found| found.value.id != id)
+        {
+            return Ok(());
+        }
         let before = record.filter(|record| record.value > 0).ok_or_else(|| missing(topic))?;
         if partitions < before.value {
             return Err(Refusal::Conflict(format!(
@@ -199,9 +225,21 @@ pub async fn update_retention(
     }
 }
 
-/// Forgets a topic, its schemas, its properties and its limits, and refunds them. Its messages are for its owner to delete.
-pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+/// Forgets a topic, its schemas, its properties and its limits, and refunds them. Its owners must have deleted its
+/// messages. If that ends a `deletion` which is no longer recorded, it does nothing.
+pub async fn remove(
+    store: &impl CatalogueStore,
+    topic: &str,
+    deletion: Option<IntentId>,
+) -> Result<(), Failure> {
     loop {
+        let intent = match deletion {
+            Some(id) => deletions::find(store, topic, id).await?,
+            None => None,
+        };
+        if deletion.is_some() && intent.is_none() {
+            return Ok(());
+        }
         let keys = [key::topic(topic), key::retention(topic), key::notes(topic)];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;
@@ -209,6 +247,8 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
         let Change { mut txn, mut charge } = Index::read(store, topic).await?.clear(0);
         txn.then.extend([key::topic(topic), key::partitioned(topic), key::retention(topic)].map(Op::Delete));
         txn = txn.guarded(key::topic(topic), revision_of(&record)).guarded(key::retention(topic), retention);
+        txn.then.extend([key::deletion(topic), key::growth(topic)].map(Op::Delete));
+        txn = txn.guarded(key::deletion(topic), revision_of(&intent));
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
@@ -219,7 +259,12 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
             txn.then.push(Op::Delete(key::notes(topic)));
             charge = charge - cost_of_properties(topic, &properties.value);
         }
-        if charge == Amounts::default() || store.commit(namespace_of(topic), Change { txn, charge }).await? {
+        let is_done = if charge == Amounts::default() {
+            intent.is_none() || store.transact(txn).await?.guards_held
+        } else {
+            store.commit(namespace_of(topic), Change { txn, charge }).await?
+        };
+        if is_done {
             return Ok(());
         }
     }

@@ -87,7 +87,7 @@ async fn brokers_that_race_pass_a_quota_by_little_in_few_transactions_and_deleti
         let store = broker.share(NAMESPACE);
         removals.spawn(async move {
             let _pass = store.enter(Work::Question).await;
-            while topics::remove(&store, &name["persistent://".len()..]).await.is_err() {}
+            while topics::remove(&store, &name["persistent://".len()..], None).await.is_err() {}
         });
     }
     removals.join_all().await;
@@ -120,7 +120,7 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
         }
     }
     topics::create(&evil, "evil/ns/t", 0).await.unwrap();
-    topics::remove(&evil, "evil/ns/t").await.unwrap();
+    topics::remove(&evil, "evil/ns/t", None).await.unwrap();
     let store = service.share(NAMESPACE);
     let others_carry_on = async {
         assert_eq!(
@@ -204,12 +204,12 @@ async fn a_watcher_misses_nothing_when_its_member_dies_or_it_falls_behind() {
 
     topics::create(&writer, &path("ship-a"), 1).await.unwrap();
     watcher.until(&["ship-a-partition-0"]).await;
-    topics::grow(&writer, &path("ship-a"), 2).await.unwrap();
+    topics::grow(&writer, &path("ship-a"), 2, None).await.unwrap();
     watcher.until(&["ship-a-partition-0", "ship-a-partition-1"]).await;
 
     members.kill([0]).await;
     create("ship-b").await;
-    eventually("the deletion", async || topics::remove(&writer, &path("ship-a")).await.is_ok()).await;
+    eventually("the deletion", async || topics::remove(&writer, &path("ship-a"), None).await.is_ok()).await;
     members.restart([0]).await;
     watcher.until(&["ship-b"]).await;
 

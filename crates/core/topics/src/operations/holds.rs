@@ -1,0 +1,108 @@
+//! Keeping an operator's change to the topic that it was meant for.
+//!
+//! A request may arrive long after it was sent, when its caller has repeated it and gone on. So it names a condition,
+//! which the owner checks in the same step as it acts. A deletion first *holds* each partition, and later deletes only
+//! what it still holds. A hold is durable, so that no client gets in between the two through a takeover.
+
+use ledger::log::Log;
+use ledger::{LedgerId, Now};
+use records::TopicName;
+use records::intents::IntentId;
+
+use crate::api::admin::{Condition, Mark, Outcome, Verb};
+use crate::api::{Events, Role};
+use crate::shard::Shard;
+use crate::shared::Context;
+use crate::stored::Record;
+
+pub fn mark(shard: &Shard, topic: &TopicName, log: &impl Log) -> Mark {
+    let end = shard.table.find(topic).map_or(0, |ledger| shard.table[ledger].entries.chain.end());
+    Mark { generation: log.open_generation(), changes: shard.changes.count, end }
+}
+
+/// Whether the condition holds for this verb. If so the change is counted, so that no twin of the request passes too.
+pub fn pass(shard: &mut Shard, topic: &TopicName, condition: Condition, verb: &Verb, log: &impl Log) -> bool {
+    let mut topic = shard.table.find(topic).map(|ledger| &mut shard.table[ledger]);
+    let mark = match condition {
+        Condition::HeldFor(deletion) => return topic.is_some_and(|topic| topic.held_for == Some(deletion)),
+        Condition::Unchanged(mark) => mark,
+        Condition::Unused => unreachable!("`check_unused` says why that does not hold"),
+    };
+    let changed_at = match &topic {
+        Some(topic) => topic.changed_at,
+        None if verb.may_create_topic() => shard.changes.absent_at,
+        None => 0,
+    };
+    if mark.generation != log.open_generation() || changed_at > mark.changes {
+        return false;
+    }
+    if let Some(topic) = &mut topic
+        && let Some(id) = subscription_of(verb).and_then(|name| Some(topic.subscriptions.named(name)?.id))
+        && let Some(subscription) = topic.subscriptions.with_id(id)
+    {
+        if subscription.changed_at > mark.changes {
+            return false;
+        }
+        subscription.changed_at = shard.changes.note();
+    }
+    if let Some(topic) = topic
+        && matches!(verb, Verb::Hold { .. } | Verb::Unsubscribe { .. } | Verb::LimitUnacked(_))
+    {
+        topic.changed_at = shard.changes.note();
+    }
+    true
+}
+
+/// The subscription that a verb moves, changes or deletes.
+fn subscription_of(verb: &Verb) -> Option<&str> {
+    if let Verb::Unsubscribe { name, .. }
+    | Verb::SeekId { name, .. }
+    | Verb::SeekTime { name, .. }
+    | Verb::Expire { name, .. }
+    | Verb::Skip { name, .. }
+    | Verb::SetProperties { name, .. } = verb
+    {
+        return Some(name);
+    }
+    None
+}
+
+/// Fails if clients use the topic, or its subscription of this name, or are expected back there.
+pub fn check_unused(
+    shard: &Shard,
+    ledger: LedgerId,
+    name: Option<&str>,
+    cx: &Context<impl Log, impl Events>,
+) -> Result<(), Outcome> {
+    let topic = &shard.table[ledger];
+    let subscriptions =
+        || topic.subscriptions.iter().filter(|each| name.is_none_or(|name| each.name == name));
+    let has_standby = cx.waitlist.standbys().iter().any(|standby| {
+        let is_of = |name| matches!(&standby.attach.role, Role::Consumer(it) if it.subscription == name);
+        standby.attach.topic == topic.name && name.is_none_or(is_of)
+    });
+    if has_standby
+        || subscriptions().any(|each| !each.consumers.is_empty())
+        || (name.is_none() && topic.has_producers_or_readers())
+    {
+        let clients = if name.is_some() { "consumers" } else { "clients" };
+        return Err(Outcome::Refused(format!("it has {clients}; close them first, or force it")));
+    }
+    let mut attendances =
+        subscriptions().map(|each| &each.attendance).chain(name.is_none().then_some(&topic.attendance));
+    if attendances.any(|each| each.is_awaited(cx.now.time)) {
+        return Err(Outcome::ClientsAwaited);
+    }
+    Ok(())
+}
+
+pub fn hold(shard: &mut Shard, ledger: LedgerId, deletion: IntentId, now: Now) {
+    shard.table[ledger].held_for = Some(deletion);
+    shard.writer.record(ledger, &Record::Held(Some(deletion.0)), now);
+}
+
+pub fn release(shard: &mut Shard, ledger: LedgerId, now: Now) {
+    if shard.table[ledger].held_for.take().is_some() {
+        shard.writer.record(ledger, &Record::Held(None), now);
+    }
+}

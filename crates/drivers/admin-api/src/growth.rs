@@ -1,0 +1,112 @@
+//! Giving a topic more partitions.
+//!
+//! The new ones get the subscriptions of the first before any producer can learn of them, so that no subscription misses
+//! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile.
+
+use std::collections::BTreeSet;
+
+use ::topics::MessageId;
+use ::topics::admin::{TopicReport, Verb};
+use axum::http::StatusCode;
+use metadata::catalogue::{deletions, growths, topics};
+use records::TopicName;
+use records::intents::Growth;
+use records::partitions::PARTITIONS_MAX;
+use smol_str::SmolStr;
+
+use crate::api::{Api, DONE, Done};
+use crate::failure::Failure;
+use crate::owner::members_of;
+
+/// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
+const COPIES_MAX: usize = 3;
+
+pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
+    let (path, wait) = (&*topic.path(), api.wait());
+    let growth = loop {
+        let asked = api.asked_at().await?;
+        let before = api.partitions(topic).await?.len();
+        if !(before..=PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
+            let reason = format!("{topic} can have from {before} to {PARTITIONS_MAX} partitions");
+            return Err(Failure::new(StatusCode::UNPROCESSABLE_ENTITY, reason));
+        }
+        topics::check_growth(&api.store, path, partitions).await?;
+        match api.after_deletion(topic, || growths::begin(&api.store, path, partitions, asked)).await? {
+            Some(growth) => break growth,
+            None => wait.for_others(topic).await?,
+        }
+    };
+    let members = members_of(topic, partitions)?;
+    let added = members.get(growth.from as usize..).unwrap_or_default();
+    let mut heirs = Heirs { api, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
+    let outcome = async {
+        for _ in 0..COPIES_MAX {
+            if !heirs.inherit().await? {
+                break;
+            }
+        }
+        api.after_deletion(topic, || topics::grow(&api.store, path, partitions, Some(growth.id))).await?;
+        heirs.inherit().await?;
+        heirs.is_wanted().await?;
+        Ok(growths::finish(&api.store, path, growth.id, partitions).await?)
+    };
+    match outcome.await {
+        // Another growth has overtaken this one, and done its work.
+        Err(Failure { status: StatusCode::CONFLICT, .. })
+            if growths::find(&api.store, path).await?.is_none()
+                && api.partitions(topic).await?.len() == partitions as usize =>
+        {
+            DONE
+        }
+        outcome => outcome.and(DONE),
+    }
+}
+
+/// The new partitions, and what they have been given.
+struct Heirs<'a> {
+    api: &'a Api,
+    topic: &'a TopicName,
+    growth: Growth,
+    first: &'a TopicName,
+    added: &'a [TopicName],
+    copied: BTreeSet<SmolStr>,
+}
+
+impl Heirs<'_> {
+    /// Copies what they lack. Returns whether there was any subscription among that.
+    async fn inherit(&mut self) -> Result<bool, Failure> {
+        let TopicReport { mut subscriptions, unacked_max, .. } = self.api.inspect(self.first, true).await?;
+        if unacked_max.is_some() {
+            self.api.change_if(self.added, &Verb::LimitUnacked(unacked_max), || self.is_wanted()).await?;
+        }
+        subscriptions.retain(|each| each.durable);
+        let names: BTreeSet<_> = subscriptions.iter().map(|each| each.name.clone()).collect();
+        for name in self.copied.difference(&names) {
+            // It was deleted while it was being copied.
+            let verb = Verb::Unsubscribe { name: name.clone(), force: false };
+            match self.api.change_if(self.added, &verb, || self.is_wanted()).await {
+                Err(Failure { status: StatusCode::PRECONDITION_FAILED, .. }) | Ok(_) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        subscriptions.retain(|each| !self.copied.contains(&each.name));
+        let has_news = !subscriptions.is_empty();
+        for each in subscriptions {
+            let verb =
+                Verb::Subscribe { name: each.name, start: MessageId::EARLIEST, properties: each.properties };
+            self.api.change_if(self.added, &verb, || self.is_wanted()).await?;
+        }
+        self.copied = names;
+        Ok(has_news)
+    }
+
+    async fn is_wanted(&self) -> Result<bool, Failure> {
+        let path = &*self.topic.path();
+        let must_wait = deletions::is_under_way(&self.api.store, path).await?;
+        if growths::find(&self.api.store, path).await?.is_none_or(|found| found.value.id != self.growth.id) {
+            let reason = format!("another request has deleted or grown {} meanwhile", self.topic);
+            return Err(Failure::conflict(reason));
+        }
+        Ok(!must_wait)
+    }
+}
