@@ -205,3 +205,18 @@ fn one_partition_is_emptied_only_if_it_is_unused() {
     assert_eq!(expect(&cluster, "GET N/orders-partition-0/subscriptions", "", 200), "[]");
     assert_eq!(backlog(&cluster, "orders-partition-1"), 0);
 }
+
+#[test]
+fn a_skip_that_follows_one_without_an_answer_is_refused_once() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    cluster.produce("orders", &["a", "b", "c", "d"]);
+    // A broker has noted a skip, and has died before it answered.
+    let note =
+        async |etcd: &_| metadata::catalogue::skips::note(etcd, "public/default/orders", "billing").await;
+    cluster.with_etcd(note).unwrap().unwrap();
+    for (status, left) in [(409, 4), (204, 3), (204, 2)] {
+        expect(&cluster, "POST N/orders/subscription/billing/skip/1", "", status);
+        assert_eq!(backlog(&cluster, "orders"), left);
+    }
+}

@@ -80,13 +80,21 @@ impl Caller {
         Connected(Arc::clone(self))
     }
 
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(Ordering::Relaxed)
+    }
+
+    /// Whether the broker has stood still for long since the request could have arrived.
+    pub fn has_met_pause(&self, pauses: &Pauses) -> bool {
+        pauses.tick().long_pause_ended.is_some_and(|ended| self.arrived < ended + BACKLOG)
+    }
+
     /// Fails if the caller may have given up.
     pub async fn check(&self, pauses: &Pauses) -> Result<(), Failure> {
         if let Some(ended) = pauses.tick().short_pause_ended {
             tokio::time::sleep_until(ended + TICK).await;
         }
-        let was_paused = pauses.tick().long_pause_ended.is_some_and(|ended| self.arrived < ended + BACKLOG);
-        if was_paused || self.has_left.load(Ordering::Relaxed) {
+        if self.has_met_pause(pauses) || self.has_left() {
             return Err(Failure::unavailable(
                 "this broker has stood still, so the request may be out of date and is taken no further; try again",
             ));

@@ -23,6 +23,7 @@ mod quota;
 mod retention;
 mod route;
 mod schemas;
+mod skip;
 mod stats;
 mod subscriptions;
 mod topics;
@@ -67,7 +68,7 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
 
 /// What the API does between requests. It must run on the same thread as the routes, and never ends.
 pub async fn attend(broker: Arc<dyn Broker>) {
-    tokio::join!(broker.pauses().watch(), unfinished::attend(&*broker));
+    tokio::join!(broker.pauses().watch(), unfinished::attend(&*broker), skip::forget_old_notes(&*broker));
 }
 
 async fn unsupported(method: Method, uri: Uri) -> Failure {

@@ -45,7 +45,9 @@ impl Api {
                     Outcome::At(_) if verb == Verb::Locate => return outcome,
                     Outcome::At(_) | Outcome::NotNow => sleep(RETRY).await,
                     // They mostly return at once. No other verb may wait for them, since its deletion keeps them out.
-                    Outcome::ClientsAwaited if matches!(verb, Verb::CheckUnused(_)) && Instant::now() < clients_due => {
+                    Outcome::ClientsAwaited
+                        if matches!(verb, Verb::CheckUnused(_)) && Instant::now() < clients_due =>
+                    {
                         sleep(10 * RETRY).await
                     }
                     Outcome::Done

@@ -185,7 +185,14 @@ async fn skip(api: Api, names: Names) -> Done {
         let reason = "partitions have no common order to count in; name one";
         return Err(Failure::new(StatusCode::METHOD_NOT_ALLOWED, reason));
     }
-    apply(&api, &names, Verb::Skip { name: names.get("subscription")?, entries: names.get("count")? }).await
+    let name: String = names.get("subscription")?;
+    // Only a subscription that exists is noted, so that callers cannot fill the metadata store with notes.
+    let topic = &api.members(&names.topic).await?[0];
+    if !api.inspect(topic, true).await?.subscriptions.iter().any(|each| each.name == name) {
+        return conclude(&names, &[]);
+    }
+    let verb = Verb::Skip { name: name.as_str().into(), entries: names.get("count")? };
+    crate::skip::once(&api, topic, &name, apply(&api, &names, verb)).await
 }
 
 async fn expire(api: Api, names: Names) -> Done {

@@ -41,6 +41,8 @@ pub const TOPICS: &str = "/ledgerline/topic/";
 /// The topics that are being deleted, and those that are being given more partitions.
 pub const DELETIONS: &str = "/ledgerline/deletion/";
 const GROWTHS: &str = "/ledgerline/growth/";
+/// The subscriptions with a skip whose caller may not have had its answer.
+pub const SKIPS: &str = "/ledgerline/skip/";
 const NOTES: &str = "/ledgerline/notes/";
 const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -127,6 +129,10 @@ pub fn deletion(path: &str) -> String {
 
 pub fn growth(path: &str) -> String {
     format!("{GROWTHS}{path}")
+}
+
+pub fn skip(path: &str, subscription: &str) -> String {
+    format!("{SKIPS}{path}/{subscription}")
 }
 
 pub fn schema_index(path: &str) -> String {

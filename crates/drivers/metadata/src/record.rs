@@ -53,7 +53,7 @@ records! {
     "quota, usage" => Amounts,
     "watchers" => Census,
     "impasse" => impasse::Record,
-    "barrier, clock, seat" => (),
+    "barrier, clock, seat, skip" => (),
     "mark" => u64,
     "deletion" => records::intents::Deletion,
     "growth" => records::intents::Growth,

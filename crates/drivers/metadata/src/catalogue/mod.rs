@@ -16,6 +16,7 @@ pub mod quota;
 pub mod schemas;
 mod service;
 pub mod settings;
+pub mod skips;
 mod store;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,19 @@
+# Java repeated a skip, and twice as many messages were dropped
+
+**How it showed.** One call of Java's admin library to skip 10 messages skipped 20, in 5 of 8 tries in which the broker that forwarded it was killed.
+
+**Cause.** The library silently repeats a request whose connection breaks. The repeat has the same bytes as a second skip that is meant, and was
+thought to be beyond the server's help.
+
+**Fix.** The server cannot tell the two apart, but it can tell when there is doubt. A skip is noted in etcd before it is made, and the note is removed
+once the answer has left (`admin-api/src/skip.rs`). It stays if the broker dies or pauses, or the caller hangs up. A skip that meets such a note is
+refused with 409 and removes it, so the application gets an error that tells it to look at the backlog.
+
+One form remains, and has no fix. The answer is written to a connection that seems sound, and is lost on the way. The server then sees exactly what it
+sees when the answer arrives and the caller skips again: a connection that closes, and the same request on a new one. The library adds no number to
+its requests and confirms no answer, so any server that serves the second caller skips twice for the first.
+
+**Cost.** A skip by a count takes two writes to etcd, and skips of one subscription follow each other by at least 50 ms. After a broker's failure one
+skip that was meant may be refused. The format `metadata` has the new key `skip/`.
+
+**Test.** `a_skip_that_follows_one_without_an_answer_is_refused_once`.
