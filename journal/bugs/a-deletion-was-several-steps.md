@@ -18,7 +18,8 @@ topic is deleted under the same hold. If the author falls silent for 4 s, the br
 never used. Attaches wait meanwhile, and for some 6 s if the broker dies. After a deletion that was called off, a topic's next attach may need etcd.
 Each broker reads the list of deletions once a second. The format `metadata` has the new key `deletion/`, and `state-ledger` the new record `Held`.
 
-**Test.** `a_hold_outlives_its_owner_and_ends_with_the_first_attach_that_is_admitted`, `a_late_subscription_does_not_bring_a_deleted_topic_back`,
+**Test.** `no_attach_gets_past_a_hold_even_if_it_was_admitted_before`,
+`a_hold_outlives_its_owner_and_ends_with_the_first_attach_that_is_admitted`, `a_late_subscription_does_not_bring_a_deleted_topic_back`,
 `a_deletion_keeps_the_name_until_it_ends_and_never_takes_a_successor`, `a_deletion_that_was_abandoned_before_its_decision_is_called_off`,
 `a_deletion_that_was_abandoned_after_its_decision_is_finished`, `a_subscription_that_is_in_use_on_one_partition_stays_on_all`,
 `two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too`.

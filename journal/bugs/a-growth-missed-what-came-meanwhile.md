@@ -6,13 +6,14 @@ while it grew, and was made anew, had the old subscription.
 **Cause.** The subscriptions were copied once, before the new partitions were listed, and nothing recorded that those existed.
 
 **Fix.** The catalogue records the growth first, and a deletion covers its partitions and ends it. The subscriptions are copied until no new one
-comes, and again once the partitions are listed. The admin API applies a change to the partitions that a topic has gained meanwhile too. A repeat of
+comes, and again a second after the partitions are listed. The admin API applies a change to the partitions that a topic has gained meanwhile too. A repeat of
 an interrupted growth goes on from its record.
 
-A client that learns the number of partitions before they are listed, and subscribes only after the growth has ended, still subscribes to the old ones
+A client that learns the number of partitions before they are listed, and subscribes only after that second, still subscribes to the old ones
 alone. The broker cannot tell it from one that wants just those. It finds the others at its next poll.
 
-**Cost.** A growth asks each new partition twice for each subscription. The format `metadata` has the new key `growth/`.
+**Cost.** A growth takes a second longer, and asks each new partition twice for each subscription. The format `metadata` has the new key `growth/`.
 
 **Test.** `a_deletion_covers_the_partitions_of_an_unfinished_growth_and_ends_it`,
-`a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not`.
+`a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not`,
+`a_client_that_knew_the_old_partitions_gets_the_new_ones_too`.

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use metadata::catalogue::deletions::{self, Start};
 use metadata::catalogue::growths;
@@ -219,4 +219,39 @@ fn a_skip_that_follows_one_without_an_answer_is_refused_once() {
         expect(&cluster, "POST N/orders/subscription/billing/skip/1", "", status);
         assert_eq!(backlog(&cluster, "orders"), left);
     }
+}
+
+/// The network may as well have lost the first answer, and a library have repeated the request.
+#[test]
+#[should_panic(expected = "the skip was made twice")]
+fn known_issue_a_skip_whose_answer_the_network_loses_is_made_once() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    cluster.produce("orders", &["a", "b", "c"]);
+    (0..2).for_each(|_| {
+        drop(cluster.admin("POST persistent/public/default/orders/subscription/billing/skip/1", ""))
+    });
+    assert_eq!(backlog(&cluster, "orders"), 2, "the skip was made twice");
+}
+
+#[test]
+fn a_client_that_knew_the_old_partitions_gets_the_new_ones_too() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "1", 204);
+    let topic = "orders-partition-0";
+    cluster.produce(topic, &["old"]);
+    let (mut consumer, port) = (client_of(&cluster, topic), cluster.http_port("broker-0"));
+    let subscribe = Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() };
+    thread::scope(|scope| {
+        let line = "POST /admin/v2/persistent/public/default/orders/partitions";
+        let began = Instant::now();
+        let growth = scope.spawn(move || http(port, line, &["Host: 127.0.0.1"], "2").status);
+        eventually("both are listed", || expect(&cluster, "GET N/orders/partitions", "", 200).contains('2'));
+        assert!(matches!(consumer.ask(subscribe), Command::Success(_)));
+        let was_slow = began.elapsed() >= Duration::from_secs(1);
+        assert_eq!(growth.join().unwrap(), 204);
+        // On a machine so slow that the client missed its second, nothing is promised.
+        let has_it = expect(&cluster, "GET N/orders-partition-1/subscriptions", "", 200).contains("billing");
+        assert!(has_it || was_slow);
+    });
 }

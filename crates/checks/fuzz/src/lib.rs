@@ -11,6 +11,8 @@ mod commands;
 mod costs;
 mod decoders;
 mod disk;
+#[cfg(test)]
+mod holds;
 mod lane;
 #[cfg(test)]
 mod moves;

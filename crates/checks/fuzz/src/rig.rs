@@ -146,6 +146,17 @@ impl Rig {
         }
     }
 
+    /// Has the catalogue answer what it has been asked, for the caller to deliver when it likes.
+    #[cfg(test)]
+    pub fn take_answers(&mut self) -> Vec<Input> {
+        self.flush();
+        let answer = |(id, question)| {
+            let answer = metadata::at_once(metadata::catalogue::answer(&self.meta, question));
+            Input::Cluster(lane::Input::Catalogue(id, Some(answer)))
+        };
+        self.port.questions.drain(..).map(answer).collect()
+    }
+
     pub fn connect_as(&mut self, version: &str, protocol_version: i32) -> ClientId {
         self.port.clients_opened += 1;
         let client = ClientId(self.port.clients_opened);

@@ -4,6 +4,7 @@
 //! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ::topics::MessageId;
 use ::topics::admin::{TopicReport, Verb};
@@ -13,6 +14,7 @@ use records::TopicName;
 use records::intents::Growth;
 use records::partitions::PARTITIONS_MAX;
 use smol_str::SmolStr;
+use tokio::time::sleep;
 
 use crate::api::{Api, DONE, Done};
 use crate::failure::Failure;
@@ -20,6 +22,8 @@ use crate::owner::members_of;
 
 /// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
 const COPIES_MAX: usize = 3;
+/// How long a client that has just been told the old number of partitions is given to subscribe to them.
+const SUBSCRIBING: Duration = Duration::from_secs(1);
 
 pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     let (path, wait) = (&*topic.path(), api.wait());
@@ -46,6 +50,9 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
             }
         }
         api.after_deletion(topic, || topics::grow(&api.store, path, partitions, Some(growth.id))).await?;
+        if !added.is_empty() {
+            sleep(SUBSCRIBING).await;
+        }
         heirs.inherit().await?;
         heirs.is_wanted().await?;
         Ok(growths::finish(&api.store, path, growth.id, partitions).await?)

@@ -1,0 +1,48 @@
+//! A whole lane, whose clients attach while their topic is being deleted.
+
+use metadata::at_once;
+use metadata::catalogue::deletions::{self, Start};
+use pulsar::Input;
+use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema};
+use records::TopicName;
+use topics::admin::{Request, RequestId, Verb};
+
+use crate::rig::Rig;
+
+const TOPIC: &str = "freight/eu/orders";
+
+#[test]
+fn no_attach_gets_past_a_hold_even_if_it_was_admitted_before() {
+    for is_admitted_before in [false, true] {
+        let mut rig = Rig::new(Default::default());
+        let [first, second] = [(); 2].map(|()| rig.connect(PROTOCOL_VERSION));
+        let producer = Producer { topic: TOPIC.into(), ..Default::default() };
+        rig.send(first, producer.clone());
+        rig.tick(None);
+        rig.port.listener = Some(second);
+
+        if is_admitted_before {
+            rig.send(
+                second,
+                Producer { schema: Some(Schema { kind: 1, ..Default::default() }), ..producer.clone() },
+            );
+        }
+        let late = rig.take_answers();
+        assert_eq!(late.len(), usize::from(is_admitted_before));
+        let begin = async { Ok(deletions::begin(&rig.meta, TOPIC, rig.meta.revision(), true).await) };
+        let Ok(Start::Begun(deletion)) = at_once(begin) else { panic!("the topic is listed") };
+        let verb = Verb::Hold { deletion: deletion.id, force: true, subscription: None };
+        let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb };
+        rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), request)));
+        late.into_iter().for_each(|answer| rig.input(answer));
+        if !is_admitted_before {
+            rig.send(second, producer);
+        }
+        (0..8).for_each(|_| rig.tick(None));
+        assert_eq!(rig.port.heard, []);
+
+        at_once(async { Ok(deletions::call_off(&rig.meta, TOPIC, deletion.id).await) }).unwrap();
+        (0..8).for_each(|_| rig.tick(None));
+        assert!(matches!(rig.port.heard[..], [Command::ProducerSuccess(_), ..]), "{:?}", rig.port.heard);
+    }
+}
