@@ -255,3 +255,19 @@ fn a_client_that_knew_the_old_partitions_gets_the_new_ones_too() {
         assert!(has_it || was_slow);
     });
 }
+
+#[test]
+fn a_topic_with_every_record_and_the_most_schemas_can_be_deleted() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders", r#"{"team":"routing"}"#, 204);
+    expect(&cluster, "POST N/orders/messageTTL?messageTTL=3600", "", 204);
+    for version in 0..120 {
+        let field = json!({ "name": format!("f{version}"), "type": ["null", "int"], "default": null });
+        let schema = json!({ "type": "record", "name": "Order", "fields": [field] }).to_string();
+        let body = json!({ "type": "AVRO", "schema": schema }).to_string();
+        let answer = cluster.admin("POST schemas/public/default/orders/schema", &body);
+        assert!(answer.status < 300, "{answer:?}");
+    }
+    expect(&cluster, "DELETE N/orders", "", 204);
+    expect(&cluster, "GET schemas/public/default/orders/schema", "", 404);
+}

@@ -7,7 +7,7 @@ use crate::compatibility::Digest;
 use crate::quota::Amounts;
 use crate::{Schema, SchemaVersion};
 
-/// Few enough that one transaction can delete them all, with their topic's other records.
+/// Few enough that one transaction can delete them all.
 const VERSIONS_MAX: usize = 120;
 const BYTES_MAX: usize = 256 << 10;
 /// An empty property counts as two bytes, and takes 48 in memory.

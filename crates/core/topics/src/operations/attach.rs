@@ -3,8 +3,8 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use crate::api::{Access, Attach, Event, Events, Handle, ProducerOptions, Refusal, Role};
 use super::{attach_consumer, attach_producer, detach, holds, rivals};
+use crate::api::{Access, Attach, Event, Events, Handle, ProducerOptions, Refusal, Role};
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;

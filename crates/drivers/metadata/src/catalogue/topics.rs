@@ -17,6 +17,9 @@ use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
 use records::LimitKinds;
 
+/// More versions than this are deleted ahead of their topic's other records, or the transaction would be too long for etcd.
+const SCHEMAS_WITH_TOPIC_MAX: usize = 100;
+
 /// All that the catalogue says about one name.
 struct Standing {
     policies: Policies,
@@ -245,10 +248,14 @@ pub async fn remove(
         let record = read.record::<u32>(0)?;
         let retention = revision_of(&read.record::<Retention>(1)?);
         let Change { mut txn, mut charge } = Index::read(store, topic).await?.clear(0);
+        txn = txn.guarded(key::deletion(topic), revision_of(&intent));
+        if txn.then.len() > SCHEMAS_WITH_TOPIC_MAX {
+            store.commit(namespace_of(topic), Change { txn, charge }).await?;
+            continue;
+        }
         txn.then.extend([key::topic(topic), key::partitioned(topic), key::retention(topic)].map(Op::Delete));
         txn = txn.guarded(key::topic(topic), revision_of(&record)).guarded(key::retention(topic), retention);
         txn.then.extend([key::deletion(topic), key::growth(topic)].map(Op::Delete));
-        txn = txn.guarded(key::deletion(topic), revision_of(&intent));
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
