@@ -9,7 +9,8 @@ connection answers pings, so it looked like an idle producer.
 one repeats its attach on the same connection, and is not asked again. One that has not within 10 s is dropped, and the rival is let in.
 
 **Cost.** The rival waits 10 s. A live producer that cannot look its topic up in that time, or whose first send crosses the question, is detached
-as in any reconnection, and may then lose its name or its exclusive access to the rival.
+as in any reconnection, and may then lose its name or its exclusive access to the rival. After any repeated attach, a twin among the next 512 sends
+waits for another send, as the promises say. The simulator found that at once, and its Go client now sends no twin there.
 
 **Test.** `a_producer_that_was_closed_while_it_reconnected_gives_way_to_a_rival`,
 `a_producer_that_is_only_idle_keeps_its_name_and_its_connection_and_is_asked_once`.
