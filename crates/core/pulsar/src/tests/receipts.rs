@@ -133,3 +133,15 @@ fn a_producer_with_more_resends_than_may_wait_still_gets_receipts_for_them_all()
     assert!(attaches > 1, "its resends met the limit");
     assert_eq!(rig.stored(), Vec::from_iter(0..1_000));
 }
+
+#[test]
+fn twins_that_a_forwarded_message_has_followed_are_still_taken_for_resends() {
+    let forwarded = message::Metadata { is_replicated: true, ..metadata("origin", 0) };
+    let frames = || [send("p", 5), send("p", 5), send_with(&forwarded, 6)];
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.send_frames(A, frames());
+    rig.crash();
+    rig.produce(A, again("p"));
+    assert_eq!(rig.send_frames(A, frames()), [false; 3]);
+}

@@ -260,7 +260,10 @@ impl Names {
             // In doubt it is stored. A chunk is not, since its message could not be completed twice.
             let may_be_new = |offset| {
                 let entry = Entry { offset, fingerprint: stamp.fingerprint };
-                metadata.chunk.is_none() && !is_used && name.history.may_have_new_twin(entry)
+                metadata.chunk.is_none()
+                    && !is_used
+                    && name.history.may_have_new_twin(entry)
+                    && !self.has_strays_from(offset)
             };
             match from.and_then(|from| self.original(name, stamp, from)).filter(|&it| !may_be_new(it)) {
                 Some(offset) => Verdict::Resend(offset),
@@ -459,6 +462,11 @@ impl Names {
         let strays = may_be_stray.then(|| self.find(STRAYS, "")).flatten();
         let strays = strays.into_iter().flat_map(|id| self.all[&id].history.since(from));
         first_match(stamp.fingerprint, name.history.since(from), strays)
+    }
+
+    /// Whether a name's entry at `offset` may be followed by others of its own that its history lacks.
+    fn has_strays_from(&self, offset: Offset) -> bool {
+        self.find(STRAYS, "").is_some_and(|id| self.all[&id].history.has_any(offset..Offset::MAX))
     }
 
     /// Whether a producer with so many `unread` receipts may send more. Those with the most are the first to wait, and
