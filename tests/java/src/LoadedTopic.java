@@ -134,18 +134,7 @@ final class LoadedTopic extends Scenarios {
     /** The topic must hold each event once, in order, where clients were told it is, and nothing else. */
     void checkLog() throws Exception {
         try (var reader = readLog(sent())) {
-            Check.eventually("the reader is told where the topic ends", () -> {
-                try {
-                    Check.that(!reader.hasMessageAvailable(), name + " holds more than was sent");
-                    return true;
-                } catch (PulsarClientException failure) {
-                    // The balancer may move the topic just then, and no client repeats this question by itself.
-                    if (!failure.getMessage().contains("this consumer is not attached")) {
-                        throw failure;
-                    }
-                    return false;
-                }
-            });
+            Check.that(!reader.hasMessageAvailable(), name + " holds more than was sent");
         }
     }
 

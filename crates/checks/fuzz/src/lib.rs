@@ -9,6 +9,8 @@ mod choices;
 mod commands;
 #[cfg(test)]
 mod costs;
+#[cfg(test)]
+mod crossings;
 mod decoders;
 mod disk;
 #[cfg(test)]

@@ -17,6 +17,7 @@ mod clock;
 mod cluster;
 mod config;
 mod directory;
+mod errands;
 mod failover;
 mod lane;
 mod limits;

@@ -28,6 +28,8 @@ pub enum Input {
     /// An operator's request, for the lane that would serve the topic's shard. It is answered in
     /// [`Lane::admin_outcomes`](crate::Lane::admin_outcomes).
     Admin(admin::RequestId, admin::Request),
+    /// What has come of one of [`Lane::relays`](crate::Lane::relays).
+    Relayed(admin::RequestId, admin::Outcome),
 }
 
 /// The way to the rest of the cluster.

@@ -55,8 +55,8 @@ pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
-    BudgetStats, Budgets, BusyTopic, Context, Laggard, Latencies, Policies, Shared, TopTen, TopicStats, Wait,
-    WaitingAttach, Waitlist,
+    BudgetStats, Budgets, BusyTopic, Context, Errand, Errands, Laggard, Latencies, Policies, Shared, TopTen,
+    TopicStats, Wait, WaitingAttach, Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

@@ -5,13 +5,13 @@ use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
-use crate::api::{Address, ClientId, Events, Handle, Request};
+use crate::api::{Ack, Address, ClientId, Events, Handle, Request};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    acknowledge, attach, attach_consumer, attach_producer, detach, dispatch, handover, invariants,
+    acknowledge, attach, attach_consumer, attach_producer, detach, dispatch, errands, handover, invariants,
     log_events, operator, publish, report, requests, retention,
 };
 use crate::shard::Shard;
@@ -142,7 +142,28 @@ impl Topics {
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
     ) {
+        let shard = self.ready();
+        if !shard.is_moving {
+            requests::route(shard, address, handle, request, cx);
+        } else if let Some(request) = requests::put_off_seek(shard, address, handle, request, cx) {
+            requests::route(shard, address, handle, request, cx);
+        }
+    }
+
+    /// The same, for a request that has waited as an errand, and is to wait no more.
+    pub fn resume(
+        &mut self,
+        address: Address,
+        handle: Handle,
+        request: Request,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
         requests::route(self.ready(), address, handle, request, cx);
+    }
+
+    /// Takes an ack from a consumer that has been sent away.
+    pub fn note_late_ack(&mut self, address: Address, ack: &Ack, cx: &mut Context<impl Log, impl Events>) {
+        errands::note_late_ack(&mut self.shard, address, ack, cx);
     }
 
     /// Drops a send for which there is no room, and makes its producer attach again and resend.

@@ -38,6 +38,7 @@ use axum::routing::any;
 pub use self::api::{Api, Broker};
 pub use self::caller::Pauses;
 pub use self::failure::Failure;
+pub use self::owner::relay;
 pub use self::path::{escape, escape_subscription};
 use self::route::Routes;
 

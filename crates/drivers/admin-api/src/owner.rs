@@ -6,11 +6,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ::topics::admin::{Location, Outcome, Request, TopicReport, Verb};
-use axum::http::{StatusCode, header};
+use ::topics::admin::{Location, Outcome, Relayed, Request, TopicReport, Verb};
+use axum::http::{HeaderValue, StatusCode, header};
 use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
 use records::TopicName;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::call::{self, Error};
 
@@ -38,7 +39,17 @@ impl Api {
         let until_answered = async {
             loop {
                 let outcome = match ask_lane(&*self.broker, topic, verb.clone()).await {
-                    Outcome::At(owner) if verb != Verb::Locate => self.forward(&owner, topic, &verb).await,
+                    Outcome::At(owner) if verb != Verb::Locate => {
+                        forward(
+                            &*self.broker,
+                            &self.sockets,
+                            self.authorization.as_ref(),
+                            &owner,
+                            topic,
+                            &verb,
+                        )
+                        .await
+                    }
                     outcome => outcome,
                 };
                 match outcome {
@@ -54,6 +65,7 @@ impl Api {
                     | Outcome::Report(_)
                     | Outcome::Entry(..)
                     | Outcome::NoEntry
+                    | Outcome::LastId(_)
                     | Outcome::UnusedTopic
                     | Outcome::NoSubscription
                     | Outcome::SubscriptionExists
@@ -109,6 +121,7 @@ impl Api {
             Outcome::Done
             | Outcome::Entry(..)
             | Outcome::NoEntry
+            | Outcome::LastId(_)
             | Outcome::At(_)
             | Outcome::UnusedTopic
             | Outcome::NoSubscription
@@ -140,42 +153,71 @@ impl Api {
         let reason = || format!("{topic} is partitioned; name a partition, or ask for partitioned-stats");
         (self.members(topic).await?[0] == *topic).then_some(()).ok_or_else(|| Failure::missing(reason()))
     }
+}
 
-    async fn forward(&self, owner: &Location, topic: &TopicName, verb: &Verb) -> Outcome {
-        let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
-        let url =
-            format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-        let is_question = matches!(verb, Verb::Inspect { .. } | Verb::Mark | Verb::CheckUnused(_));
-        let patience = if is_question { QUESTION_PATIENCE } else { self.broker.patience() };
-        let mut request = call::Request::post(url);
-        if let Some(credentials) = &self.authorization {
-            request = request.header(header::AUTHORIZATION, credentials);
-        }
-        let body = transport::json::encode(verb);
-        let _socket = self.sockets.acquire().await;
-        match call::send(request, body, patience, FORWARDED_BYTES_MAX).await.and_then(call::success) {
-            Ok(json) => {
-                // It may be megabytes.
-                let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
-                decoded.expect("a panic ends the process").unwrap_or_else(|error| {
-                    Outcome::Refused(format!(
-                        "its owner may or may not have done it, but the answer cannot be read: {error}"
-                    ))
-                })
+/// Asks a topic's owner on behalf of a consumer, with this broker's own credentials.
+pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, Request { topic, verb }: Request) -> Outcome {
+    let until_answered = async {
+        loop {
+            let outcome = match ask_lane(broker, &topic, verb.clone()).await {
+                Outcome::At(owner) => forward(broker, sockets, None, &owner, &topic, &verb).await,
+                outcome => outcome,
+            };
+            if !matches!(outcome, Outcome::At(_) | Outcome::NotNow) {
+                return outcome;
             }
-            Err(Error::TooLong) => Outcome::Refused(format!(
-                "the answer has over {FORWARDED_BYTES_MAX} bytes; ask the owner itself, {}:{}",
-                owner.host, owner.http_port
-            )),
-            // The owner's queue was full, or it is not running. Either way it did nothing.
-            Err(Error::Status(call::StatusCode::TOO_MANY_REQUESTS) | Error::Refused) => Outcome::NotNow,
-            Err(Error::Status(status)) if status.is_client_error() => Outcome::Refused(format!(
-                "its owner answers {}; do all brokers have the same token keys, and the same build?",
-                status.as_u16()
-            )),
-            Err(_) if is_question => Outcome::NotNow,
-            Err(_) => Outcome::Interrupted,
+            sleep(RETRY).await;
         }
+    };
+    timeout(broker.patience(), until_answered).await.unwrap_or(Outcome::Interrupted)
+}
+
+async fn ask_lane(broker: &dyn Broker, topic: &TopicName, verb: Verb) -> Outcome {
+    let answer = broker.ask(Request { topic: topic.clone(), verb });
+    let answer = timeout(broker.patience(), answer).await;
+    answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow))
+}
+
+async fn forward(
+    broker: &dyn Broker,
+    sockets: &Semaphore,
+    authorization: Option<&HeaderValue>,
+    owner: &Location,
+    topic: &TopicName,
+    verb: &Verb,
+) -> Outcome {
+    let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
+    let url = format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
+    let is_question = matches!(verb, Verb::Inspect { .. } | Verb::Mark | Verb::CheckUnused(_) | Verb::Relay { request: Relayed::LastId, .. });
+    let patience = if is_question { QUESTION_PATIENCE } else { broker.patience() };
+    let mut request = call::Request::post(url);
+    if let Some(credentials) = authorization {
+        request = request.header(header::AUTHORIZATION, credentials);
+    }
+    let body = transport::json::encode(verb);
+    let _socket = sockets.acquire().await;
+    match call::send(request, body, patience, FORWARDED_BYTES_MAX).await.and_then(call::success) {
+        Ok(json) => {
+            // It may be megabytes.
+            let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
+            decoded.expect("a panic ends the process").unwrap_or_else(|error| {
+                Outcome::Refused(format!(
+                    "its owner may or may not have done it, but the answer cannot be read: {error}"
+                ))
+            })
+        }
+        Err(Error::TooLong) => Outcome::Refused(format!(
+            "the answer has over {FORWARDED_BYTES_MAX} bytes; ask the owner itself, {}:{}",
+            owner.host, owner.http_port
+        )),
+        // The owner's queue was full, or it is not running. Either way it did nothing.
+        Err(Error::Status(call::StatusCode::TOO_MANY_REQUESTS) | Error::Refused) => Outcome::NotNow,
+        Err(Error::Status(status)) if status.is_client_error() => Outcome::Refused(format!(
+            "its owner answers {}; do all brokers have the same token keys, and the same build?",
+            status.as_u16()
+        )),
+        Err(_) if is_question => Outcome::NotNow,
+        Err(_) => Outcome::Interrupted,
     }
 }
 

@@ -45,6 +45,7 @@ async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
         | Outcome::Changed
         | Outcome::ClientsAwaited
         | Outcome::At(_)
+        | Outcome::LastId(_)
         | Outcome::UnusedTopic
         | Outcome::SubscriptionExists
         | Outcome::Refused(_)

@@ -22,6 +22,7 @@ use crate::event_loop::EventLoop;
 use crate::handle::LaneHandle;
 use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
+use crate::relays::Relays;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
 use crate::{Config, Error, aside, memory, threads, watchdog};
@@ -45,6 +46,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let console = Console::new(config.name.clone(), overview.clone());
     let admin_thread = threads::spawn("admin")?;
     admin_thread.spawn(admin_api::attend(desk.clone()));
+    let relays = Relays::new(admin_thread.clone(), desk.clone());
     let admin = threads::serve_on(admin_thread, admin_api::router(desk.clone()));
     let routes = transport::status::router(overview.clone()).merge(admin);
     let hosts = Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
@@ -52,7 +54,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, catalogue, membership) = tokio::select! {
-        started = start(config, http_port, &overview, &desk, console, failures) => started?,
+        started = start(config, http_port, &overview, &desk, &relays, console, failures) => started?,
         () = signals.next() => return Ok(()),
     };
     tracing::info!(name = %config.name, listen = %config.listen, lanes = config.threads(), "the broker has joined");
@@ -61,7 +63,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
         signals.next().await;
         let patience = Duration::from_secs(config.handover_seconds);
         tokio::select! {
-            () = shutdown::hand_over(&membership, &overview, patience) => {}
+            () = shutdown::hand_over(&membership, &overview, &relays, patience) => {}
             () = signals.next() => tracing::warn!("told twice to stop; leaving the rest to failover"),
         }
     };
@@ -82,6 +84,7 @@ async fn start(
     http_port: u16,
     overview: &Arc<Overview>,
     desk: &Arc<Desk>,
+    relays: &Relays,
     console: Arc<Console>,
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
@@ -110,7 +113,8 @@ async fn start(
     let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     for lane in lanes {
-        let metadata = Metadata { membership: membership.clone(), catalogue: catalogue.clone() };
+        let metadata =
+            Metadata { membership: membership.clone(), catalogue: catalogue.clone(), relays: relays.clone() };
         lane.spawn(
             config,
             me.clone(),

@@ -14,6 +14,7 @@ mod memory;
 mod metrics;
 mod operator;
 mod ports;
+mod relays;
 mod shutdown;
 mod status;
 mod threads;

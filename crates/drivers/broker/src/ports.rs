@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use transport::{ConnectionId, Network, OutputChange};
 
 use crate::handle::{LaneHandle, SocketStats};
+use crate::relays::Relays;
 
 /// Who is at the other end of a connection. A client's id is its connection's.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,8 @@ pub enum Peer {
 pub struct Metadata {
     pub membership: Membership,
     pub catalogue: Service,
+    /// For the questions that only another broker can answer.
+    pub relays: Relays,
 }
 
 /// The count of client connections. All lanes share it, as they share the process's file descriptors.
@@ -48,7 +51,7 @@ pub struct Wiring {
     pub closings: VecDeque<Input>,
     pub stats: SocketStats,
     pub lane: LaneHandle,
-    metadata: Metadata,
+    pub metadata: Metadata,
     connections: Connections,
 }
 

@@ -7,12 +7,16 @@ use metadata::Membership;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
+use crate::relays::Relays;
 use crate::status::Overview;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Lets the commands that send clients on arrive before the sockets are reset.
 const LINGER: Duration = Duration::from_millis(200);
+
+/// How long the questions that have crossed a move may wait for the next owner.
+const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 
 /// The lease runs out by itself, so an etcd that does not answer is not worth a longer wait.
 const REVOKE_PATIENCE: Duration = Duration::from_secs(1);
@@ -36,7 +40,7 @@ impl Signals {
 }
 
 /// Asks the other brokers to claim this one's shards, and serves them until they have.
-pub async fn hand_over(membership: &Membership, overview: &Overview, patience: Duration) {
+pub async fn hand_over(membership: &Membership, overview: &Overview, relays: &Relays, patience: Duration) {
     tracing::info!(shards = overview.owned_shards(), "stopping: handing shards over");
     overview.set_leaving();
     membership.set_leaving();
@@ -52,6 +56,15 @@ pub async fn hand_over(membership: &Membership, overview: &Overview, patience: D
         );
     }
     sleep(LINGER).await;
+    if !relays.is_idle() {
+        let answered = async {
+            while !relays.is_idle() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        timeout(RELAY_PATIENCE, answered).await.ok();
+        sleep(LINGER).await;
+    }
 }
 
 pub async fn leave(membership: Membership) {

@@ -177,6 +177,12 @@ impl Broker {
         }
         let deadline = thread.end_turn(env, now);
         env.checker.on_flushed();
+        // Simulated brokers cannot call each other.
+        let relays: Vec<_> = thread.server.lane.relays().map(|(id, _)| id).collect();
+        let deadline = if relays.is_empty() { deadline } else { now.time };
+        for id in relays {
+            thread.handle(env, now, Input::Cluster(lane::Input::Relayed(id, admin::Outcome::Interrupted)));
+        }
         for (id, outcome) in thread.server.admin_outcomes() {
             note!(env, "{} answers {id:?}: {outcome:?}", self.host);
             env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);

@@ -56,6 +56,12 @@ impl Checker {
                     && let Some(career) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
                 {
                     career.attached_since = None;
+                    // The close may have been overtaken by the next subscribe, on another connection.
+                    let namesakes =
+                        self.attachments.iter_mut().filter(|((_, id), _)| *id == close.consumer_id);
+                    for (_, next) in namesakes.filter(|(_, next)| next.attached_at.is_none()) {
+                        next.first_attached_at = None;
+                    }
                 }
             }
             Command::Redeliver(request) => {

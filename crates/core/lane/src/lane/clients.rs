@@ -75,6 +75,7 @@ impl Lane {
         let shard = self.cluster.shard_of(&attach.topic);
         let until = self.hold_until();
         if let Some(waiting) = self.attaching(out).accept(shard, attach, until) {
+            self.shards.shared.note_attach(&waiting.attach);
             self.shards.claim_if_unused(shard, &mut self.cluster);
             self.attaching(out).begin(shard, waiting);
         }
@@ -83,6 +84,9 @@ impl Lane {
     /// Passes a request of a producer or a consumer to its topic.
     #[inline]
     pub fn request(&mut self, address: Address, request: Request, out: &mut impl Protocol) {
+        if let Request::Close(_) = request {
+            self.shards.shared.errands.forget(address);
+        }
         self.shards.on_request(address, request, &self.cluster.env, out);
     }
 

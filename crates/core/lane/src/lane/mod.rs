@@ -18,7 +18,7 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::ClientId;
-use topics::admin::Verb;
+use topics::admin::{Request, RequestId, Verb};
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
@@ -27,6 +27,7 @@ use crate::catalogue::Catalogue;
 use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
+use crate::errands;
 use crate::failover::{Failover, Reason};
 use crate::limits::LimitsCheck;
 use crate::links::Links;
@@ -62,6 +63,8 @@ pub struct Lane {
     meta_waiters: FxHashMap<MetaId, (Option<ShardId>, Time)>,
     /// The connections that the last flush has closed.
     closed: Vec<ClientId>,
+    /// The errands that the driver has yet to take to other brokers.
+    relays: Vec<(RequestId, Request)>,
 }
 
 impl Lane {
@@ -86,6 +89,7 @@ impl Lane {
             next_watch: Time::NEVER,
             meta_waiters: FxHashMap::default(),
             closed: Vec::new(),
+            relays: Vec::new(),
             tuning: config.tuning,
         }
     }
@@ -124,6 +128,7 @@ impl Lane {
                     self.review_moves(out);
                 }
             }
+            Input::Relayed(id, outcome) => self.shards.shared.errands.finish(id, outcome, out),
             Input::Admin(id, request) => {
                 if matches!(request.verb.bare(), Verb::Hold { .. }) {
                     let shard = self.cluster.shard_of(&request.topic);
@@ -154,7 +159,11 @@ impl Lane {
         }
         self.limits.review(&mut self.shards, &self.cluster);
         self.shards.table.touch_due(now);
-        while !(self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty()) {
+        loop {
+            errands::run(&mut self.shards, &self.cluster, &mut self.relays, out);
+            if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
+                break;
+            }
             while let Some(client) = self.shards.shared.hang_up.pop() {
                 self.close_client(client, out);
             }
@@ -173,6 +182,12 @@ impl Lane {
         }
         self.catalogue.flush(&mut self.cluster, out);
         mem::take(&mut self.closed)
+    }
+
+    /// What is to be asked of other brokers, on behalf of this lane's clients. The driver asks each topic's owner, as
+    /// it would for an operator, and answers with [`Input::Relayed`].
+    pub fn relays(&mut self) -> impl Iterator<Item = (RequestId, Request)> {
+        self.relays.drain(..)
     }
 
     /// The part of a flush that delivers what has been confirmed. A flush must still follow.
@@ -217,6 +232,7 @@ impl Lane {
                 .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.client_closed(client, cx));
         }
         self.catalogue.client_closed(client);
+        self.shards.shared.errands.forget_client(client);
         self.shards.shared.connections.on_closed(client);
     }
 

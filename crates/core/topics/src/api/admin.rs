@@ -13,6 +13,7 @@ use records::intents::IntentId;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::event::LastId;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
 
@@ -128,6 +129,33 @@ pub enum Verb {
     },
     /// Ends a hold, so that attaches no longer need the catalogue.
     Release,
+    /// A consumer's own request, which has reached another broker, or has come while it was not attached.
+    Relay {
+        /// Its subscription's name.
+        subscription: SmolStr,
+        /// The key of its saved place, if it is a reader.
+        reader: Option<u64>,
+        /// What it asks.
+        request: Relayed,
+    },
+}
+
+/// What can be asked on a consumer's behalf.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relayed {
+    /// Answered with [`Outcome::LastId`].
+    LastId,
+    /// A seek to an entry.
+    SeekId {
+        /// The entry.
+        id: MessageId,
+        /// Unless it is empty, the messages of that entry's batch that are wanted.
+        unacked: Vec<i64>,
+        /// Whether a reader will name that id when it attaches again.
+        will_name_it: bool,
+    },
+    /// A seek to a publish time.
+    SeekTime(WallTime),
 }
 
 impl Verb {
@@ -195,6 +223,8 @@ pub enum Outcome {
     Changed,
     /// Nothing was done, because clients that were sent away may be on their way back.
     ClientsAwaited,
+    /// Where the topic ends.
+    LastId(LastId),
 }
 
 /// Where a topic's owner is.

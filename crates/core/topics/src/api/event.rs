@@ -2,6 +2,7 @@
 
 use message::Body;
 use records::SchemaVersion;
+use serde::{Deserialize, Serialize};
 
 use super::address::{Address, ClientId};
 use super::message_id::MessageId;
@@ -102,7 +103,7 @@ pub struct ProducerAttached<'a> {
 }
 
 /// Where a topic ends, and how far a subscription has come.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastId {
     /// The topic's last entry.
     pub id: MessageId,

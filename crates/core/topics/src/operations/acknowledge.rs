@@ -5,13 +5,14 @@ use ledger::log::Log;
 use super::{detach, readers};
 use crate::api::{
     Ack, Address, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId, Redeliver,
-    Refusal, RefusalKind,
+    Refusal, RefusalKind, Request,
 };
+use crate::entries::Offset;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{ACK_SET_WORDS_MAX, Opening};
-use crate::topic::Intake;
+use crate::topic::{Intake, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
 pub fn flow(
@@ -175,16 +176,19 @@ pub fn last_message_id(
     let Some(key) =
         shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle))
     else {
-        cx.events.emit(address, Event::Refused(request_id, Refusal::not_attached()));
-        return;
+        return cx.shared.on_stray(address, Request::LastId(request_id), cx.events);
     };
-    let topic = &shard.table[key.ledger];
-    let partition = topic.name.partition_index();
-    let id = topic.entries.chain.id_before(topic.entries.chain.end());
+    let floor = shard.table.subscription(key).0.cursor.floor();
+    cx.events.emit(address, Event::LastId(request_id, last_id_of(&shard.table[key.ledger], floor, cx.log)));
+}
+
+/// Where a topic ends, for a subscription with this floor.
+pub fn last_id_of(topic: &Topic, floor: Offset, _: &impl Log) -> LastId {
+    let chain = &topic.entries.chain;
+    let id = chain.id_before(chain.end());
     let batch_size = topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST);
-    let (subscription, chain) = shard.table.subscription(key);
-    let acked_through = chain.id_before(subscription.cursor.floor());
-    cx.events.emit(address, Event::LastId(request_id, LastId { id, batch_size, partition, acked_through }));
+    let acked_through = chain.id_before(floor.min(chain.end()));
+    LastId { id, batch_size, partition: topic.name.partition_index(), acked_through }
 }
 
 /// Tells a consumer how the broker sees it.

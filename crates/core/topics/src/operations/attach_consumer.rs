@@ -104,6 +104,7 @@ pub fn add_consumer(
     kind: SubscriptionKind,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    cx.shared.errands.forget(consumer.address);
     let (subscription, chain) = shard.table.subscription(key);
     let was_active = subscription.active();
     subscription.kept_until = Default::default();

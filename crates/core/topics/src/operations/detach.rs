@@ -58,6 +58,11 @@ pub fn remove_attachment(
 /// Ends an attachment against its client's will. A producer is told so behind the receipts that are still to come: Go's
 /// client ignores receipts until it begins to attach again, and would credit the rest to its oldest sends.
 pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
+    if let Some(key) =
+        shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle))
+    {
+        return evict_some(shard, key, |other| other == address, cx);
+    }
     if !detach(shard, address, cx) {
         return;
     }
@@ -159,8 +164,12 @@ fn evict_some(
     leaves: impl Fn(Address) -> bool,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    for Consumer { address, welcomed, .. } in remove_consumers(shard, key, leaves, cx) {
+    let name = shard.table.subscription(key).0.name.clone();
+    for consumer in remove_consumers(shard, key, leaves, cx) {
+        let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
+        let identity = consumer.identity(&shard.table[key.ledger].name, &name);
+        cx.shared.errands.remember(address, identity, &mut cx.shared.budgets);
         if welcomed {
             cx.shared.announce_eviction(address, None, cx.events);
         }

@@ -1,7 +1,7 @@
 //! Sending clients to the next owner when the shard is lost.
 
 use crate::api::admin::Outcome;
-use crate::api::{Event, Events, Refusal, RefusalKind};
+use crate::api::{Event, Events, Refusal, RefusalKind, Request};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
@@ -17,6 +17,14 @@ pub fn set_moving(shard: &mut Shard, is_moving: bool) {
 /// an error that clients retry, and sends get no answer: their producers resend them.
 pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {
     shared.top_ten.withdraw(shard.id);
+    for topic in shard.table.iter_mut() {
+        for subscription in topic.subscriptions.iter() {
+            for consumer in &subscription.consumers {
+                let identity = consumer.identity(&topic.name, &subscription.name);
+                shared.errands.remember(consumer.address, identity, &mut shared.budgets);
+            }
+        }
+    }
     for action in shard.pending.into_actions().chain(shard.writer.into_actions()) {
         give_up(action, next_address, events, shared);
     }
@@ -48,7 +56,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             // Without the next owner's address a client backs off first, which adds to the quiet.
             let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
-                shared.announce_eviction(consumer.address, hint, events);
+                if !shared.errands.withhold_eviction(consumer.address) {
+                    shared.announce_eviction(consumer.address, hint, events);
+                }
             }
         }
     }
@@ -60,9 +70,11 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
     match action {
         Action::Emit(address, Event::Done(request_id) | Event::Refused(request_id, _))
         | Action::ProducerAttached { address, request_id, .. }
-        | Action::ConsumerAttached { address, request_id, .. }
-        | Action::LastMessageId { address, request_id } => {
+        | Action::ConsumerAttached { address, request_id, .. } => {
             events.emit(address, Event::Refused(request_id, moved()))
+        }
+        Action::LastMessageId { address, request_id } => {
+            shared.on_stray(address, Request::LastId(request_id), events)
         }
         Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))

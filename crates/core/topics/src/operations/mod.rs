@@ -9,6 +9,7 @@ pub mod dating;
 pub mod detach;
 pub mod dispatch;
 pub mod epochs;
+pub mod errands;
 pub mod handover;
 pub mod holds;
 pub mod housekeeping;

@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{create, detach, holds, peek, report, seek, unload};
+use super::{create, detach, errands, holds, peek, report, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
@@ -14,7 +14,7 @@ use crate::log::Action;
 use crate::settings::RETURN_AFTER_UNLOAD;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
-use crate::stored::Record;
+use crate::stored::{ReaderKey, Record};
 use crate::subscription::{Asker, Properties, STORED_BYTE};
 use crate::topic::{Intake, Topic};
 
@@ -89,6 +89,9 @@ fn apply_verb(
         }
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
+        }
+        Verb::Relay { subscription, reader, request } => {
+            return errands::carry_out(shard, id, ledger?, &subscription, reader.map(ReaderKey), request, cx);
         }
         Verb::PeekId(at) => {
             let ledger = ledger?;

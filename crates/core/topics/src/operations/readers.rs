@@ -10,14 +10,11 @@ use std::time::Duration;
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use crate::api::{
-    Attach, Attachment, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt,
-};
-use crate::deduplication::HashKey;
+use crate::api::{Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Shared, SubscriptionKey};
+use crate::shared::{Context, Identity, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::subscription::{Consumer, Opening};
 use crate::topic::{PLACE_BYTES, Place, Topic};
@@ -31,20 +28,16 @@ pub struct Arrival<'a> {
     request: &'a ConsumerOptions,
     habits: Habits,
     key: ReaderKey,
+    /// Whether its client will never name a message that it has read.
+    is_forgetful: bool,
 }
 
 impl<'a> Arrival<'a> {
     /// `None` unless it is a reader, of a topic that has a past.
     pub fn of(attach: &'a Attach, request: &'a ConsumerOptions, shared: &Shared) -> Option<Self> {
-        if request.durable || !attach.topic.is_persistent() {
-            return None;
-        }
-        let (Attachment::Producer(id) | Attachment::Consumer(id)) = attach.address.attachment;
-        let subject = shared.connections.subject(attach.address.client);
-        let names = (subject.as_str(), &request.subscription, &request.name, id);
-        let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
-        let key = ReaderKey(HashKey([0; 16]).fingerprint(&[&names]).0);
-        Some(Self { attach, request, habits: shared.connections.habits(attach.address.client), key })
+        let Identity { place, is_forgetful, .. } = Identity::of(attach, request, &shared.connections);
+        let habits = shared.connections.habits(attach.address.client);
+        Some(Self { attach, request, habits, key: place?, is_forgetful })
     }
 
     /// Its place, unless that is more likely another reader's.
@@ -63,11 +56,6 @@ impl<'a> Arrival<'a> {
     /// first subscribe may come back from a seek under a new id.
     pub fn may_be_awaited(&self, topic: &Topic) -> bool {
         self.habits.repeats_first_subscribe || self.place(topic).is_some()
-    }
-
-    /// Whether its client will never name a message that it has read.
-    fn is_forgetful(&self) -> bool {
-        self.habits.repeats_first_subscribe || !matches!(self.request.start, StartAt::Id(_))
     }
 
     /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly.
@@ -92,7 +80,7 @@ impl<'a> Arrival<'a> {
 
     fn opens_slowly(&self, topic: &Topic) -> bool {
         self.habits.misplaces_readers
-            && !self.is_forgetful()
+            && !self.is_forgetful
             && self.place(topic).is_none_or(|place| place.began_at_id)
     }
 
@@ -103,7 +91,7 @@ impl<'a> Arrival<'a> {
         let is_uninformed =
             |place: &&Place| start == StartAt::Latest || place.asked.is_none_or(|earlier| earlier == start);
         let place = self.place(topic).filter(is_uninformed)?;
-        let offset = match self.is_forgetful() {
+        let offset = match self.is_forgetful {
             true if self.surely_owns(place) => place.floor,
             true if self.habits.repeats_first_subscribe => place.floor.min(asked),
             true => place.floor.min(asked.max(place.origin)),
@@ -127,7 +115,7 @@ impl<'a> Arrival<'a> {
         // A refusal would end a first subscribe, so one that may be a new reader is let in, and then sent away.
         let is_provisional = self.may_be_misplaced(topic);
         consumer.place = Some(self.key);
-        consumer.is_forgetful = self.is_forgetful();
+        consumer.is_forgetful = self.is_forgetful;
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
             if is_provisional {
@@ -228,10 +216,11 @@ pub fn note_start(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl
     );
 }
 
-/// The places of a subscription's consumers, each with whether its client names the ids that it knows.
+/// The places that a subscription's seek moves, each with whether its client names the ids that it knows.
 pub fn places_of(shard: &mut Shard, key: SubscriptionKey) -> Vec<(ReaderKey, bool)> {
-    let consumers = shard.table.subscription(key).0.consumers.iter();
-    consumers.filter_map(|consumer| Some((consumer.place?, !consumer.is_forgetful))).collect()
+    let subscription = shard.table.subscription(key).0;
+    let attached = subscription.consumers.iter().filter_map(|it| Some((it.place?, !it.is_forgetful)));
+    attached.chain(subscription.absent_seeker.take()).collect()
 }
 
 /// Moves a place after a seek. `known` is the id that the reader will name, if it has sought to one.

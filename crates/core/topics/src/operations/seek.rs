@@ -7,7 +7,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::{detach, readers};
-use crate::api::{Address, Event, Events, MessageId, RefusalKind, SeekTarget};
+use crate::api::{Address, EntryPart, Event, Events, MessageId, RefusalKind, SeekTarget};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
@@ -24,7 +24,7 @@ pub fn seek(
     target: &SeekTarget,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let (subscription, chain) = shard.table.subscription(key);
+    let subscription = shard.table.subscription(key).0;
     let asker = Asker::Client(address, request_id);
     let mut refuse = |refusal| cx.events.emit(address, Event::Refused(request_id, refusal));
     match target {
@@ -36,17 +36,29 @@ pub fn seek(
             refuse(cx.shared.budgets.out_of_memory(reason));
         }
         SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => {
-            let offset = chain.offset_from(part.id.ledger, part.id.entry);
-            let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
-            let unacked = if is_there { part.unacked.as_slice() } else { &[] };
-            subscription.search = None;
-            move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
+            seek_entry(shard, key, part, asker, cx);
         }
         SeekTarget::Time(time) => search_for(shard, key, *time, asker),
         SeekTarget::Entry(_) | SeekTarget::Missing => {
             refuse(RefusalKind::NotAllowed.because("a seek needs a message id or a publish time"));
         }
     }
+}
+
+/// Carries out a consumer's seek to an entry.
+pub fn seek_entry(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    part: &EntryPart,
+    asker: Asker,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let (subscription, chain) = shard.table.subscription(key);
+    let offset = chain.offset_from(part.id.ledger, part.id.entry);
+    let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
+    let unacked = if is_there { part.unacked.as_slice() } else { &[] };
+    subscription.search = None;
+    move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.

@@ -6,6 +6,7 @@ mod backlog_pace;
 mod budgets;
 mod context;
 mod effort;
+mod errands;
 mod latencies;
 mod licence;
 mod policies;
@@ -26,13 +27,14 @@ pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::context::Context;
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
+pub use self::errands::{Errand, Errands, Identity};
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, Attachment, ClientId, Event, Events, Handle};
+use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::settings::{RECONNECTION, TopicTuning};
 
@@ -43,6 +45,8 @@ pub struct Shared {
     pub hang_up: Vec<ClientId>,
     /// The answers to an operator's requests.
     pub outcomes: Vec<(RequestId, Outcome)>,
+    /// What consumers have asked between two attachments.
+    pub errands: Errands,
     /// How long publishes take.
     pub latencies: Latencies,
     /// The busiest topics and the largest backlogs.
@@ -76,6 +80,7 @@ impl Shared {
             attachments: Attachments::default(),
             hang_up: Vec::new(),
             outcomes: Vec::new(),
+            errands: Errands::default(),
             latencies: Latencies::default(),
             top_ten: TopTen::default(),
             budgets: Budgets::new(&tuning.budgets),
@@ -99,6 +104,7 @@ impl Shared {
 
     /// Call this several times a second, so that the pace of backlogs can follow the publishes.
     pub fn tick(&mut self, now: Time) {
+        self.errands.tick(now);
         let publishes = Publishes {
             count: self.latencies.count(),
             bytes: self.stats.published_bytes,
@@ -110,6 +116,35 @@ impl Shared {
     /// Whether so much has been read that nobody should keep more than it is about to deliver.
     pub(crate) fn are_reads_tight(&self) -> bool {
         self.stats.read_bytes > self.tuning.read_budget_bytes / 4
+    }
+
+    /// Notes who is asking to attach, since a consumer may send requests before it has been answered.
+    pub fn note_attach(&mut self, attach: &Attach) {
+        if let Role::Consumer(options) = &attach.role {
+            let identity = Identity::of(attach, options, &self.connections);
+            self.errands.remember(attach.address, identity, &mut self.budgets);
+        }
+    }
+
+    /// Whether the handle leads to an attachment at this address.
+    pub fn is_attached(&self, address: Address, handle: Handle) -> bool {
+        self.attachments.get(handle).is_some_and(|attached| attached.address == address)
+    }
+
+    /// The shard of a consumer that is between two attachments.
+    pub fn shard_of_absentee(&self, address: Address) -> Option<ShardId> {
+        Some(ShardId::of_topic(self.errands.identity(address)?.topic.as_str(), self.shards))
+    }
+
+    /// Takes a request whose sender is not attached. It becomes an errand if it can, and is answered at once if not.
+    pub fn on_stray(&mut self, address: Address, request: Request, events: &mut impl Events) {
+        let request = match self.errands.identity(address).cloned() {
+            Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),
+            None => Some(request),
+        };
+        if let Some(answer) = request.and_then(|request| request.answer_unattached()) {
+            events.emit(address, answer);
+        }
     }
 
     /// Tells a client that it has to attach again.

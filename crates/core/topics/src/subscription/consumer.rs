@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use ledger::Time;
+use records::TopicName;
 use rustc_hash::FxBuildHasher;
 use smol_str::SmolStr;
 
@@ -14,6 +15,7 @@ use super::opening::Opening;
 use super::permits::Permits;
 use crate::api::{Address, ConsumerOptions, Habits, Handle};
 use crate::entries::Offset;
+use crate::shared::Identity;
 use crate::stored::ReaderKey;
 
 #[derive(Debug)]
@@ -114,6 +116,12 @@ impl Consumer {
             doubt.silent_since = None;
             doubt.new_from <= offset
         });
+    }
+
+    /// Who it is, given its topic and its subscription.
+    pub fn identity(&self, topic: &TopicName, subscription: &SmolStr) -> Identity {
+        let Self { place, is_forgetful, .. } = *self;
+        Identity { topic: topic.clone(), subscription: subscription.clone(), place, is_forgetful }
     }
 
     /// It gets its handle only once it has been admitted.

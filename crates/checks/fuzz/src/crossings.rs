@@ -1,0 +1,182 @@
+//! A consumer's questions and seeks that cross its eviction, played against a whole lane.
+
+use lane::{ClientId, Tuning};
+use ledger::{BrokerRecord, Epoch, Incarnation, Revision};
+use message::{Body, Metadata};
+use pulsar::Input;
+use pulsar_wire::{
+    Ack, AckId, Command, Flow, Frame, GetLastMessageId, InitialPosition, MessageId, Producer, Seek,
+    SendMessage, Subscribe,
+};
+use records::{Change, TopicName};
+use topics::LastId;
+use topics::admin::{Outcome, Relayed, Request, RequestId, Verb};
+
+use crate::rig::Rig;
+
+const TOPIC: &str = "persistent://public/default/freight";
+
+struct Scene {
+    rig: Rig,
+    client: ClientId,
+    ids: Vec<MessageId>,
+}
+
+impl Scene {
+    /// Three messages, and a reader that is attached.
+    fn new(version: &str) -> Self {
+        let mut rig = Rig::new(Tuning::default());
+        let client = rig.connect_as(version, 21);
+        rig.port.listener = Some(client);
+        let mut scene = Self { rig, client, ids: Vec::new() };
+        scene.ask(Producer { topic: TOPIC.into(), producer_name: Some("p".into()), ..Producer::default() });
+        for sequence_id in 0..3 {
+            let body =
+                Body::compose(&Metadata { producer_name: "p", sequence_id, ..Metadata::default() }, b"scan");
+            let command = SendMessage { sequence_id, ..SendMessage::default() }.into();
+            let heard = scene.ask(Frame { command, body: Some(body) });
+            let [Command::SendReceipt(receipt)] = &heard[..] else { panic!("{heard:?}") };
+            scene.ids.push(receipt.message_id);
+        }
+        scene.ask(pulsar_wire::CloseProducer::default());
+        scene.ask(reader());
+        scene
+    }
+
+    fn heard(&mut self) -> Vec<Command> {
+        self.rig.settle(None);
+        let mut heard = std::mem::take(&mut self.rig.port.heard);
+        heard.retain(|command| *command != Command::Ping);
+        heard
+    }
+
+    fn ask(&mut self, frame: impl Into<Frame>) -> Vec<Command> {
+        self.rig.send(self.client, frame);
+        self.heard()
+    }
+
+    fn tell(&mut self, input: lane::Input) {
+        self.rig.input(Input::Cluster(input));
+    }
+
+    fn unload(&mut self) {
+        let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Unload };
+        self.tell(lane::Input::Admin(RequestId(0), request));
+        assert!(matches!(self.heard()[..], [Command::CloseConsumer(_)]));
+    }
+
+    /// Lets `edit` change what the lane knows of its own record, or of its shard's.
+    fn rewrite(&mut self, edit: impl Fn(Change) -> Option<Change>) {
+        for change in self.rig.meta.snapshot().into_iter().filter_map(edit) {
+            self.tell(lane::Input::Change(change));
+        }
+    }
+
+    fn lose_shard(&mut self) {
+        self.rewrite(|change| match change {
+            Change::Broker(_, Some(record)) => Some(Change::Broker(
+                "heir".into(),
+                Some(BrokerRecord { incarnation: Incarnation(99), ..record }),
+            )),
+            _ => None,
+        });
+        self.rewrite(|change| {
+            let Change::Shard(shard, mut record) = change else { return None };
+            record.revision = Revision(record.revision.0 + 100);
+            record.value.epoch = Epoch(record.value.epoch.0 + 1);
+            record.value.owner = ledger::Owner { name: "heir".into(), incarnation: Incarnation(99) };
+            Some(Change::Shard(shard, record))
+        });
+    }
+
+    /// The entries that the reader is sent once it has attached again.
+    fn read_again(&mut self) -> Vec<MessageId> {
+        self.ask(reader());
+        let id = |command| if let Command::Message(it) = command { Some(it.message_id) } else { None };
+        self.ask(Flow { consumer_id: 0, permits: 10 }).into_iter().filter_map(id).collect()
+    }
+}
+
+fn reader() -> Subscribe {
+    Subscribe {
+        topic: TOPIC.into(),
+        subscription: "reader".into(),
+        durable: Some(false),
+        initial_position: InitialPosition::Earliest.into(),
+        ..Subscribe::default()
+    }
+}
+
+fn seek_to(id: MessageId) -> Seek {
+    Seek { message_id: Some(AckId::new(id.ledger, id.entry)), ..Seek::default() }
+}
+
+#[test]
+fn a_question_and_a_seek_that_cross_an_unload_are_answered() {
+    let mut scene = Scene::new("");
+    scene.unload();
+    let heard = scene.ask(GetLastMessageId::default());
+    let [Command::GetLastMessageIdResponse(response)] = &heard[..] else { panic!("{heard:?}") };
+    assert_eq!(response.last_message_id, scene.ids[2]);
+    assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::Success(_)]));
+    assert_eq!(scene.read_again(), scene.ids[1..]);
+}
+
+#[test]
+fn a_question_waits_with_its_attach() {
+    let mut scene = Scene::new("");
+    scene.rig.send(scene.client, Subscribe { topic: "new".into(), consumer_id: 1, ..reader() });
+    let heard = scene.ask(GetLastMessageId { consumer_id: 1, request_id: 7 });
+    assert!(heard.iter().any(|command| matches!(command, Command::GetLastMessageIdResponse(_))), "{heard:?}");
+}
+
+#[test]
+fn questions_that_cross_a_move_go_to_the_next_owner() {
+    let mut scene = Scene::new("");
+    scene.rig.send(scene.client, GetLastMessageId::default());
+    scene.lose_shard();
+    assert!(matches!(scene.ask(GetLastMessageId::default())[..], [Command::CloseConsumer(_)]));
+    let relays: Vec<_> = scene.rig.server.lane.relays().collect();
+    assert_eq!(relays.len(), 2);
+    for (id, request) in relays {
+        assert!(matches!(request.verb, Verb::Relay { request: Relayed::LastId, .. }));
+        let none = topics::MessageId::EARLIEST;
+        let last = LastId { id: none, batch_size: None, partition: None, acked_through: none };
+        scene.tell(lane::Input::Relayed(id, Outcome::LastId(last)));
+        assert!(matches!(scene.heard()[..], [Command::GetLastMessageIdResponse(_)]));
+    }
+}
+
+#[test]
+fn a_seek_just_before_a_planned_move_goes_to_the_next_owner_before_its_consumer_does() {
+    let mut scene = Scene::new("");
+    scene.rewrite(|change| {
+        let Change::Broker(name, Some(record)) = change else { return None };
+        Some(Change::Broker(name, Some(BrokerRecord { leaving: true, ..record })))
+    });
+    assert_eq!(scene.ask(seek_to(scene.ids[1])), []);
+    scene.lose_shard();
+    assert_eq!(scene.heard(), []);
+    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    scene.tell(lane::Input::Relayed(id, Outcome::Done));
+    assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
+}
+
+#[test]
+#[should_panic(expected = "the seek has failed")]
+fn known_issue_a_seek_that_crosses_a_takeover_succeeds() {
+    let mut scene = Scene::new("");
+    scene.lose_shard();
+    let heard = scene.ask(seek_to(scene.ids[1]));
+    assert!(!heard.iter().any(|command| matches!(command, Command::Error(_))), "the seek has failed");
+}
+
+#[test]
+fn what_pulsar_rs_acks_before_it_hears_of_an_unload_does_not_come_again() {
+    let mut scene = Scene::new("pulsar-rs-v6.9.1");
+    scene.ask(Flow { consumer_id: 0, permits: 10 });
+    scene.unload();
+    scene.ask(Ack { ids: vec![AckId::new(scene.ids[0].ledger, scene.ids[0].entry)], ..Ack::default() });
+    scene.ask(pulsar_wire::CloseConsumer::default());
+    assert_eq!(scene.read_again(), scene.ids[1..]);
+}

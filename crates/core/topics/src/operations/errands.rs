@@ -1,0 +1,100 @@
+//! What a topic's owner does for a consumer that is not attached, at the request of the lane that has its connection.
+
+use ledger::LedgerId;
+use ledger::log::Log;
+
+use super::{acknowledge, create, seek};
+use crate::api::admin::{Outcome, Relayed, RequestId};
+use crate::api::{Ack, Address, EntryPart, Events, SubscriptionKind};
+use crate::settings::RECONNECTION;
+use crate::shard::Shard;
+use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::stored::ReaderKey;
+use crate::subscription::{ACK_SET_WORDS_MAX, Asker};
+
+/// `None` if a seek will answer later. The error is the outcome of a request that was not carried out.
+pub fn carry_out(
+    shard: &mut Shard,
+    id: RequestId,
+    ledger: LedgerId,
+    name: &str,
+    reader: Option<ReaderKey>,
+    request: Relayed,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<Option<Outcome>, Outcome> {
+    let topic = &shard.table[ledger];
+    let subscription = topic.subscriptions.named(name);
+    let place = reader.and_then(|reader| topic.places.get(reader));
+    let floor = subscription.map(|it| it.cursor.floor()).or(place.map(|it| it.floor));
+    if request == Relayed::LastId {
+        let floor = floor.unwrap_or(topic.entries.chain.end());
+        return Ok(Some(Outcome::LastId(acknowledge::last_id_of(topic, floor, cx.log))));
+    }
+    let key = match (subscription, floor) {
+        (Some(it), _)
+            if it.search.is_some()
+                || (it.kind == SubscriptionKind::Exclusive && !it.consumers.is_empty()) =>
+        {
+            return Err(Outcome::Refused("another consumer has the subscription".into()));
+        }
+        (Some(it), _) => SubscriptionKey { ledger, id: it.id },
+        (None, Some(floor)) => {
+            topic.check_room_for_subscription(name, Demand::Claimed, cx.shared)?;
+            let chain = &topic.entries.chain;
+            create::create_subscription(
+                shard,
+                ledger,
+                name,
+                false,
+                floor.clamp(chain.start().offset, chain.end()),
+                cx,
+            )
+        }
+        (None, None) => return Err(Outcome::NoSubscription),
+    };
+    let subscription = shard.table.subscription(key).0;
+    subscription.kept_until = cx.now.time + RECONNECTION;
+    match request {
+        Relayed::SeekTime(time) => {
+            subscription.absent_seeker = reader.map(|reader| (reader, false));
+            seek::search_for(shard, key, time, Asker::Operator(id));
+        }
+        Relayed::SeekId { id: target, unacked, will_name_it }
+            if unacked.is_empty() || (unacked.len() <= ACK_SET_WORDS_MAX && !subscription.is_overdrawn()) =>
+        {
+            subscription.absent_seeker = reader.map(|reader| (reader, will_name_it));
+            seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, Asker::Operator(id), cx);
+        }
+        Relayed::SeekId { .. } | Relayed::LastId => {
+            return Err(Outcome::Refused("there is no room for a place inside that batch".into()));
+        }
+    }
+    Ok(None)
+}
+
+/// Counts the ack of a reader that has been sent away, if it has no other way to say that it has read the entry. Such a
+/// client hears of its eviction only after all that it had queued.
+pub fn note_late_ack(
+    shard: &mut Shard,
+    address: Address,
+    ack: &Ack,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some(identity) = cx.shared.errands.identity(address).filter(|it| it.is_forgetful) else { return };
+    let (Some(ledger), Some(reader)) = (shard.table.find(&identity.topic), identity.place) else { return };
+    let topic = &mut shard.table[ledger];
+    let is_whole = ack.index.is_none_or(|index| index.index + 1 == index.size);
+    for EntryPart { id, unacked } in ack.entries.iter().flatten() {
+        let chain = &topic.entries.chain;
+        // After a seek, it is acking what it had from before.
+        if let Some(place) = topic.places.edit(reader).filter(|place| place.asked.is_some())
+            && chain.find(id.ledger, id.entry) == Ok(place.floor)
+            && !chain.is_foreign(id.ledger)
+            && is_whole
+            && unacked.is_empty()
+        {
+            place.floor += 1;
+            shard.writer.touch(ledger, cx.now);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! The questions and seeks of consumers that are between two attachments.
+//!
+//! A request can cross its consumer's eviction, or follow an attach that still waits. Clients repeat neither after an
+//! error, and Java's table view then hangs. So the lane remembers for a while who such a consumer is, and its request
+//! becomes an *errand*, which the lane takes to whichever broker owns the topic. All of this is charged to the
+//! namespace, and a request for which there is no room is refused as if nothing were remembered.
+
+use std::collections::BTreeMap;
+
+use budget::Charge;
+use ledger::Time;
+use records::TopicName;
+use siphasher::sip::SipHasher13;
+use smol_str::SmolStr;
+
+use super::budgets::Budgets;
+use crate::api::admin::{self, Outcome, Relayed, RequestId, Verb};
+use crate::api::{
+    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Request, SeekTarget, StartAt,
+};
+use crate::connections::Connections;
+use crate::settings::RECONNECTION;
+use crate::stored::ReaderKey;
+
+/// Each flush looks at them all.
+const ERRANDS_MAX: usize = 4096;
+/// Operators' requests count up from zero, and errands from here.
+const FIRST_ID: u64 = 1 << 63;
+/// A place in a map, beside the names.
+const ITEM_BYTES: usize = 256;
+
+/// Who a consumer is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub topic: TopicName,
+    pub subscription: SmolStr,
+    /// Where its place is saved, if it is a reader.
+    pub place: Option<ReaderKey>,
+    /// Whether it is a reader that will not say how far it has come.
+    pub is_forgetful: bool,
+}
+
+#[derive(Debug)]
+struct Absentee {
+    identity: Identity,
+    since: Time,
+    _charge: Charge,
+}
+
+/// A question or a seek that waits for an answer from its topic's owner.
+#[derive(Debug)]
+pub struct Errand {
+    /// Who asks.
+    pub address: Address,
+    /// What it asks.
+    pub request: Request,
+    /// When it asked.
+    pub since: Time,
+    /// Whether an owner has been asked, and has yet to answer.
+    pub is_under_way: bool,
+    /// Whether its consumer has yet to hear that it is evicted, and so stays where it is.
+    pub withholds_eviction: bool,
+    identity: Identity,
+    _charge: Charge,
+}
+
+/// A lane's errands, and the consumers that may send one.
+#[derive(Debug, Default)]
+pub struct Errands {
+    absentees: BTreeMap<Address, Absentee>,
+    open: BTreeMap<RequestId, Errand>,
+    begun: u64,
+    now: Time,
+    sweep_at: Time,
+}
+
+impl Identity {
+    pub fn of(attach: &Attach, options: &ConsumerOptions, connections: &Connections) -> Self {
+        let Address { client, attachment: Attachment::Producer(id) | Attachment::Consumer(id) } =
+            attach.address;
+        let place = (!options.durable && attach.topic.is_persistent()).then(|| {
+            let subject = connections.subject(client);
+            let names = (subject.as_str(), &options.subscription, &options.name, id);
+            let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
+            ReaderKey(SipHasher13::new().hash(&names))
+        });
+        let names_ids =
+            matches!(options.start, StartAt::Id(_)) && !connections.habits(client).repeats_first_subscribe;
+        let subscription = options.subscription.as_str().into();
+        Self { topic: attach.topic.clone(), subscription, place, is_forgetful: place.is_some() && !names_ids }
+    }
+
+    /// They leave half of the namespace's room to the attaches that wait.
+    fn charge(&self, more: usize, budgets: &mut Budgets) -> Option<Charge> {
+        let bytes = ITEM_BYTES + self.topic.as_str().len() + self.subscription.len() + more;
+        let account = budgets.waiting.account(self.topic.namespace());
+        (account.held() + bytes <= account.room()).then(|| account.charge(bytes))
+    }
+}
+
+impl Errands {
+    /// Notes a consumer that has been sent away, or that asks to attach.
+    pub(crate) fn remember(&mut self, address: Address, identity: Identity, budgets: &mut Budgets) {
+        self.forget(address);
+        if let Some(_charge) = identity.charge(0, budgets) {
+            self.absentees.insert(address, Absentee { identity, since: self.now, _charge });
+        }
+    }
+
+    /// Notes that a consumer is attached, or has closed.
+    pub fn forget(&mut self, address: Address) {
+        self.absentees.remove(&address);
+    }
+
+    /// Forgets a connection that has closed.
+    pub fn forget_client(&mut self, client: ClientId) {
+        let at = |id| Address { client, attachment: Attachment::Consumer(id) };
+        self.absentees.extract_if(at(0)..=at(u64::MAX), |_, _| true).for_each(drop);
+        self.open.retain(|_, errand| errand.address.client != client);
+    }
+
+    pub(crate) fn tick(&mut self, now: Time) {
+        self.now = now;
+        if self.sweep_at <= now {
+            self.sweep_at = now + RECONNECTION / 8;
+            self.absentees.retain(|_, absentee| now < absentee.since + RECONNECTION);
+        }
+    }
+
+    pub(crate) fn identity(&self, address: Address) -> Option<&Identity> {
+        self.absentees.get(&address).map(|absentee| &absentee.identity)
+    }
+
+    /// Makes an errand of a question or a seek. Gives back any other request, and one for which there is no room.
+    pub(crate) fn begin(
+        &mut self,
+        address: Address,
+        identity: Identity,
+        request: Request,
+        budgets: &mut Budgets,
+    ) -> Option<Request> {
+        let bytes = match &request {
+            Request::LastId(_) | Request::Seek(_, SeekTarget::Time(_)) => Some(0),
+            Request::Seek(_, SeekTarget::Entry(part)) => Some(size_of_val(&part.unacked[..])),
+            _ => None,
+        };
+        let bytes = bytes.filter(|_| self.open.len() < ERRANDS_MAX);
+        let Some(_charge) = bytes.and_then(|bytes| identity.charge(bytes, budgets)) else {
+            return Some(request);
+        };
+        let since = self.now;
+        let errand = Errand {
+            address,
+            request,
+            since,
+            is_under_way: false,
+            withholds_eviction: false,
+            identity,
+            _charge,
+        };
+        self.open.insert(RequestId(FIRST_ID + self.begun), errand);
+        self.begun += 1;
+        None
+    }
+
+    /// Whether the consumer has a seek that waits here. If so, it hears of its eviction only with the answer: a
+    /// client empties its queue when a seek succeeds, and would lose what a new attachment had brought it by then.
+    pub(crate) fn withhold_eviction(&mut self, address: Address) -> bool {
+        let is_its_seek = |it: &&mut Errand| it.address == address && it.is_seek() && !it.is_under_way;
+        self.open.values_mut().find(is_its_seek).map(|errand| errand.withholds_eviction = true).is_some()
+    }
+
+    /// Whether this is the id of an errand, and not of an operator's request.
+    pub fn is_errand(id: RequestId) -> bool {
+        id.0 >= FIRST_ID
+    }
+
+    /// Those that have no answer yet, oldest first.
+    pub fn ids(&self) -> Vec<RequestId> {
+        self.open.keys().copied().collect()
+    }
+
+    /// One that has no answer yet.
+    pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Errand> {
+        self.open.get_mut(&id)
+    }
+
+    /// Ends an errand without answering it.
+    pub fn take(&mut self, id: RequestId) -> Option<Errand> {
+        self.open.remove(&id)
+    }
+
+    /// Ends an errand, and tells its consumer what has come of it.
+    pub fn finish(&mut self, id: RequestId, outcome: Outcome, events: &mut impl Events) {
+        let Some(Errand { address, request, withholds_eviction, .. }) = self.take(id) else { return };
+        if withholds_eviction {
+            events.emit(address, Event::Evicted(None));
+        }
+        let answer = match (&request, outcome) {
+            (&Request::LastId(request_id), Outcome::LastId(last)) => Some(Event::LastId(request_id, last)),
+            (&Request::Seek(request_id, _), Outcome::Done) => Some(Event::Done(request_id)),
+            _ => request.answer_unattached(),
+        };
+        answer.into_iter().for_each(|answer| events.emit(address, answer));
+    }
+}
+
+impl Errand {
+    /// The topic that it is about.
+    pub fn topic(&self) -> &TopicName {
+        &self.identity.topic
+    }
+
+    /// Whether it is a seek, and not a question.
+    pub fn is_seek(&self) -> bool {
+        matches!(self.request, Request::Seek(..))
+    }
+
+    /// What its topic's owner is to be asked.
+    pub fn to_request(&self) -> admin::Request {
+        let Identity { topic, subscription, place, is_forgetful } = self.identity.clone();
+        let request = match &self.request {
+            Request::Seek(_, SeekTarget::Time(time)) => Relayed::SeekTime(*time),
+            Request::Seek(_, SeekTarget::Entry(part)) => {
+                Relayed::SeekId { id: part.id, unacked: part.unacked.clone(), will_name_it: !is_forgetful }
+            }
+            _ => Relayed::LastId,
+        };
+        admin::Request { topic, verb: Verb::Relay { subscription, reader: place.map(|key| key.0), request } }
+    }
+}

@@ -1,0 +1,21 @@
+# A question or a seek failed when its topic moved
+
+**How it showed.** `has_message_available`, a request for the last ID or a seek failed with `ConsumerNotFound`, with every client, when a broker was stopped
+cleanly or a topic was unloaded. Opening a Java table view then hung. A reader of pulsar-rs got again what it had acked before it heard of an unload.
+
+**Cause.** These requests name only a consumer's id. The broker forgot what that stood for as soon as it had sent the consumer away, and did not know
+yet while its attach waited. Only Go's client repeats such a request.
+
+**Fix.** A lane remembers who such a consumer is, for two minutes and at its namespace's expense (`shared/errands.rs`). The request becomes an *errand*. It waits
+with the attach, or is carried out here if the topic still is, or is passed to the next owner as an operator's request would be (`lane/src/errands.rs`). So
+the answer still follows a barrier of the true owner. A seek that comes when a move has been announced waits for that move, and its consumer is sent
+away only once the next owner has carried it out.
+
+**Cost.** A new question and answer between brokers. A broker that stops may wait 3 s more for them. A seek before a planned move waits for up to 5 s.
+
+**What is left.** When a connection breaks, the client fails its own pending requests, and no broker can reach it. A seek also still fails if its consumer has
+already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
+the old connection after the first deliveries on the new one would make them skip those. An error is safer. What might mend it is to hold a seek's eviction
+until the seek is durable, so that the seeks which a takeover interrupts could be passed on too.
+
+**Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again.
