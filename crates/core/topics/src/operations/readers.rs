@@ -62,7 +62,7 @@ impl<'a> Arrival<'a> {
     pub fn check_drained(&self, topic: &mut Topic) -> Result<(), Refusal> {
         if self.may_be_misplaced(topic)
             && self.place(topic).is_some_and(|place| self.surely_owns(place))
-            && let Some(place) = topic.places.edit(self.key)
+            && let Some(place) = topic.places.get_mut(self.key)
         {
             place.is_drained = true;
             return Err(RefusalKind::TryAgain.because("say once more where this reader is to go on"));
@@ -150,10 +150,11 @@ impl<'a> Arrival<'a> {
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
         let is_news =
             |old: &Place| (old.asked, old.origin) != (place.asked, place.origin) || floor < old.floor;
-        if self.place(topic).is_none_or(is_news) {
+        let is_news = self.place(topic).is_none_or(is_news);
+        if is_news {
             shard.writer.touch(key.ledger, cx.now);
         }
-        topic.places.insert(self.key, place);
+        topic.places.insert(self.key, place, is_news);
     }
 }
 
@@ -168,10 +169,13 @@ fn edit_places(
     let Topic { subscriptions, places, .. } = &mut shard.table[key.ledger];
     let Some(subscription) = subscriptions.with_id(key.id).filter(|it| !it.durable) else { return };
     for consumer in subscription.consumers.iter().filter(|consumer| picks(consumer)) {
-        if let Some(place) = consumer.place.and_then(|reader| places.edit(reader)) {
+        if let Some(reader) = consumer.place
+            && let Some(place) = places.get_mut(reader)
+        {
             let before = (place.origin, place.floor);
             edit(place, subscription.cursor.floor());
             if before != (place.origin, place.floor) {
+                places.edit(reader);
                 shard.writer.touch(key.ledger, cx.now);
             }
         }

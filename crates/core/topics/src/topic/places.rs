@@ -66,9 +66,18 @@ impl Places {
         Some(place)
     }
 
-    pub fn insert(&mut self, key: ReaderKey, place: Place) {
-        self.by_key.insert(key, place);
-        self.unsaved.insert(key);
+    /// The same, for a change that need not be saved.
+    pub fn get_mut(&mut self, key: ReaderKey) -> Option<&mut Place> {
+        self.by_key.get_mut(&key)
+    }
+
+    /// One that only repeats the last is not saved again, or a client that keeps timing out would keep its shard busy.
+    pub fn insert(&mut self, key: ReaderKey, place: Place, is_news: bool) {
+        let floor = place.floor;
+        let old = self.by_key.insert(key, place);
+        if is_news || old.is_none_or(|old| old.floor != floor || stage(old.away) != stage(Duration::ZERO)) {
+            self.unsaved.insert(key);
+        }
     }
 
     pub fn forget(&mut self, key: ReaderKey) {
@@ -92,8 +101,6 @@ impl Places {
         memory: Duration,
         mut floor_of: impl FnMut(SubscriptionId) -> Offset,
     ) {
-        // An absence is saved as it grows, or moves of the topic could make it last for ever.
-        let stage = |away: Duration| (away.min(RECONNECTION).as_secs() / 10, away.as_secs() / 600);
         self.by_key.retain(|&key, place| {
             let before = (place.floor, stage(place.away));
             match place.subscription {
@@ -146,6 +153,11 @@ impl Places {
             None => self.by_key.remove(&key),
         };
     }
+}
+
+/// An absence is saved whenever this changes, or moves of the topic could make it last for ever.
+fn stage(away: Duration) -> (u64, u64) {
+    (away.min(RECONNECTION).as_secs() / 10, away.as_secs() / 600)
 }
 
 impl Place {
