@@ -33,4 +33,3 @@ then skip messages. A ledger whose topic's name is lost becomes `public/default/
 
 - If an accepted loss took the record of a trim, and the older state happens to fit what is left, that shift is not noticed.
 - The command names a topic by its shard and ledger. The broker's alert has the name.
-- A reader that asks whether a message is available is told yes when only lost ones remain.

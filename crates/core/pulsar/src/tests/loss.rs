@@ -220,3 +220,19 @@ fn accepting_a_real_loss_does_not_give_up_an_unreadable_entry_beside_it() {
         assert_closed_and_unchanged(&mut rig, stored, expected);
     }
 }
+
+#[test]
+fn the_last_id_is_not_that_of_a_lost_message() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(3);
+    rig.roll();
+    rig.fill(1);
+    rig.roll();
+    for (closed, lost) in rig.log.closed.iter_mut().zip([2..3, 0..1]) {
+        closed.lost.insert(LEDGER, vec![lost]);
+    }
+    rig.consume(A, reader(MessageId::EARLIEST), 0);
+    let heard = rig.ask(A, pulsar_wire::GetLastMessageId::default());
+    let [pulsar_wire::Command::GetLastMessageIdResponse(response)] = &heard[..] else { panic!("{heard:?}") };
+    assert_eq!(response.last_message_id, ids[1]);
+}

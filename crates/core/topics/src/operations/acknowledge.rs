@@ -1,5 +1,6 @@
 //! What an attached consumer sends: permits, acks, requests for redelivery, and questions.
 
+use ledger::Position;
 use ledger::log::Log;
 
 use super::{detach, readers};
@@ -183,12 +184,28 @@ pub fn last_message_id(
 }
 
 /// Where a topic ends, for a subscription with this floor.
-pub fn last_id_of(topic: &Topic, floor: Offset, _: &impl Log) -> LastId {
+pub fn last_id_of(topic: &Topic, floor: Offset, log: &impl Log) -> LastId {
     let chain = &topic.entries.chain;
-    let id = chain.id_before(chain.end());
-    let batch_size = topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST);
-    let acked_through = chain.id_before(floor.min(chain.end()));
+    let end = end_before_lost(topic, log);
+    let id = chain.id_before(end);
+    let batch_size =
+        topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == chain.end());
+    let acked_through = chain.id_before(floor.min(end));
     LastId { id, batch_size, partition: topic.name.partition_index(), acked_through }
+}
+
+/// Leaves out the last entries if an operator has given them up, since a reader would wait for them for ever.
+fn end_before_lost(topic: &Topic, log: &impl Log) -> Offset {
+    let (chain, closed) = (&topic.entries.chain, log.closed());
+    let mut end = chain.end();
+    while end > chain.start().offset {
+        let Position { generation, entry } = chain.position(end - 1);
+        let record = closed.binary_search_by_key(&generation, |it| it.id).ok().map(|index| &closed[index]);
+        let ranges = record.and_then(|record| record.lost.get(&topic.ledger));
+        let Some(lost) = ranges.into_iter().flatten().find(|lost| lost.contains(&entry)) else { break };
+        end -= entry + 1 - lost.start;
+    }
+    end
 }
 
 /// Tells a consumer how the broker sees it.
