@@ -31,5 +31,4 @@ then skip messages. A ledger whose topic's name is lost becomes `public/default/
 
 ## Limits
 
-- If an accepted loss took the record of a trim, and the older state happens to fit what is left, that shift is not noticed.
 - The command names a topic by its shard and ledger. The broker's alert has the name.

@@ -86,6 +86,8 @@ pub enum Record {
     Held(Option<u64>),
     /// Whether this subscription has consumers; or, without one, whether the topic has producers or readers.
     InUse(Option<SubscriptionId>, bool),
+    /// The offset at which the topic's ledger in this generation begins. No earlier record names an offset in a later ledger.
+    Anchor(SavedStart),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -236,3 +236,26 @@ fn the_last_id_is_not_that_of_a_lost_message() {
     let [pulsar_wire::Command::GetLastMessageIdResponse(response)] = &heard[..] else { panic!("{heard:?}") };
     assert_eq!(response.last_message_id, ids[1]);
 }
+
+#[test]
+fn a_trim_whose_record_is_lost_shifts_no_cursor() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    rig.roll();
+    rig.fill(1);
+    rig.consume(A, subscribe(SubType::Shared), 0);
+    rig.ask(A, ack(&ids));
+    // The state's newest entries are lost with their record of a trim, while later messages survive.
+    rig.fill(3);
+    rig.roll();
+    let second = rig.log.closed[1].id;
+    rig.log.ledgers.remove(&(rig.log.closed[0].id, LEDGER));
+    rig.log.closed.iter_mut().filter(|it| it.id < second).for_each(|it| drop(it.ledgers.remove(&LEDGER)));
+    rig.log.skip_ahead();
+    rig.claim(|_| true);
+    rig.settle();
+    if !rig.topics.is_ready() {
+        salvage(&mut rig);
+    }
+    assert_eq!(rig.unacked(), [2, 3, 4, 5]);
+}

@@ -152,6 +152,19 @@ impl Chain {
         self.links.last().map_or(self.start.offset, |link| link.end)
     }
 
+    /// Where its newest ledger begins.
+    pub fn anchor(&self) -> Option<Start> {
+        let index = self.links.len().checked_sub(1)?;
+        Some(Start { generation: self.links[index].generation, offset: self.first_of(index) })
+    }
+
+    /// Whether a ledger that has not been trimmed still begins where it did. If not, one before it is missing.
+    pub fn agrees_with(&self, anchor: Start) -> bool {
+        let index = self.links.binary_search_by_key(&anchor.generation, |link| link.generation);
+        anchor.generation < self.start.generation
+            || index.is_ok_and(|index| self.first_of(index) == anchor.offset)
+    }
+
     pub fn links(&self) -> &[Link] {
         &self.links
     }

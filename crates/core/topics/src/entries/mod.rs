@@ -26,6 +26,8 @@ pub struct Entries {
     pub last_batch_size: Option<u32>,
     /// The state ledger's producer names and times account for every entry before this.
     pub checkpoint: Offset,
+    /// Where the state ledger has the newest ledger begin. It shows whether a chain that is loaded has shifted.
+    pub anchor: Option<Start>,
 }
 
 impl Entries {

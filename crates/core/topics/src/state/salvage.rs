@@ -70,6 +70,7 @@ pub fn gather<'a>(
                 | Record::Aged(_)
                 | Record::Bygone(_)
                 | Record::Place(..)
+                | Record::Anchor(_)
                 | Record::Uploads(_)
                 | Record::Crossings(_)
                 | Record::Counted(_)
@@ -171,6 +172,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
         topic.entries.checkpoint = topic.entries.chain.end();
+        topic.entries.anchor = None;
         topic.entries.timeline = Timeline::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);
@@ -199,6 +201,7 @@ fn separate_ordinals(table: &mut Table) {
 pub fn fits(topic: &Topic) -> bool {
     let held = topic.entries.chain.start().offset..=topic.entries.chain.end();
     held.contains(&topic.entries.checkpoint)
+        && topic.entries.anchor.is_none_or(|anchor| topic.entries.chain.agrees_with(anchor))
         && topic.entries.timeline.end() <= topic.entries.checkpoint
         && topic.subscriptions.iter().all(|each| {
             each.cursor.lies_in(&held)
