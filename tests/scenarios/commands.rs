@@ -71,3 +71,18 @@ fn up_does_not_start_another_binary_than_the_one_that_was_run() {
     assert_mentions(&cluster.operate("cluster down").1, &["Stopped 1 "]);
     assert!(cluster.operate("cluster up meta").0, "the choice is kept");
 }
+
+#[test]
+fn consume_saves_its_acks_although_its_broker_restarts() {
+    use std::io::Read;
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1");
+    // More than a pipe holds, so that the ack waits until it has been read.
+    cluster.produce("orders", &[&"x".repeat(100_000), "next"]);
+    let mut command = cluster.client("consume");
+    let mut consumer =
+        command.args(["orders", "-s", "billing", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
+    consumer.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.restart("broker");
+    assert!(consumer.wait_with_output().unwrap().status.success());
+    assert!(cluster.consume("orders -s billing -n 1") == ["next"], "the first message came again");
+}

@@ -1,5 +1,6 @@
 //! Prints messages. One is acked only after it has been written out, so none is skipped.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::{Result, ensure};
@@ -12,6 +13,8 @@ use pulsar_wire::{
 use super::{Connection, Session};
 
 const PERMITS: u32 = 1000;
+/// How often acks that were lost or refused are sent again at the end.
+const ACK_REPEATS: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,13 +44,25 @@ struct Consumer<'a> {
     last_read: Option<Id>,
     acks_sent: u64,
     acks_unanswered: u64,
+    /// By their request ids, the acks that have had no receipt. Only a run that will end keeps them.
+    unconfirmed: BTreeMap<u64, AckId>,
 }
 
 /// Runs `ledgerline consume`.
 pub fn run(args: Args) -> Result<()> {
     let session = Session::open(&args.connection, Request::Subscribe(Box::new(subscribe(&args))))?;
     let left = args.count.unwrap_or(u64::MAX);
-    match (Consumer { args: &args, session, left, last_read: None, acks_sent: 0, acks_unanswered: 0 }).run() {
+    match (Consumer {
+        args: &args,
+        session,
+        left,
+        last_read: None,
+        acks_sent: 0,
+        acks_unanswered: 0,
+        unconfirmed: BTreeMap::new(),
+    })
+    .run()
+    {
         // The next program in the pipeline has had enough.
         Err(error)
             if error
@@ -80,12 +95,35 @@ fn subscribe(args: &Args) -> Subscribe {
 
 impl Consumer<'_> {
     fn run(mut self) -> Result<()> {
-        while self.left > 0 || self.acks_unanswered > 0 {
+        self.converse()?;
+        for _ in 0..ACK_REPEATS {
+            for id in std::mem::take(&mut self.unconfirmed).into_values() {
+                self.send_ack(id);
+            }
+            self.converse()?;
+        }
+        ensure!(
+            self.unconfirmed.is_empty(),
+            "{} acks were not saved, so their messages will come again",
+            self.unconfirmed.len()
+        );
+        Ok(())
+    }
+
+    /// Returns when all is printed, no answer is due, and any acks that are left can be sent again.
+    fn converse(&mut self) -> Result<()> {
+        while self.left > 0
+            || self.acks_unanswered > 0
+            || !(self.unconfirmed.is_empty() || self.session.client.is_attached(self.session.handle))
+        {
             for notice in self.session.exchange()? {
                 match notice {
                     Notice::Attached { .. } => self.grant(PERMITS),
                     Notice::Detached(_) => self.acks_unanswered = 0,
-                    Notice::Frame(Frame { command: Command::AckResponse(_), .. }) => {
+                    Notice::Frame(Frame { command: Command::AckResponse(response), .. }) => {
+                        if response.error.is_none() {
+                            self.unconfirmed.remove(&response.request_id);
+                        }
                         self.acks_unanswered = self.acks_unanswered.saturating_sub(1);
                     }
                     Notice::Frame(Frame { command: Command::Message(message), body: Some(body) })
@@ -162,7 +200,14 @@ impl Consumer<'_> {
             id.ack_set = unacked;
             id.batch_size = Some(batch_size as i32);
         }
+        self.send_ack(id);
+    }
+
+    fn send_ack(&mut self, id: AckId) {
         self.acks_sent += 1;
+        if self.args.count.is_some() {
+            self.unconfirmed.insert(self.acks_sent, id.clone());
+        }
         self.acks_unanswered += 1;
         let (handle, request_id) = (self.session.handle, Some(self.acks_sent));
         let ack = Ack { consumer_id: handle as u64, ids: vec![id], request_id, ..Ack::default() };
