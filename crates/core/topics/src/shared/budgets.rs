@@ -38,11 +38,13 @@ pub enum Demand {
 #[derive(Debug)]
 pub struct Budgets {
     pub(crate) fixed: Budget,
-    /// These three are one budget, the elastic one. A namespace has a share for each, so that its consumers'
+    /// These four are one budget, the elastic one. A namespace has a share for each, so that its consumers'
     /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
     pub(crate) loans: Budget,
     pub(crate) gaps: Budget,
     pub(crate) waiting: Budget,
+    /// It lasts for minutes, so it must not count against the attaches that wait.
+    pub(crate) errands: Budget,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -56,6 +58,7 @@ impl Budgets {
             fixed: Budget::new(tuning.fixed_bytes),
             loans: elastic.with_new_accounts(),
             gaps: elastic.with_new_accounts(),
+            errands: elastic.with_new_accounts(),
             waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),

@@ -90,10 +90,10 @@ impl Identity {
         Self { topic: attach.topic.clone(), subscription, place, is_forgetful: place.is_some() && !names_ids }
     }
 
-    /// They leave half of the namespace's room to the attaches that wait.
+    /// They leave at least half of the namespace's room to what matters more.
     fn charge(&self, more: usize, budgets: &mut Budgets) -> Option<Charge> {
         let bytes = ITEM_BYTES + self.topic.as_str().len() + self.subscription.len() + more;
-        let account = budgets.waiting.account(self.topic.namespace());
+        let account = budgets.errands.account(self.topic.namespace());
         (account.held() + bytes <= account.room()).then(|| account.charge(bytes))
     }
 }
