@@ -1,0 +1,22 @@
+# Go's client discards messages after a seek
+
+**This is open.** Both forms come from one filter in the client, release 0.21. It discards, and acks, every message whose ID is not above its *start ID*.
+
+**A consumer that has once sought to an ID** has a start ID from then on. Whenever it reconnects with entries queued, it sets that to just before its
+queue's first entry. So it discards the entry that it held apart from the queue, and every earlier one that comes again. It got 99 of 100 messages.
+
+**A reader that seeks back to a time** keeps the start ID of its last attach, and discards what lies before that, unless its application calls `HasNext` first.
+
+**Why no broker can undo it.** The start ID changes in four places: at a seek to an ID, and in a reader's `HasNext`, which only the application can cause; to the
+last message that a reader's application took, which a consumer never notes and a seek forgets; and to just before a queued message, which has passed the filter and so is
+no lower. Nothing that a broker sends lowers it. [Asking twice](go-reader-drops-an-entry.md) mends readers only by way of the third. A message could pass only
+under another ID, which would break the promise that IDs rise and name one message each.
+
+**Why it cannot be prevented.** The consumer's start ID stays put only if its queue is empty at each reconnection, which a crash can bring at any moment. Only an ack shows
+that the application has taken an entry, so the consumer could have just one unacked entry at a time. That is ten a second with the client's grouping of acks, and
+none for an application that acks in groups. Nor can the broker ignore the filter's acks, which look like the late acks of messages that the application has
+handled; and this consumer would discard the message again. The reader's seek could be refused, but it works for applications that call `HasNext`.
+
+**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time. Call `HasNext` after a reader's seek to a time.
+
+**Test.** The case `topics/go-consumer-after-seek` is expected to fail.
