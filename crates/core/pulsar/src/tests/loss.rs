@@ -248,9 +248,8 @@ fn a_trim_whose_record_is_lost_shifts_no_cursor() {
     // The state's newest entries are lost with their record of a trim, while later messages survive.
     rig.fill(3);
     rig.roll();
-    let second = rig.log.closed[1].id;
     rig.log.ledgers.remove(&(rig.log.closed[0].id, LEDGER));
-    rig.log.closed.iter_mut().filter(|it| it.id < second).for_each(|it| drop(it.ledgers.remove(&LEDGER)));
+    rig.log.closed[0].ledgers.remove(&LEDGER);
     rig.log.skip_ahead();
     rig.claim(|_| true);
     rig.settle();
