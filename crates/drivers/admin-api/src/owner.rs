@@ -172,12 +172,6 @@ pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, Request { topic, ve
     timeout(broker.patience(), until_answered).await.unwrap_or(Outcome::Interrupted)
 }
 
-async fn ask_lane(broker: &dyn Broker, topic: &TopicName, verb: Verb) -> Outcome {
-    let answer = broker.ask(Request { topic: topic.clone(), verb });
-    let answer = timeout(broker.patience(), answer).await;
-    answer.map_or(Outcome::Interrupted, |answer| answer.unwrap_or(Outcome::NotNow))
-}
-
 async fn forward(
     broker: &dyn Broker,
     sockets: &Semaphore,
@@ -188,7 +182,13 @@ async fn forward(
 ) -> Outcome {
     let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
     let url = format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-    let is_question = matches!(verb, Verb::Inspect { .. } | Verb::Mark | Verb::CheckUnused(_) | Verb::Relay { request: Relayed::LastId, .. });
+    let is_question = matches!(
+        verb,
+        Verb::Inspect { .. }
+            | Verb::Mark
+            | Verb::CheckUnused(_)
+            | Verb::Relay { request: Relayed::LastId, .. }
+    );
     let patience = if is_question { QUESTION_PATIENCE } else { broker.patience() };
     let mut request = call::Request::post(url);
     if let Some(credentials) = authorization {
