@@ -167,7 +167,9 @@ fn subscriptions_are_limited_by_memory_however_they_are_made() {
     assert_refused(&refusal, ServerError::ServiceNotReady, Limit::Memory);
     assert!(used(&rig).fixed_bytes < MIB * 5 / 4);
     let labels = vec![KeyValue { key: "note".into(), value: "n".repeat(1010) }];
-    let labelled = Subscribe { subscription_properties: labels, ..numbered(0, 1000) };
+    // The last reader may have been refused only for its attachment, so this one's must take no less.
+    let labelled =
+        Subscribe { subscription_properties: labels, consumer_name: "c".repeat(400), ..numbered(0, 1000) };
     assert_refused(&rig.ask(A, labelled), ServerError::ServiceNotReady, Limit::Memory);
     assert_neighbour_is_served(&mut rig);
 
