@@ -15,4 +15,4 @@ would be wrong if it does not.
 subscription that lags by more than its time to live gets nothing. A change of a limit takes 3.3 s while a broker is dead or cut off, and always with `retention
 set` unless it only adds limits. It is refused in the moment after an election in etcd. All changes of limits share one key, so etcd takes them one at a time.
 
-**Test.** `a_broker_without_etcd_drops_nothing`.
+**Test.** `a_broker_without_etcd_drops_nothing` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.

@@ -27,6 +27,8 @@ pub struct LimitsCheck {
     ask_at: Time,
     /// Whether the next question must wait for its time, even if a shard has something to ask.
     has_failed: bool,
+    /// Whether only the time keeps it from asking.
+    is_idle: bool,
     has_news_for_shards: bool,
     wake_at: Time,
 }
@@ -94,11 +96,19 @@ impl LimitsCheck {
         self.question.take_if(|question| question.answer.is_some() && self.ask_at <= now.time);
         let is_due = self.ask_at <= now.time || !(self.has_failed || policies.licence.unjudged().is_empty());
         let has_limits = policies.has_retentions() || self.heard != Revision::ABSENT;
-        if is_due && has_limits && self.question.is_none() && cluster.directory.is_following() {
+        self.is_idle = has_limits && self.question.is_none() && cluster.directory.is_following();
+        if is_due && self.is_idle {
+            self.is_idle = false;
             let seen: Vec<_> = policies.licence.unjudged().iter().copied().collect();
             let id = cluster.env.ask_meta(None, MetaRequest::CheckLimits(seen.clone()));
             self.question = Some(Question { id, asked: now, seen, answer: None });
             self.ask_at = now.time + ASK_EVERY;
         }
+    }
+
+    /// When it must be called at the latest. The lane's ticks usually come sooner, but may be further apart than the
+    /// lease lasts.
+    pub fn deadline(&self) -> Time {
+        if self.is_idle { self.ask_at + ASK_EVERY } else { Time::NEVER }
     }
 }

@@ -17,6 +17,7 @@ use records::catalogue::{Answer, Question};
 struct Port {
     link: Option<LinkId>,
     claims: Vec<MetaId>,
+    limit_checks: Vec<MetaId>,
     questions: Vec<MetaId>,
     answers: usize,
     /// The clients that have been sent anything.
@@ -48,6 +49,9 @@ impl Peers for Port {
     fn disconnect(&mut self, _: LinkId) {}
 
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
+        if let MetaRequest::CheckLimits(_) = request {
+            self.limit_checks.push(id);
+        }
         if let MetaRequest::Swap(_) = request {
             self.claims.push(id);
         }
@@ -300,4 +304,20 @@ fn a_connection_is_closed_if_the_close_before_a_refusal_could_hit_the_next_subsc
         batch(server, port, [Input::Client(client, CloseConsumer::default().into())]);
         assert_eq!(server.lane.stats().clients, usize::from(!has_crossed));
     }
+}
+
+#[test]
+fn an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats() {
+    let port = &mut Port::default();
+    let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication: Replication::default() };
+    let me = Owner { name: "me".into(), incarnation: Incarnation(1) };
+    let mut tuning = Tuning::default();
+    tuning.timeouts.failover_millis = 100_000.try_into().unwrap();
+    let config = LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] };
+    let server = &mut Server::new(config, None, Now::default());
+    let changes = [Change::LimitsChanged(ledger::Revision(1)), Change::Following(true)];
+    batch(server, port, changes.map(lane::Input::Change).map(Input::Cluster));
+    let answer = lane::Input::Meta(port.limit_checks[0], MetaReply::Limits(Default::default()));
+    batch(server, port, [Input::Cluster(answer)]);
+    assert!(server.lane.deadline() < ledger::Time(0) + records::LIMITS_LEASE);
 }

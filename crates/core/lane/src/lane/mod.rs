@@ -203,7 +203,7 @@ impl Lane {
         if self.heartbeats.are_due() || self.shards.has_loads() {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
-        let timers = self.shards.table.deadline().min(self.links.deadline());
+        let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
         self.clock.to_driver(timers.min(self.next_tick).min(self.next_watch))
     }
 
