@@ -1,11 +1,11 @@
 //! What a producer publishes and a consumer receives. The bytes and the checksum travel unchanged
 //! from one to the other, so the consumer's check covers every hop and disk between them. Only a [mark](Body::marked)
-//! is ever added.
+//! is ever added, or [another uuid](Body::with_uuid).
 
 use bytes::Bytes;
 
-use crate::fields::{Fields, Value, put_sized};
-use crate::metadata::{PUBLISH_TIME, split};
+use crate::fields::{Fields, Value, put_bytes, put_sized};
+use crate::metadata::{CHUNK_UUID, PUBLISH_TIME, split};
 use crate::{Malformed, Metadata};
 
 /// A message could hold millions of empty properties, which take 24 times their size once decoded.
@@ -87,6 +87,20 @@ impl Body {
         put_sized(&mut bytes, |out| metadata.iter().for_each(|part| out.extend_from_slice(part)));
         bytes.extend_from_slice(payload);
         Self::new(bytes.into())
+    }
+
+    /// A copy of a chunk with another uuid. If this one does not match its checksum, neither does the copy.
+    pub fn with_uuid(&self, uuid: &[u8]) -> Self {
+        let Ok((metadata, payload)) = split(&self.bytes) else { return self.clone() };
+        let mut bytes = Vec::with_capacity(self.bytes.len() + uuid.len() + 8);
+        put_sized(&mut bytes, |out| {
+            out.extend_from_slice(metadata);
+            // Of a field that is given twice, the later one counts.
+            put_bytes(CHUNK_UUID, uuid, out);
+        });
+        bytes.extend_from_slice(payload);
+        let damage = self.crc ^ crc32c::crc32c(&self.bytes);
+        Self { crc: crc32c::crc32c(&bytes) ^ damage, bytes: bytes.into() }
     }
 
     /// What follows the metadata, still compressed or batched if it was sent so.

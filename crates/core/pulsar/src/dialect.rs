@@ -103,9 +103,13 @@ impl Dialect {
 /// What the topics may assume of the client that sent `connect`.
 pub fn habits_of(connect: &Connect) -> Habits {
     let dialect = Dialect::of(connect);
-    // Older releases of Java's client announce nothing but their number.
-    let may_be_old_java = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
-    Habits { drops_chunks_below_its_ack: dialect == Dialect::Java || may_be_old_java, ..dialect.habits() }
+    // Older releases of the clients for Java and C++ announce nothing but their number.
+    let is_old = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
+    Habits {
+        drops_chunks_below_its_ack: dialect == Dialect::Java || is_old,
+        trips_over_old_chunks: dialect == Dialect::Cpp || is_old,
+        ..dialect.habits()
+    }
 }
 
 /// Whether the client gives up on a first subscribe that is told to try again, unless its consumer is also closed.

@@ -1,6 +1,8 @@
 //! A chunked message is one message: in its receipt, in permits, in who gets it, in acks, and where a reader starts.
 
-use message::{Chunk, Metadata};
+use std::collections::BTreeSet;
+
+use message::{Body, Chunk, Metadata};
 use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Frame, MessageId, Seek, SubType, Subscribe};
 use records::Retention;
 use topics::ClientId;
@@ -236,6 +238,24 @@ fn java_gets_no_chunk_with_an_id_below_a_message_that_it_may_have_acked() {
     rig.ask(A, subscribe(SubType::Failover));
     rig.ask(A, Seek { message_id: Some(AckId::new(given[1].ledger, given[1].entry)), ..Seek::default() });
     assert_eq!(rig.unacked(), [10, 11, 12, 20, 21, 22]);
+}
+
+/// Such a client would take the second delivery's first chunk for one that is out of turn, and drop the message.
+#[test]
+fn python_gets_each_delivery_of_a_message_under_a_uuid_of_its_own() {
+    let mut rig = Rig::new();
+    greet(&mut rig, A, "Pulsar-CPP-v4.2.0");
+    upload(&mut rig, &[10, 11, 12]);
+    let uuids = [(); 2].map(|()| {
+        rig.crash();
+        rig.tick(1);
+        rig.consume(A, subscribe(SubType::Exclusive), 1);
+        let bodies: Vec<_> = rig.frames(A).into_iter().filter_map(|frame| frame.body).collect();
+        assert_eq!(Vec::from_iter(bodies.iter().map(number_in)), [10, 11, 12]);
+        assert!(bodies.iter().all(|body| *body == Body::new(body.bytes.clone())));
+        BTreeSet::from_iter(bodies.iter().map(|body| body.metadata().unwrap().chunk.unwrap().uuid.to_vec()))
+    });
+    assert!(uuids[0].len() == 1 && uuids[1].len() == 1 && uuids[0] != uuids[1], "{uuids:?}");
 }
 
 fn keeping_nothing() -> Rig {

@@ -41,6 +41,8 @@ pub struct Habits {
     pub attaches_twice: bool,
     /// A producer that is closed while it reconnects may attach all the same, and then stays until its connection ends.
     pub attaches_after_closing: bool,
+    /// A consumer keeps the first chunks of a message that was cut short, and drops the message when those come again.
+    pub trips_over_old_chunks: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
 }

@@ -43,6 +43,8 @@ pub struct Parcel {
     /// Where the chunks from that one on are, as far as that is known.
     pub places: VecDeque<Offset>,
     pub stage: Stage,
+    /// The uuid of this one delivery, for a client that would confuse it with an earlier one that was cut short.
+    pub uuid: Option<String>,
     /// The entries that it waits to have read.
     pub needs: Option<Range<Offset>>,
 }

@@ -74,8 +74,18 @@ impl Subscription {
         let is_own = |trail: &Trail| trail.next == piece && trail.places.iter().all(|&place| place < last);
         let trail = trails.iter().position(is_own).and_then(|index| trails.remove(index));
         let stage = Stage::Sending { next: last, is_scattered: false };
-        let mut parcel =
-            Parcel { last, piece, places: trail.map(|it| it.places).unwrap_or_default(), stage, needs: None };
+        let uuid = self.consumers[taker]
+            .habits
+            .trips_over_old_chunks
+            .then(|| format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages));
+        let mut parcel = Parcel {
+            last,
+            piece,
+            places: trail.map(|it| it.places).unwrap_or_default(),
+            stage,
+            uuid,
+            needs: None,
+        };
         if parcel.places.is_empty() {
             probe::reached("dispatch: a message's chunks are searched for");
             parcel.search_before(last, piece.index.into());
@@ -190,7 +200,7 @@ impl Subscription {
                 }
                 let offset = *next;
                 let is_alone = *is_scattered && (parcel.piece.index as usize) < PLACES_MAX;
-                let entry =
+                let mut entry =
                     self.entry_at_hand(offset..if is_alone { offset } else { parcel.last } + 1, round)?;
                 let wanted = parcel.piece;
                 if piece_of(&entry).is_some_and(|piece| piece.is_of(&wanted) && piece.index == wanted.index) {
@@ -198,6 +208,9 @@ impl Subscription {
                         return Err(Halt::Later);
                     }
                     let id = self.id_of_chunk(taker, offset, parcel.last, *is_scattered, round);
+                    if let Some(uuid) = &parcel.uuid {
+                        entry.body = entry.body.with_uuid(uuid.as_bytes());
+                    }
                     self.emit(taker, parcel.last, id, &entry, round);
                     if wanted.is_last() {
                         if !round.is_persistent {
@@ -229,7 +242,7 @@ impl Subscription {
         is_scattered: bool,
         round: &Round<impl Log, impl Events>,
     ) -> MessageId {
-        let habits = round.cx.shared.connections.habits(self.consumers[taker].address.client);
+        let habits = self.consumers[taker].habits;
         if offset == last || !is_scattered || self.is_shared() || !habits.drops_chunks_below_its_ack {
             round.chain.id(offset)
         } else if self.durable {
