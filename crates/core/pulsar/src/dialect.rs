@@ -82,6 +82,7 @@ impl Dialect {
                 misplaces_readers: true,
                 dies_of_a_refused_send: true,
                 attaches_after_closing: true,
+                miscredits_chunks: true,
                 starts_afresh_when_attached: true,
                 ..official
             },

@@ -7,7 +7,7 @@ use ledger::ShardId;
 
 use crate::agenda::Agenda;
 use crate::api::Address;
-use crate::log::{Pending, Reads, WaitingCharges};
+use crate::log::{Pending, Reads, Resend, WaitingCharges};
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
 use crate::state::Writer;
@@ -29,6 +29,8 @@ pub struct Shard {
     pub pending: Pending,
     /// For each producer, how many actions wait for the times of its entries to be saved.
     pub undated: BTreeMap<Address, usize>,
+    /// For some producers, the receipts of a message's chunks that wait for its last one.
+    pub held_receipts: BTreeMap<Address, Vec<Resend>>,
     /// Its reads in flight.
     pub reads: Reads,
     /// Which of its topics need attention, and when.
@@ -69,6 +71,7 @@ impl Shard {
             writer: Writer::default(),
             pending: Pending::default(),
             undated: BTreeMap::new(),
+            held_receipts: BTreeMap::new(),
             reads: Reads::default(),
             agenda: Agenda::default(),
             load: 0,

@@ -11,7 +11,7 @@ use message::{Body, Chunk, Metadata};
 use pulsar_wire::{AccessMode, Command, ErrorResponse, Frame, SendMessage, ServerError};
 
 use super::{Kind, Session, Wish};
-use crate::check::{Label, SenderId, Serial, ensure, violated};
+use crate::check::{Label, SenderId, Serial, ensure, is_early_chunk, violated};
 use crate::clock::START;
 use crate::env::Env;
 use crate::network::Socket;
@@ -325,7 +325,8 @@ impl Producer {
         };
         self.enqueue(session, (draft, 0));
         self.instance.unsent_chunks.extend((1..chunks).map(|index| (draft, index)));
-        while session.dice.chance(0.8)
+        // Go's client has one thread that sends.
+        while (session.links.kind == Kind::Go || session.dice.chance(0.8))
             && let Some(chunk) = self.instance.unsent_chunks.pop_front()
         {
             self.enqueue(session, chunk);
@@ -446,7 +447,14 @@ impl Producer {
             Command::SendError(error) if error.error() == ServerError::Checksum => self.transmit(session, 0),
             // Java's client fails the chunk at once. The others resend it until it times out.
             Command::SendError(error) if error.message.contains("chunk") && self.expired == 0 => {
-                let refused = self.instance.pending.pop_front().expect("it is the oldest");
+                let pending = &mut self.instance.pending;
+                let mut refused = pending.pop_front().expect("it is the oldest");
+                // Go's client has had no receipts for the message's other chunks.
+                while session.links.kind == Kind::Go
+                    && refused.body.metadata().is_ok_and(|it| is_early_chunk(&it))
+                {
+                    refused = pending.pop_front().expect("it queues all of a message's chunks at once");
+                }
                 let label = Label::of(&refused.body.bytes).expect("every send has a label");
                 session.env.checker.on_chunk_refused(self.plan.topic, &refused.body);
                 session.env.checker.on_abandon(self.plan.topic, label.sender, label.serial + 1);

@@ -91,6 +91,26 @@ fn a_namesakes_chunks_complete_no_message() {
     }
 }
 
+/// If a chunk has timed out, Go's client takes its receipt for the next one's, and so could for the last one's.
+#[test]
+fn go_gets_no_receipt_for_a_chunk_until_the_last_is_stored() {
+    for interrupt in interruptions() {
+        let mut rig = Rig::new();
+        greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+        assert_eq!(upload(&mut rig, &[10, 11]), []);
+        rig.disconnect(CAMERA);
+        rig.shared.connections.on_closed(CAMERA);
+        interrupt(&mut rig);
+        greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+        rig.produce(CAMERA, pulsar_wire::Producer { epoch: 1, ..producer("camera") });
+        assert_eq!([10, 11].map(|number| rig.ask(CAMERA, piece(number))), [[], []]);
+        rig.tell(CAMERA, piece(12));
+        rig.settle();
+        assert_eq!(rig.receipts(CAMERA).len(), 3);
+        assert_eq!(rig.stored(), [10, 11, 12]);
+    }
+}
+
 #[test]
 fn an_old_client_may_date_each_chunk_anew() {
     let mut rig = Rig::new();

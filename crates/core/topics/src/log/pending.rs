@@ -12,7 +12,7 @@ use ledger::{GenerationId, LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, ClientId, Event, Handle, MessageId, Redeliver, SendId};
+use crate::api::{Address, ClientId, Event, Handle, Redeliver, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{Offset, Summary};
 
@@ -29,10 +29,12 @@ pub enum Action {
     Publish(Publish),
     /// Answers a send whose bytes are stored already.
     Resent(Resend),
-    /// Answers a send whose entry has been given this ID and this offset.
-    Receipt(Publish, MessageId, Offset),
+    /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
+    Receipt(Publish, Offset, bool),
     /// An action for this producer that has waited for the times of its entries to be saved.
     Dated(Address, Box<Action>),
+    /// Forgets the receipts that were held for a producer that has gone.
+    DropHeldReceipts(Address),
     /// Tells the state ledger's writer where one of its entries is stored.
     State,
     /// The last entry of a write to the state ledger is confirmed.
@@ -82,6 +84,7 @@ impl Action {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
             | Self::ProducerAttached { address, .. }
+            | Self::DropHeldReceipts(address)
             | Self::Resent(Resend { address, .. }) => Some(address),
             _ => None,
         }
@@ -97,6 +100,7 @@ impl Action {
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
+            | Self::DropHeldReceipts(_)
             | Self::State
             | Self::Committed { .. }
             | Self::ProducerAttached { .. }
@@ -240,11 +244,13 @@ pub struct Publish {
 }
 
 /// A send whose bytes are stored already, at `offset`.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Resend {
     pub address: Address,
     pub send: SendId,
     pub ledger: LedgerId,
     pub name: NameId,
     pub offset: Offset,
+    /// Whether it is a chunk that others follow.
+    pub is_early_chunk: bool,
 }

@@ -43,6 +43,12 @@ pub fn remove_attachment(
             if producers.names.has_changes() || producers.count == 0 {
                 shard.writer.touch(ledger, cx.now);
             }
+            let may_be_held = || {
+                producers.uploads.is_some() && cx.shared.connections.habits(address.client).miscredits_chunks
+            };
+            if shard.held_receipts.contains_key(&address) || may_be_held() {
+                shard.pending.after_barrier(cx.log, Action::DropHeldReceipts(address));
+            }
             if producer.welcomed {
                 cx.shared.connections.on_detached(address);
             }

@@ -100,6 +100,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Emit(_, Event::ProducerAttached(..) | Event::ProducerQueued(_))
         | Action::Emit(_, Event::LastId(..) | Event::Stats(..)) => {}
         Action::State
+        | Action::DropHeldReceipts(_)
         | Action::Committed { .. }
         | Action::Redeliver(..)
         | Action::Trim { .. }

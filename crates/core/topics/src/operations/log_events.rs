@@ -25,8 +25,11 @@ pub fn on_confirmed(
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
-            Action::Resent(resend) => publish::resent(shard, &resend, cx),
-            Action::Receipt(send, id, offset) => publish::dated(shard, &send, id, offset, cx),
+            Action::Resent(resend) => publish::answer(shard, &resend, cx),
+            Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),
+            Action::Receipt(send, offset, is_early_chunk) => {
+                publish::answer_new(shard, &send, offset, is_early_chunk, cx)
+            }
             Action::Dated(..) => unreachable!("an action is postponed only once"),
             Action::State => {
                 let (position, payload) = own_entry();

@@ -21,6 +21,9 @@ use crate::shared::{Context, Policies, Presence, Producer};
 /// A send that has waited this long may have timed out in its client.
 const LATE_RECEIPT_MILLIS: u64 = 1_000;
 
+/// No more receipts are held for one producer. Go's client keeps 1,000 sends by default.
+const HELD_RECEIPTS_MAX: usize = 1024;
+
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
 #[inline]
 pub fn publish(
@@ -92,9 +95,13 @@ pub fn publish(
         Verdict::Resend(offset) => {
             probe::reached("publish: a duplicate");
             cx.shared.stats.duplicates += 1;
-            shard
-                .pending
-                .after_barrier(cx.log, Action::Resent(Resend { address, send, ledger, name, offset }));
+            let is_early_chunk = metadata.chunk.is_some_and(|chunk| !chunk.is_last());
+            if is_early_chunk {
+                // That tells a detach that receipts may be held.
+                topic.producers.uploads.get_or_insert_default();
+            }
+            let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
+            shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
         Verdict::UsedNumber => {
             probe::reached("publish: a duplicate by its number");
@@ -141,8 +148,28 @@ pub fn resume(
     }
 }
 
-/// Sends the receipt for a resend. It names the original.
-pub fn resent(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
+/// Answers a send that is stored. Some producers get the receipts of a message's chunks only with that of its last one,
+/// since they could otherwise take an earlier receipt for that one.
+#[inline]
+pub fn answer(shard: &mut Shard, stored: &Resend, cx: &mut Context<impl Log, impl Events>) {
+    if stored.is_early_chunk && cx.shared.connections.habits(stored.address.client).miscredits_chunks {
+        let names = &shard.table[stored.ledger].producers.names;
+        // A producer that is paused must read its receipts before its last chunk is taken.
+        let is_paused = names.get(stored.name).is_some() && names.is_paused(stored.name);
+        let held = shard.held_receipts.entry(stored.address).or_default();
+        if !is_paused && held.len() < HELD_RECEIPTS_MAX {
+            return held.push(*stored);
+        }
+    }
+    for held in shard.held_receipts.remove(&stored.address).unwrap_or_default() {
+        send_receipt(shard, &held, cx);
+    }
+    send_receipt(shard, stored, cx);
+}
+
+/// A resend's receipt names the original.
+#[inline]
+fn send_receipt(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
     let topic = &shard.table[resend.ledger];
     let id = topic.producers.names.id_of(&topic.entries.chain, resend.offset);
     cx.events.emit(resend.address, Event::Stored(resend.send, id));
@@ -167,11 +194,7 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let id = shard.table[publish.ledger].entries.chain.id_at(position);
     let must_wait = dating::must_wait(shard, publish.ledger, publish.address, &cx.shared.policies);
-    if !must_wait {
-        answer(shard, publish, id, cx);
-    }
     cx.shared.latencies.record(cx.now.time - publish.arrived.time);
 
     let body = body_of(payload);
@@ -194,53 +217,40 @@ pub fn published(
     let chunk = summary.is_chunk.then(|| body.clone());
     let offset =
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
-    if let Some(chunk) = chunk {
-        topic.note_chunk(offset, &metadata_of(&chunk), &mut cx.shared.budgets);
+    let chunk = chunk.as_ref().map(metadata_of);
+    if let Some(chunk) = &chunk {
+        topic.note_chunk(offset, chunk, &mut cx.shared.budgets);
     }
     shard.writer.touch(topic.ledger, cx.now);
     shard.agenda.wake(topic.ledger);
+    let is_early_chunk = chunk.and_then(|it| it.chunk).is_some_and(|chunk| !chunk.is_last());
     if must_wait {
-        dating::postpone(shard, publish.address, Action::Receipt(*publish, id, offset));
+        dating::postpone(shard, publish.address, Action::Receipt(*publish, offset, is_early_chunk));
     } else {
-        note_answer(shard, publish, offset, cx);
+        answer_new(shard, publish, offset, is_early_chunk, cx);
     }
 }
 
-/// Sends the receipt for an entry whose time is now saved.
-pub fn dated(
+/// Answers a send that has been stored at `offset`, once nothing else must be saved first.
+#[inline]
+pub fn answer_new(
     shard: &mut Shard,
     publish: &Publish,
-    id: MessageId,
     offset: Offset,
+    is_early_chunk: bool,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    answer(shard, publish, id, cx);
-    note_answer(shard, publish, offset, cx);
-}
-
-#[inline]
-fn answer(shard: &mut Shard, publish: &Publish, id: MessageId, cx: &mut Context<impl Log, impl Events>) {
+    let Publish { address, send, ledger, name, .. } = *publish;
     // The lane's own clock stands still in a pause.
     let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS;
-    if !shard.table[publish.ledger].producers.names.withholds_receipt(publish.name, is_late) {
-        cx.events.emit(publish.address, Event::Stored(publish.send, Some(id)));
-    } else if attach_producer::producer_at(shard, publish.address, cx)
-        .is_some_and(|(ledger, it)| (ledger, it.name) == (publish.ledger, publish.name) && it.welcomed)
+    if !shard.table[ledger].producers.names.withholds_receipt(name, is_late) {
+        answer(shard, &Resend { address, send, ledger, name, offset, is_early_chunk }, cx);
+    } else if attach_producer::producer_at(shard, address, cx)
+        .is_some_and(|(its_ledger, it)| (its_ledger, it.name) == (ledger, name) && it.welcomed)
     {
         probe::reached("publish: a late receipt is withheld");
-        detach::evict(shard, publish.address, cx);
+        detach::evict(shard, address, cx);
     }
-}
-
-#[inline]
-fn note_answer(
-    shard: &mut Shard,
-    publish: &Publish,
-    offset: Offset,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    let names = &mut shard.table[publish.ledger].producers.names;
-    names.receipt_sent(publish.name, offset, &cx.shared.tuning, &mut cx.shared.connections, cx.events);
 }
 
 /// Drops a send for which there is no room, and makes its producer attach again and resend.
