@@ -95,6 +95,35 @@ public class ClientCases extends TopicCases {
         return verdict(large.size() == 4, "it got " + large.size() + " of 4 large messages");
     }
 
+    /** See through_breaks in cases.py. */
+    static String chunksThroughBreaks() throws Exception {
+        var outcomes = new ArrayList<String>();
+        for (boolean isReader : List.of(true, false)) {
+            var reader = !isReader ? null : client.newReader().topic(TOPIC).startMessageId(MessageId.earliest).receiverQueueSize(2).create();
+            var consumer = isReader ? null : bytes(SubscriptionType.Failover).receiverQueueSize(2).subscribe();
+            var ids = new LinkedHashMap<Integer, MessageId>();
+            while (!ids.containsKey(11)) {
+                var message = isReader ? reader.readNext(15, SECONDS) : consumer.receive(15, SECONDS);
+                if (message == null) break;
+                if (!isReader) consumer.acknowledgeCumulativeAsync(message);
+                if (message.size() == 4_000_000 && ids.putIfAbsent((int) message.getData()[0], message.getMessageId()) == null) cause("cut");
+            }
+            (isReader ? reader : consumer).close();
+            int found = 0;
+            for (boolean seeks : ids.containsKey(5) ? List.of(true, false) : List.<Boolean>of()) {
+                var again = client.newReader().topic(TOPIC).startMessageId(seeks ? MessageId.earliest : ids.get(5)).startMessageIdInclusive().create();
+                if (seeks) again.seek(ids.get(5));
+                var message = again.readNext(15, SECONDS);
+                while (message != null && message.getData()[0] != 5) message = again.readNext(15, SECONDS);
+                if (message != null) found++;
+                again.close();
+            }
+            outcomes.add(ids.keySet() + " " + found);
+        }
+        var right = "[0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11] 2";
+        return verdict(outcomes.equals(List.of(right, right)), "they got, and found the sixth again in so many of 2 ways: " + outcomes);
+    }
+
     /** A large message is not acked in time on a partitioned topic. Control: it is small. */
     static String ackTimeoutOfChunks() throws Exception {
         var consumer = bytes(SubscriptionType.Shared).ackTimeout(1, SECONDS).subscribe();

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import queue
+import random
 import signal
 import threading
 import time
@@ -213,6 +214,83 @@ def python_holds_a_first_chunk(site):
         sizes.append(len(message.data()))
         consumer.acknowledge_cumulative(message)
     return with_backlog(cluster, (LARGE in sizes, f"it got {sizes.count(LARGE)} of 1 large message"))
+
+
+def with_interleaved_messages(site):
+    """Twelve messages of eight chunks, uploaded three at a time, with a small message after every chunk."""
+    cluster = Cluster(site)
+    connection, answer = cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC))
+    size, now = 500_000, time.time()
+    for first in range(0, 12, 3):
+        for index in range(8):
+            for number in range(first, first + 3):
+                fields = (9, 8 * size), (26, f"upload-{number}"), (27, 8), (28, 8 * size), (29, index)
+                chunk = wire.message(answer[2], number, bytes([number]) * size, *fields, now=now)
+                connection.publish([chunk, wire.message(answer[2], 100, b"small")][: 2 if index < 7 else 1])
+    return cluster
+
+
+def cut_short(cluster):
+    """Kills the owner while it waits for a read, which is likely to be in mid-message."""
+    owner = cluster.owner()
+    time.sleep(random.uniform(0, 0.02))
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    time.sleep(0.2)
+    cluster.end(owner)
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    cluster.start(owner)
+    cluster.await_ready(owner)
+
+
+def through_breaks(site, run):
+    """A reader, and then a consumer that acks cumulatively, lose their broker after each large message that is new to them.
+    Each then seeks to the sixth. Control: no broker is lost."""
+    cluster = with_interleaved_messages(site)
+    return run(cluster, lambda: CONTROL or cut_short(cluster))
+
+
+@case
+def java_chunks_through_breaks(site):
+    return through_breaks(site, lambda cluster, cut: java(cluster, "chunksThroughBreaks", cut=cut))
+
+
+@case
+def go_chunks_through_breaks(site):
+    return through_breaks(site, lambda cluster, cut: go(cluster, "chunks-through-breaks", cut=cut))
+
+
+@case
+def python_chunks_through_breaks(site):
+    def run(cluster, cut):
+        client, outcomes = cluster.python_client(), []
+        for is_reader in [True, False]:
+            if is_reader:
+                source = client.create_reader(TOPIC, pulsar.MessageId.earliest, receiver_queue_size=2, start_message_id_inclusive=True)
+            else:
+                source = client.subscribe(TOPIC, "billing", receiver_queue_size=2, start_message_id_inclusive=True, **EARLIEST)
+
+            def large():
+                with contextlib.suppress(pulsar.Timeout):
+                    while True:
+                        message = source.read_next(15_000) if is_reader else source.receive(15_000)
+                        is_reader or 11 in ids or source.acknowledge_cumulative(message)
+                        if message.data() == message.data()[:1] * 4_000_000:
+                            yield message.data()[0], message.message_id()
+
+            ids = {}
+            for number, id in large():
+                if ids.setdefault(number, id) is id:
+                    cut()
+                if number == 11:
+                    break
+            source.close()
+            source = client.create_reader(TOPIC, pulsar.MessageId.latest, start_message_id_inclusive=True)
+            is_reader = True
+            5 in ids and source.seek(ids[5])
+            outcomes.append((list(ids), 5 in (number for number, _ in large())))
+        return outcomes == [(list(range(12)), True)] * 2, f"they got, and found the sixth again: {outcomes}"
+
+    return through_breaks(site, run)
 
 
 @case

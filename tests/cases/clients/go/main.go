@@ -54,7 +54,61 @@ func slowConsumer(client pulsar.Client) {
 	verdict(large > 0, "it and its successor got %d small messages and %d of 1 large", small, large)
 }
 
+// See through_breaks in cases.py.
+func chunksThroughBreaks(client pulsar.Client) {
+	var outcomes []string
+	for _, isReader := range []bool{true, false} {
+		var receive func(context.Context) (pulsar.Message, error)
+		ack := func(pulsar.Message) error { return nil }
+		options := pulsar.ReaderOptions{Topic: topic, StartMessageID: pulsar.EarliestMessageID(), ReceiverQueueSize: 2, StartMessageIDInclusive: true}
+		if isReader {
+			receive = must(client.CreateReader(options)).Next
+		} else {
+			consumer := must(client.Subscribe(pulsar.ConsumerOptions{
+				Topic: topic, SubscriptionName: "billing", SubscriptionInitialPosition: pulsar.SubscriptionPositionEarliest, ReceiverQueueSize: 2,
+			}))
+			receive, ack = consumer.Receive, consumer.AckCumulative
+		}
+		large := func() pulsar.Message {
+			ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+			defer cancel()
+			for {
+				message, err := receive(ctx)
+				if err != nil {
+					return nil
+				}
+				if ack(message); len(message.Payload()) == 4_000_000 {
+					return message
+				}
+			}
+		}
+		ids, order := map[byte]pulsar.MessageID{}, []byte{}
+		for ids[11] == nil {
+			message := large()
+			if message == nil {
+				break
+			}
+			if number := message.Payload()[0]; ids[number] == nil {
+				ids[number], order = message.ID(), append(order, number)
+				fmt.Println("DO cut")
+				fmt.Scanln()
+			}
+		}
+		var message pulsar.Message
+		if ids[5] != nil {
+			again := must(client.CreateReader(options))
+			must(0, again.Seek(ids[5]))
+			receive, ack = again.Next, func(pulsar.Message) error { return nil }
+			for message = large(); message != nil && message.Payload()[0] != 5; message = large() {
+			}
+		}
+		outcomes = append(outcomes, fmt.Sprint(order, message != nil))
+	}
+	right := "[0 1 2 3 4 5 6 7 8 9 10 11] true"
+	verdict(outcomes[0] == right && outcomes[1] == right, "they got, and found the sixth again: %v", outcomes)
+}
+
 func main() {
 	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[2], Logger: log.DefaultNopLogger()}))
-	map[string]func(pulsar.Client){"slow-consumer": slowConsumer}[os.Args[1]](client)
+	map[string]func(pulsar.Client){"slow-consumer": slowConsumer, "chunks-through-breaks": chunksThroughBreaks}[os.Args[1]](client)
 }
