@@ -41,10 +41,10 @@ impl Topic {
             let Some(chunk) = other.chunk.filter(|_| other.chunked_bytes == metadata.chunked_bytes) else {
                 continue;
             };
-            if chunk.is_last() || chunk.index + 1 < wanted {
+            if chunk.is_last() || (chunk.index == 0 && wanted > 1) {
                 return None;
             }
-            if chunk.index < wanted {
+            if chunk.index + 1 == wanted {
                 wanted = chunk.index;
                 found.insert(0, ordinal);
             }

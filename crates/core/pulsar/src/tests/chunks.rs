@@ -166,6 +166,17 @@ fn a_message_of_more_chunks_than_are_remembered_comes_whole() {
     assert_eq!(rig.received(A), chunks);
 }
 
+/// A resend is stored again if it comes after its fingerprint has expired.
+#[test]
+fn a_chunk_that_is_stored_twice_is_delivered_once() {
+    let mut rig = Rig::new();
+    let ids = rig.fill_with(5, |number, metadata| {
+        metadata.chunk = Some(Chunk { uuid: b"u", index: [0, 1, 2, 1, 3][number as usize], count: 4 });
+    });
+    rig.consume(A, reader(ids[4]), 1);
+    assert_eq!(rig.received(A), [0, 1, 2, 4]);
+}
+
 #[test]
 fn a_key_moves_to_a_newcomer_between_messages() {
     for names in [["a", "b"], ["b", "a"]] {

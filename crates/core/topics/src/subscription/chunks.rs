@@ -80,11 +80,12 @@ impl Parcel {
     /// Takes those of its chunks that a stretch holds, and goes on. False if they show that one is missing.
     pub fn take_found(&mut self, stretch: Range<Offset>, found: Vec<(Offset, Piece)>) -> bool {
         for (offset, piece) in found.into_iter().rev() {
-            if piece.is_last() || piece.index + 1 < self.piece.index {
+            let is_in_turn = piece.index + 1 == self.piece.index;
+            if piece.is_last() || (piece.index == 0 && !is_in_turn) {
                 return false;
             }
-            // Any other is a chunk that was stored twice.
-            if piece.index < self.piece.index {
+            // Any other may be a chunk that was stored twice.
+            if is_in_turn {
                 self.piece = piece;
                 self.places.truncate(PLACES_MAX - 1);
                 self.places.push_front(offset);
