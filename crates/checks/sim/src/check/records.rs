@@ -71,10 +71,15 @@ impl Checker {
             if let (Some(first), Some((shard, ledger))) = (first, topic.chain())
                 && shard == trim.shard
                 && trim.ledgers.contains(&ledger)
-                && let Err(reason) = self.expire(index, first)
             {
-                let name = &self.topics[index].name;
-                violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
+                if let Err(reason) = self.expire(index, first) {
+                    let name = &self.topics[index].name;
+                    violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
+                }
+                let log = self.topics[index].log.iter_mut();
+                for stored in log.filter(|stored| stored.position.generation == trim.generation) {
+                    stored.trimmed_at = self.now;
+                }
             }
         }
     }
@@ -113,7 +118,7 @@ impl Checker {
                 return Err(format!("{name} has not acked {:?}", stored.position));
             }
             if ordinal < end {
-                (stored.trimmed, stored.trimmed_at) = (true, self.now);
+                stored.trimmed = true;
             } else {
                 stored.is_message = false;
             }

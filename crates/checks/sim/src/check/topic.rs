@@ -31,7 +31,7 @@ pub struct Stored {
     /// A true time by which it was stored, as far as the present owner can know.
     pub dated_millis: u64,
     pub trimmed: bool,
-    /// When it was seen to be trimmed.
+    /// When the metadata store let it go. A subscription that skips it for a backlog limit does not show that.
     pub trimmed_at: Step,
     /// Whether it is owed to anyone. A chunk is only if it is the last of its message, and the others are in the topic.
     pub is_message: bool,
@@ -237,8 +237,7 @@ impl Topic {
             ensure!(
                 is_early_chunk(&metadata)
                     || metadata.is_replicated
-                    || (chunks.is_some()
-                        && kept().all(|chunk| !chunk.trimmed || written.at < chunk.trimmed_at)),
+                    || (chunks.is_some() && kept().all(|chunk| written.at < chunk.trimmed_at)),
                 NeverLost,
                 "{}: {position:?} is a last chunk, and is stored without the others",
                 self.name
@@ -256,7 +255,7 @@ impl Topic {
                 logged_at: now,
                 dated_millis,
                 trimmed: false,
-                trimmed_at: 0,
+                trimmed_at: Step::MAX,
                 is_message,
                 chunks: chunks.unwrap_or_default(),
                 expired: written.millis < self.expired_before,
