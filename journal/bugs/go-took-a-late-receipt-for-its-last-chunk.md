@@ -9,6 +9,7 @@ itself. Once the first had, each late receipt was credited to the next chunk, an
 is true.
 
 **Cost.** Such a producer keeps all of a message's chunks until then, and resends them all after a break. Receipts are not held beyond 1,024
-chunks, which is more than the client allows by default, nor while the producer is paused for having too many that it has not read.
+chunks, which is more than the client allows by default, nor while the producer is paused for having too many that it has not read. They are also let
+go when a producer repeats its attach in mid-message. Without that, the random model of stock producers had those chunks stored twice.
 
 **Tests.** `go_gets_no_receipt_for_a_chunk_until_the_last_is_stored`, and the case `producers/go_chunk_takes_a_late_receipt`.

@@ -161,10 +161,16 @@ pub fn answer(shard: &mut Shard, stored: &Resend, cx: &mut Context<impl Log, imp
             return held.push(*stored);
         }
     }
-    for held in shard.held_receipts.remove(&stored.address).unwrap_or_default() {
+    release_receipts(shard, stored.address, cx);
+    send_receipt(shard, stored, cx);
+}
+
+/// Sends the receipts that are held for a producer.
+#[inline]
+pub fn release_receipts(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
+    for held in shard.held_receipts.remove(&address).unwrap_or_default() {
         send_receipt(shard, &held, cx);
     }
-    send_receipt(shard, stored, cx);
 }
 
 /// A resend's receipt names the original.
