@@ -24,6 +24,10 @@ async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
 
     let without_revision = |change| match change {
         Change::Shard(id, record) => Change::Shard(id, Versioned { revision: Revision::ABSENT, ..record }),
+        Change::Retention(scope, record) => {
+            Change::Retention(scope, record.map(|record| Versioned { revision: Revision::ABSENT, ..record }))
+        }
+        Change::LimitsChanged(_) => Change::LimitsChanged(Revision::ABSENT),
         other => other,
     };
     for change in memory.changes_after(start) {
