@@ -9,6 +9,10 @@ the broker. All that it is then sent carries the epoch of the subscribe.
 a new entry or asks for a redelivery. If it holds entries and acks none for 10 to 15 s, it is evicted, but only once for one epoch. If it came back with nothing
 unacked, it is given two minutes. A subscription's first consumer is not doubted, nor one that follows a seek or an orderly close.
 
+The first form of this evicted a consumer in the middle of its deliveries, which is [what makes Java skip messages](java-skipped-messages-at-a-move.md). So it now gets
+the same 400 ms of quiet as before an unload. It also evicted a consumer that was busy with one long job, whose standby then did that job too. A client gives back the permits of
+what it discards, so a consumer that has none left is now spared. Releases of Java's client that announce only their number are doubted too.
+
 **Rejected.** Deliveries without an epoch would cure it at once. But then what is on its way at a nack is not discarded, comes before the nacked messages, and lets a cumulative
 ack lose them. No epoch that the broker could choose is both high enough for the client's unknown one, and too low for the next.
 
@@ -18,6 +22,7 @@ consumer. To drop the epoch for every slow consumer would risk the loss above. T
 broker could learn the higher epoch from the pattern's other consumers, but those are mostly on other brokers.
 `known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redelivery` shows it.
 
-**Cost.** A deaf consumer waits up to 15 s. A healthy one that is that slow just after a reconnection gets its unacked messages once more.
+**Cost.** A deaf consumer waits up to 15 s. A healthy one that has permits to spare, and is that slow over its first ack after a reconnection or a takeover, gets its unacked messages once more.
 
-**Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`.
+**Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`,
+`a_doubted_consumer_is_left_in_quiet_before_it_is_evicted`, `a_consumer_that_keeps_its_permits_is_busy_and_not_deaf`.

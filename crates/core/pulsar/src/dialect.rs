@@ -63,12 +63,7 @@ impl Dialect {
         let official =
             Habits { counts_reconnections: true, closes_for_good: true, dates_chunks_alike: true, ..none };
         match self {
-            Self::Java => Habits {
-                hides_its_epoch: true,
-                needs_quiet_before_eviction: true,
-                keeps_permit_of_start: true,
-                ..official
-            },
+            Self::Java => Habits { keeps_permit_of_start: true, ..official },
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 keeps_permit_of_start: true,
@@ -106,8 +101,11 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let dialect = Dialect::of(connect);
     // Older releases of the clients for Java and C++ announce nothing but their number.
     let is_old = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
+    let may_be_java = dialect == Dialect::Java || is_old;
     Habits {
-        drops_chunks_below_its_ack: dialect == Dialect::Java || is_old,
+        drops_chunks_below_its_ack: may_be_java,
+        hides_its_epoch: may_be_java,
+        needs_quiet_before_eviction: may_be_java,
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old,
         ..dialect.habits()
     }

@@ -46,6 +46,41 @@ fn a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message() {
 }
 
 #[test]
+fn a_doubted_consumer_is_left_in_quiet_before_it_is_evicted() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    attach_java(&mut rig, 0);
+    rig.crash();
+    attach_java(&mut rig, 0);
+    rig.flow(A, 1000);
+    let mut quiet_millis = 0;
+    for _ in 0..200 {
+        rig.heard(FILLER);
+        rig.fill(1);
+        rig.wait(100);
+        let heard = rig.heard(A);
+        let has_message = heard.iter().any(|command| matches!(command, Command::Message(_)));
+        quiet_millis = if has_message { 0 } else { quiet_millis + 100 };
+        if heard.iter().any(|command| matches!(command, Command::CloseConsumer(_))) {
+            return assert!(quiet_millis >= 400, "it was evicted {quiet_millis} ms after a delivery");
+        }
+    }
+    panic!("it was not evicted");
+}
+
+#[test]
+fn a_consumer_that_keeps_its_permits_is_busy_and_not_deaf() {
+    let mut rig = Rig::new();
+    rig.fill(11);
+    attach_java(&mut rig, 0);
+    rig.crash();
+    attach_java(&mut rig, 0);
+    assert!(!is_evicted_within(&mut rig, 200));
+    rig.flow(A, 10);
+    assert!(is_evicted_within(&mut rig, 16), "one that discards its messages gives their permits back");
+}
+
+#[test]
 fn a_consumer_whose_unsubscribe_crosses_a_move_is_sent_on() {
     let mut rig = Rig::new();
     rig.consume(A, subscribe(SubType::Exclusive), 0);

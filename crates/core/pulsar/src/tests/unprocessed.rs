@@ -16,9 +16,10 @@ pub fn greet(rig: &mut Rig, client: ClientId, version: &str) {
 
 #[test]
 fn java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order() {
-    for kind in [SubType::Exclusive, SubType::Failover, SubType::KeyShared, SubType::Shared] {
+    let kinds = [SubType::Exclusive, SubType::Failover, SubType::KeyShared, SubType::Shared];
+    for (kind, version) in kinds.into_iter().flat_map(|kind| [(kind, JAVA), (kind, "2.11.4")]) {
         let mut rig = Rig::new();
-        greet(&mut rig, A, JAVA);
+        greet(&mut rig, A, version);
         rig.consume(A, subscribe(kind), 10);
         rig.with(|topics, _| topics.set_moving(true));
         rig.fill(1);

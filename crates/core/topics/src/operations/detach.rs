@@ -164,7 +164,7 @@ pub fn evict_consumers(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context
 }
 
 /// The same, for those that `leaves` picks.
-fn evict_some(
+pub fn evict_some(
     shard: &mut Shard,
     key: SubscriptionKey,
     leaves: impl Fn(Address) -> bool,

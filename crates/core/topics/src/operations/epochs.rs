@@ -8,11 +8,11 @@ use std::time::Duration;
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::detach;
+use super::unload;
 use crate::api::Events;
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{Consumer, EpochDoubt, Subscription};
 
 /// How long a doubted consumer may hold entries without acking any.
@@ -34,18 +34,21 @@ pub fn doubt(subscription: &Subscription, consumer: &Consumer, end: Offset) -> O
 pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let mut silent = Vec::new();
     for subscription in shard.table[ledger].subscriptions.iter_mut() {
-        let Some(handle) = subscription.active() else { continue };
+        let (id, Some(handle)) = (subscription.id, subscription.active()) else { continue };
         let holds_any = subscription.cursor.floor() < subscription.oldest_unsent();
         let consumer = subscription.consumer(handle);
         let (Some(doubt), Some(epoch)) = (&mut consumer.epoch_doubt, consumer.epoch) else { continue };
         if !holds_any {
             doubt.silent_since = None;
-        } else if cx.now.time - *doubt.silent_since.get_or_insert(cx.now.time) >= doubt.patience {
-            silent.push(consumer.address);
+        } else if cx.now.time - *doubt.silent_since.get_or_insert(cx.now.time) >= doubt.patience
+            // A client gives back the permits of what it discards, so one that has none left is busy.
+            && consumer.permits.total() > 0
+        {
+            silent.push((SubscriptionKey { ledger, id }, consumer.address));
             subscription.last_doubted = Some(Box::new((consumer.name.clone(), epoch)));
         }
     }
-    for address in silent {
-        detach::evict(shard, address, cx);
+    for (key, address) in silent {
+        unload::evict_after_quiet(shard, key, |other| other == address, cx.now.time);
     }
 }

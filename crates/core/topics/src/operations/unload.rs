@@ -1,45 +1,65 @@
-//! Making all of a topic's producers and consumers attach again, at an operator's request.
+//! Making all of a topic's producers and consumers attach again, at an operator's request, and the quiet before a planned eviction.
 
-use ledger::LedgerId;
+use std::collections::BTreeSet;
+
 use ledger::log::Log;
+use ledger::{LedgerId, Time};
 
 use super::detach;
-use crate::api::Events;
+use crate::api::{Address, Events};
 use crate::settings::QUIET;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, SubscriptionKey};
 
 /// Evicts them all, but first leaves in quiet the consumers that need that and may have messages on their way.
 pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     detach::evict_producers(shard, ledger, cx);
-    let at = shard.table[ledger].unload_at.unwrap_or(cx.now.time + QUIET);
     for key in shard.table[ledger].subscription_keys() {
         let subscription = shard.table.subscription(key).0;
         if subscription.needs_quiet()
             && subscription.consumers.iter().any(|it| subscription.unacked_by(it) > 0)
         {
-            subscription.is_unloading = true;
-            subscription.quiet_until = subscription.quiet_until.max(at);
-            shard.table[ledger].unload_at = Some(at);
-            shard.agenda.wake(ledger);
+            evict_after_quiet(shard, key, |_| true, cx.now.time);
         } else {
             detach::evict_consumers(shard, key, cx);
         }
     }
 }
 
-/// Evicts the consumers that [`begin`] has left, once they have had their quiet.
+/// Stops a subscription's deliveries, and has the consumers that `leaves` picks evicted when they have come to rest.
+pub fn evict_after_quiet(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    leaves: impl Fn(Address) -> bool,
+    now: Time,
+) {
+    let subscription = shard.table.subscription(key).0;
+    if !subscription.consumers.iter().any(|consumer| consumer.is_leaving) {
+        subscription.quiet_until = subscription.quiet_until.max(now + QUIET);
+    }
+    subscription.consumers.iter_mut().for_each(|consumer| consumer.is_leaving |= leaves(consumer.address));
+    shard.table[key.ledger].evictions_at = Some(now);
+    shard.agenda.wake(key.ledger);
+}
+
+/// Evicts the consumers that have had their quiet.
 #[inline]
 pub fn finish_if_due(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let Some(at) = shard.table[ledger].unload_at else { return };
-    if cx.now.time < at {
-        return shard.agenda.set_alarm(ledger, at);
+    if shard.table[ledger].evictions_at.is_some_and(|at| at <= cx.now.time) {
+        let waits = shard.table[ledger].subscription_keys().into_iter().filter_map(|key| {
+            let subscription = shard.table.subscription(key).0;
+            let leaving = subscription.consumers.iter().filter(|consumer| consumer.is_leaving);
+            let leaving: BTreeSet<_> = leaving.map(|consumer| consumer.address).collect();
+            if !leaving.is_empty() && cx.now.time < subscription.quiet_until {
+                return Some(subscription.quiet_until);
+            }
+            detach::evict_some(shard, key, |address| leaving.contains(&address), cx);
+            None
+        });
+        shard.table[ledger].evictions_at = waits.min();
     }
-    shard.table[ledger].unload_at = None;
-    for key in shard.table[ledger].subscription_keys() {
-        if std::mem::take(&mut shard.table.subscription(key).0.is_unloading) {
-            detach::evict_consumers(shard, key, cx);
-        }
+    if let Some(at) = shard.table[ledger].evictions_at {
+        shard.agenda.set_alarm(ledger, at);
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Consumer {
     pub epoch: Option<u64>,
     /// Present until it has shown that its client is at that epoch, if that is in doubt.
     pub epoch_doubt: Option<Box<EpochDoubt>>,
+    /// Whether it is evicted when its subscription's quiet ends.
+    pub is_leaving: bool,
     pub permits: Permits,
     /// Entries that it holds, in a Shared or Key_Shared subscription.
     pub unacked: u32,
@@ -90,6 +92,7 @@ impl Consumer {
             priority: request.priority,
             epoch: request.epoch,
             epoch_doubt: None,
+            is_leaving: false,
             permits: Permits::default(),
             unacked: 0,
             unacked_max,

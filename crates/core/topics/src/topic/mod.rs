@@ -73,8 +73,8 @@ pub struct Topic {
     ttl_edition: u64,
     /// The newest limits that its shard has seen. Only the first place of the table has them, whatever topic is there.
     pub limits_seen: Option<LimitsVersion>,
-    /// When an unload that is under way evicts the remaining consumers.
-    pub unload_at: Option<Time>,
+    /// When to look again at the consumers that are to be evicted after their quiet.
+    pub evictions_at: Option<Time>,
     /// What its namespace pays for it. It has none while the state ledger is being loaded.
     pub charge: Option<TopicCharge>,
 }
@@ -98,7 +98,7 @@ impl Topic {
             ttl_seconds: None,
             ttl_edition: 0,
             limits_seen: None,
-            unload_at: None,
+            evictions_at: None,
             charge: None,
         }
     }
