@@ -136,3 +136,21 @@ fn an_unload_leaves_java_in_quiet_before_it_evicts() {
     rig.wait(1);
     assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]));
 }
+
+#[test]
+fn an_ack_by_index_costs_nothing_for_the_size_that_it_claims() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    greet(&mut rig, A, "pulsar-rs-v6.9.1");
+    rig.consume(A, subscribe(SubType::Exclusive), 2);
+    let [acked, unacked] = [0, 1].map(|at| MessageId { batch_size: Some(1 << 20), ..ids[at] });
+    rig.tell(A, ack(&ids[..1]));
+    ack_by_index(&mut rig, unacked, 0, AckType::Individual);
+    let cost = allocation_counter::measure(|| {
+        for index in 1..100 {
+            ack_by_index(&mut rig, acked, index, AckType::Individual);
+            ack_by_index(&mut rig, unacked, index, AckType::Cumulative);
+        }
+    });
+    assert!(cost.bytes_total < 1 << 20, "{cost:?}");
+}

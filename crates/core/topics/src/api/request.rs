@@ -1,5 +1,7 @@
 //! What an attached producer or consumer can ask. Where a request has an id, its answer carries that back.
 
+use std::ops::Range;
+
 use ledger::WallTime;
 use message::Body;
 use smallvec::SmallVec;
@@ -57,13 +59,14 @@ pub struct BatchIndex {
 }
 
 impl BatchIndex {
-    /// The bits of the messages that an ack of this one leaves unacked.
-    pub(crate) fn unacked(self, is_cumulative: bool) -> Vec<i64> {
-        let below = |end: u32, word: u32| u64::MAX.unbounded_shr(64 - end.saturating_sub(64 * word).min(64));
-        let first = if is_cumulative { 0 } else { self.index };
-        let bits = |word| below(self.size, word) & (below(first, word) | !below(self.index + 1, word));
-        let words: Vec<_> = (0..self.size.div_ceil(64)).map(|word| bits(word).cast_signed()).collect();
-        if words.iter().all(|&word| word == 0) { Vec::new() } else { words }
+    /// The messages that an ack of this one covers.
+    pub(crate) fn acked(self, is_cumulative: bool) -> Range<u32> {
+        (if is_cumulative { 0 } else { self.index })..self.index + 1
+    }
+
+    /// How many words hold a bit for each message of the batch.
+    pub(crate) fn words(self) -> usize {
+        self.size.div_ceil(64) as usize
     }
 }
 

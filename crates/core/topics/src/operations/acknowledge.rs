@@ -5,8 +5,8 @@ use ledger::log::Log;
 
 use super::{detach, readers};
 use crate::api::{
-    Ack, Address, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId, Redeliver,
-    Refusal, RefusalKind, Request,
+    Ack, Address, BatchIndex, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId,
+    Redeliver, Refusal, RefusalKind, Request,
 };
 use crate::entries::Offset;
 use crate::log::Action;
@@ -87,12 +87,11 @@ fn apply_ack(
     let mut outcome = Ok(());
     let (mut is_any_dropped, mut is_whole_dropped) = (false, false);
     let index = ack.index.filter(|_| subscription.consumer(handle).habits.acks_by_index);
-    if index.is_some_and(|index| index.size as usize > 64 * ACK_SET_WORDS_MAX) {
+    let index = index.filter(|index| index.acked(cumulative) != (0..index.size));
+    if index.is_some_and(|index| index.words() > ACK_SET_WORDS_MAX) {
         return Err(RefusalKind::NotAllowed.because("that batch is too large to be acked in parts"));
     }
-    let by_index = index.map(|index| index.unacked(cumulative));
     for EntryPart { id, unacked } in entries {
-        let unacked = by_index.as_ref().unwrap_or(unacked);
         match chain.find(id.ledger, id.entry) {
             _ if chain.is_foreign(id.ledger) => {
                 outcome = Err(RefusalKind::NotAllowed.because("that id is another topic's"))
@@ -110,11 +109,13 @@ fn apply_ack(
                 if cumulative {
                     subscription.ack_before(offset);
                 }
-                if subscription.has_room_for_ack(offset, unacked) {
-                    subscription.ack(offset, unacked);
-                } else {
+                if !subscription.has_room_for_ack(offset, index.map_or(unacked.len(), BatchIndex::words)) {
                     is_any_dropped = true;
-                    is_whole_dropped |= unacked.is_empty() || by_index.is_some();
+                    is_whole_dropped |= unacked.is_empty();
+                } else if let Some(index) = index {
+                    subscription.ack_messages(offset, index.acked(cumulative), index.size);
+                } else {
+                    subscription.ack(offset, unacked);
                 }
             }
             // Entry -1 is how clients name the place before a ledger.

@@ -7,6 +7,18 @@ use super::partial_acks::{AckSet, PartialAcks};
 use crate::entries::Offset;
 use crate::stored::Acks;
 
+/// Clears these bits, as far as the set has them.
+fn clear(set: &mut [i64], Range { start, end }: Range<u32>) {
+    let (whole_from, whole_end) = (start.div_ceil(64), end / 64);
+    let len = set.len();
+    set.get_mut(whole_from as usize..len.min(whole_end as usize)).unwrap_or_default().fill(0);
+    for bit in (start..end.min(64 * whole_from)).chain(start.max(64 * whole_end)..end) {
+        if let Some(word) = set.get_mut(bit as usize / 64) {
+            *word &= !(1 << (bit % 64));
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Cursor {
     /// The first entry that is not wholly acked.
@@ -111,6 +123,29 @@ impl Cursor {
             return false;
         }
         let complete = self.ack_part(offset, unacked);
+        self.note_unsaved(offset);
+        complete
+    }
+
+    /// Acks some messages of a batch that holds `size`. Returns whether that completes it. A few bytes can claim a huge
+    /// batch, so its set is made only once, and then changed in place.
+    pub fn ack_messages(&mut self, offset: Offset, messages: Range<u32>, size: u32) -> bool {
+        if self.is_acked(offset) {
+            return false;
+        }
+        let mut left = self.partial.remove(offset).unwrap_or_else(|| {
+            let mut all = vec![-1; size.div_ceil(64) as usize];
+            clear(&mut all, size..size.next_multiple_of(64));
+            all
+        });
+        clear(&mut left, messages);
+        let complete = self.keep_unacked(offset, left);
+        self.note_unsaved(offset);
+        complete
+    }
+
+    #[inline]
+    fn note_unsaved(&mut self, offset: Offset) {
         if offset >= self.floor && self.unsaved.last() != Some(&offset) {
             self.unsaved.push(offset);
             if self.unsaved.len() == self.unsaved.capacity() {
@@ -118,7 +153,6 @@ impl Cursor {
                 self.unsaved.reserve(self.unsaved.len());
             }
         }
-        complete
     }
 
     pub fn ack_before(&mut self, end: Offset) {
@@ -133,6 +167,11 @@ impl Cursor {
             left.truncate(before.len());
             left.iter_mut().zip(before).for_each(|(word, before)| *word &= before);
         }
+        self.keep_unacked(offset, left)
+    }
+
+    /// Returns whether no message is left, so that the entry is acked.
+    fn keep_unacked(&mut self, offset: Offset, mut left: AckSet) -> bool {
         let Some(last) = left.iter().rposition(|&word| word != 0) else {
             self.ack_range(offset..offset.saturating_add(1));
             return true;

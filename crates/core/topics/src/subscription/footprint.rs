@@ -77,18 +77,18 @@ impl Subscription {
             || offset < self.cursor.acked_end()
     }
 
-    /// Whether all of an entry but the messages in `unacked` may be acked. An ack that adds next to nothing always may.
+    /// Whether an entry may be acked, but for a set of this many words. An ack that adds next to nothing always may.
     #[inline]
-    pub fn has_room_for_ack(&self, offset: Offset, unacked: &[i64]) -> bool {
+    pub fn has_room_for_ack(&self, offset: Offset, words: usize) -> bool {
         let cursor = &self.cursor;
-        let is_whole = unacked.is_empty();
+        let is_whole = words == 0;
         if (is_whole && offset <= cursor.floor()) || !self.is_overdrawn() || cursor.is_acked(offset) {
             return true;
         }
         let extends_a_range = || cursor.is_acked(offset - 1) || cursor.is_acked(offset + 1);
         cursor.ack_set(offset).is_some()
             || (is_whole && (extends_a_range() || self.sharing.is_pending(offset)))
-            || cursor.footprint() + RANGE_BYTES.max(ack_set_bytes(unacked.len())) <= WINDOW_BYTES_MIN
+            || cursor.footprint() + RANGE_BYTES.max(ack_set_bytes(words)) <= WINDOW_BYTES_MIN
     }
 
     /// Whether its namespace has far more gaps between acks than deliveries can explain.
