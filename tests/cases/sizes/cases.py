@@ -215,7 +215,42 @@ def lowered_message_size(folder):
         return len(sizes) == 3, f"of messages of 10, 3000000 and 20 bytes, a Java consumer got those of {sizes} in 30 s"
 
 
+def lowered_size_and_python(folder, ack="acknowledge", queue=1):
+    """The same with compressed messages. After the first large one, the consumer's process connects to another broker."""
+    publish = (
+        "import os, pulsar, sys\n"
+        "producer = pulsar.Client(sys.argv[1]).create_producer('photos', compression_type=pulsar.CompressionType.LZ4)\n"
+        "for number in range(20): producer.send(os.urandom(3_000_000 if number in (0, 15) else 10), {'n': str(number)})"
+    )
+    consume = (
+        "import pulsar, sys\n"
+        "client, other = pulsar.Client(sys.argv[1]), pulsar.Client(sys.argv[2])\n"
+        f"consumer = client.subscribe('photos', 's', initial_position=pulsar.InitialPosition.Earliest, receiver_queue_size={queue})\n"
+        "while True:\n"
+        "    message = consumer.receive(10_000)\n"
+        "    print('got', message.properties()['n'], flush=True)\n"
+        f"    consumer.{ack}(message)\n"
+        "    other.get_topic_partitions('photos')"
+    )
+    with Stage(folder, shards=1) as stage:
+        stage.up()
+        require(*PROCESSES.run([sys.executable, "-c", publish, stage.url], 30))
+        stage.restart_brokers(f"message_bytes_max={(4 if CONTROL else 1) << 20}")
+        stage.fill(["other"])
+        idle = next(name for name in stage.names("broker") if not stage.metric("broker_shards", name))
+        other = f"pulsar://127.0.0.1:{stage.nodes[idle]['ports'][0]}"
+        lines = PROCESSES.run([sys.executable, "-c", consume, stage.url, other], 90, subprocess.DEVNULL)[1].splitlines()
+        missing = sorted(set(range(20)) - {int(line.split()[1]) for line in lines if line.startswith("got ")})
+        require(19 not in missing, "the consumer did not reach the end")
+        return not missing, f"the messages that never came were {missing}"
+
+
+def lowered_size_and_cumulative_acks(folder):
+    """The same, but later messages are on their way when the client discards the large one."""
+    return lowered_size_and_python(folder, "acknowledge_cumulative", 10)
+
+
 CASES = by_name(
     slow_load_by_default, large_snapshot, slow_load, smaller_successor, fence_during_a_snapshot, large_snapshot_standalone,
-    lowered_message_size,
+    lowered_message_size, lowered_size_and_python, lowered_size_and_cumulative_acks,
 )

@@ -66,6 +66,7 @@ impl Dialect {
             Self::Java => Habits { keeps_permit_of_start: true, ..official },
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
+                shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
                 ..official

@@ -183,6 +183,7 @@ fn ack(ack: pulsar_wire::Ack) -> Ack {
     Ack {
         is_cumulative: ack.ack_type() == AckType::Cumulative,
         is_unreadable: ack.reports_unreadable(),
+        is_too_large: ack.reports_too_large(),
         request_id: ack.request_id,
         index: batch_index(&ack.ids),
         entries: ack.check_options().map_err(not_allowed).map(|()| entry_parts(ack.ids)),

@@ -69,6 +69,12 @@ impl Ack {
         const DECRYPTION_ERROR: i32 = 4;
         self.validation_error.is_some_and(|error| error != DECRYPTION_ERROR)
     }
+
+    /// Whether the client found these entries larger than a broker has said that a message may be.
+    pub fn reports_too_large(&self) -> bool {
+        const UNCOMPRESSED_SIZE_CORRUPTION: i32 = 0;
+        self.validation_error == Some(UNCOMPRESSED_SIZE_CORRUPTION)
+    }
 }
 
 /// Whether an [`Ack`] covers only its ids, or everything before them too.

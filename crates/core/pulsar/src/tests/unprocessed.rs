@@ -154,3 +154,18 @@ fn an_ack_by_index_costs_nothing_for_the_size_that_it_claims() {
     });
     assert!(cost.bytes_total < 1 << 20, "{cost:?}");
 }
+
+#[test]
+fn a_message_that_the_client_for_cpp_finds_too_large_is_not_acked() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    greet(&mut rig, A, "Pulsar-CPP-v4.1.0");
+    rig.consume(A, subscribe(SubType::Exclusive), 2);
+    // The first is damaged, and the second too large.
+    for (id, error) in [(ids[0], 1), (ids[1], 0)] {
+        rig.tell(A, Ack { validation_error: Some(error), request_id: None, ..ack(&[id]) });
+    }
+    assert_eq!(std::mem::take(&mut rig.shared.hang_up), [A]);
+    rig.disconnect(A);
+    assert_eq!(rig.unacked(), [1]);
+}

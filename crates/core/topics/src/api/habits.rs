@@ -35,6 +35,8 @@ pub struct Habits {
     pub drops_chunks_below_its_ack: bool,
     /// A consumer discards a message of a larger [size](message::Body::size), or drops its connection at it.
     pub size_max: Option<u32>,
+    /// A consumer goes by the size that its process was told last, on whatever connection.
+    pub shares_size_max: bool,
     /// A consumer may raise its epoch while its attach is unanswered, never say so, and discard all that it is then sent.
     pub hides_its_epoch: bool,
     /// A consumer that reconnects may attach twice in a row, and then drop some of what the first attach brought.

@@ -81,6 +81,8 @@ pub struct Ack {
     pub is_cumulative: bool,
     /// Whether the client could not unpack them, and so gives back only one permit for each.
     pub is_unreadable: bool,
+    /// Whether that was because they are over the size that it takes.
+    pub is_too_large: bool,
     /// Present if the client wants to hear when the ack is durable.
     pub request_id: Option<u64>,
 }

@@ -84,6 +84,11 @@ fn apply_ack(
     if cumulative && subscription.is_shared() {
         return Err(RefusalKind::NotAllowed.because("a shared subscription takes individual acks only"));
     }
+    if ack.is_too_large && subscription.consumer(handle).habits.shares_size_max {
+        // The message is sound. A new connection makes this lane's word on sizes the latest.
+        detach::hang_up(shard, address.client, cx);
+        return Err(RefusalKind::TryAgain.because("that message will come again on a new connection"));
+    }
     let mut outcome = Ok(());
     let (mut is_any_dropped, mut is_whole_dropped) = (false, false);
     let index = ack.index.filter(|_| subscription.consumer(handle).habits.acks_by_index);
