@@ -11,6 +11,9 @@ about that topic until it has given the socket up. So something that is alive mu
 **Fix.** `deploy/haproxy.cfg` asks each broker's `/ready` every second, and closes that broker's connections after three questions have had no answer.
 It covers every lane and the HTTP port, and passes TLS through. The installation guide recommends it. The product did not change.
 
+**A bug of the first configuration.** A broker lets one address have 512 connections without a token, and the proxy's checks come from the same address as its callers. So anybody who
+kept 1,500 silent connections to an HTTP port made the checks wait, and the proxy then cut off all that broker's clients. The proxy now lets only 480 through to that port, with or without a token. `proxy/flooded-http-port` shows it.
+
 **Cost.** One more hop for each message, and a machine whose death stalls every client. Brokers see all clients at one address. A broker that is
 paused for over four seconds loses its connections, as it loses its shards anyway. Clients that connect directly still stall, which stays a known issue.
 

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import re
+import select
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -38,7 +40,7 @@ def behind_the_proxy(folder):
             for key, value in keys.items():
                 config.write_text(re.sub(rf"(?m)^{key} = .*", f'{key} = "{value}"', config.read_text()))
             stage.nodes[name].update(ports=[port, port + 1, port + 9], ready_url=f"https://proxy:{port + 9}/ready")
-        PROCESSES.start(["haproxy", "-db", "-n", 1000, "-f", folder / "haproxy.cfg"], stdout=log, stderr=log)
+        PROCESSES.start(["haproxy", "-db", "-n", 2000, "-f", folder / "haproxy.cfg"], stdout=log, stderr=log)
         stage.up()
         yield stage
 
@@ -85,4 +87,25 @@ def frozen_broker(folder):
     return stalls_under(folder, lambda stage: stage.signal("broker-0", signal.SIGSTOP))
 
 
-CASES = by_name(silent_broker, frozen_broker)
+def flooded_http_port(folder):
+    """A caller without a token keeps 1,500 silent connections to a broker's HTTP port. They come from the address that the proxy's checks come from."""
+    with behind_the_proxy(folder) as stage:
+        traffic = Traffic(stage, "Go", url=URL).await_flow()
+        logged, began, callers, poll = len((folder / "haproxy.log").read_text()), time.monotonic(), {}, select.poll()
+        while time.monotonic() - began < 15:
+            while len(callers) < (100 if CONTROL else 1500):
+                caller = socket.socket()
+                caller.setblocking(False)
+                caller.connect_ex((ADDRESSES["proxy"], FIRST_PORTS[0] + 9))
+                callers[caller.fileno()] = caller
+                poll.register(caller, select.POLLIN)
+            for descriptor, _ in poll.poll(100):
+                poll.unregister(descriptor)
+                callers.pop(descriptor).close()
+            time.sleep(0.1)
+        is_cut_off, seen = "broker1 is DOWN" in (folder / "haproxy.log").read_text()[logged:], traffic.ask()
+        figure = f"the proxy {'cut off' if is_cut_off else 'kept'} the broker's clients, and Go stalled for {seen.seconds:.1f} s"
+        return not is_cut_off and seen.seconds < STALL_SECONDS_MAX, figure
+
+
+CASES = by_name(silent_broker, frozen_broker, flooded_http_port)
