@@ -22,6 +22,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 FAMILIES = sorted(path.parent.name for path in HERE.glob("*/cases.py"))
 CORES_PER_CASE = 4
+JVM_FILES = "/tmp/hsperfdata_root"
 
 Expectation = namedtuple("Expectation", "is_certain message")
 
@@ -60,6 +61,9 @@ def be_the_case(name, folder):
         os._exit(0)  # A stock client's threads may never end.
 
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    # Each JVM locks a file here that is named after its process ID, and complains on its output if another case's JVM has that ID.
+    os.makedirs(JVM_FILES, exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", JVM_FILES], check=True)
     signal.signal(signal.SIGALRM, lambda *_: conclude("error", f"it has not finished after {family.SECONDS} s"))
     signal.alarm(family.SECONDS)
     try:
