@@ -18,6 +18,10 @@ cumulative ack. To delay the close after the shard is lost would refuse acks and
 the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
 what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
+A planned move is only narrowed too. With about four runnable threads for each core, `topics/order-through-restarts` failed in 2 of 13 runs, each time in a JVM's very first batches. In
+the run that was timed, the client was still sorting a batch over half a second after the quiet had begun. An owner could hold each eviction back until its consumer has acked all that it was sent, for some
+seconds at most. That would protect consumers that ack promptly, and has not been tried.
+
 **Why no broker can close it.** A second reading of the client looked for a way, and found none.
 
 - The client empties its queue before it writes its subscribe, and the late messages then join that queue without any further input. So the order is lost before a broker hears of the consumer.
