@@ -12,7 +12,7 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 
 | About | Files |
 |---|---|
-| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
+| The ledger protocol | [generations](generations.md), [shards](shards.md), [the state ledger](state-ledger.md), [rolling](rolling.md), [failover](failover.md), [doubtful denials](doubtful-denials.md), [two waits](two-waits.md), [accepting loss](accepting-loss.md), [plain words](ledger-words.md) |
 | Disks | [storage layout](storage-layout.md), [stored formats](stored-formats.md), [repair](repair.md), [retention](retention.md) |
 | Metadata | [etcd](etcd.md), [etcd's members](etcd-members.md), [two histories](histories.md), [the roll call](roll-call.md) |
 | The catalogue | [isolation](catalogue-isolation.md), [quotas](quotas.md), [one gate for control work](control-work.md), [the topic watcher](topic-watcher.md) |

@@ -11,10 +11,12 @@ import org.apache.pulsar.client.api.*;
 @SuppressWarnings("unchecked")
 public class ClientCases extends TopicCases {
     static final int LARGE = 12_000_000;
+    static String serviceUrl;
 
     public static void main(String[] args) {
         try {
-            client = PulsarClient.builder().serviceUrl(args[1]).ioThreads(2).listenerThreads(4).build();
+            serviceUrl = args[1];
+            client = PulsarClient.builder().serviceUrl(serviceUrl).ioThreads(2).listenerThreads(4).build();
             System.out.println(ClientCases.class.getDeclaredMethod(args[0]).invoke(null));
         } catch (Exception error) {
             error.printStackTrace();
@@ -148,6 +150,17 @@ public class ClientCases extends TopicCases {
             message = consumer.receive(25, SECONDS);
         }
         return verdict(message != null && message.getValue() == 2, "the new topic's message " + (message != null ? "came" : "did not come in 50 s, despite an unload"));
+    }
+
+    /** The consumer finds a new partition while storage is paused, so its subscribe times out. Control: nothing is paused. */
+    static String newPartitionTimesOut() throws Exception {
+        client = PulsarClient.builder().serviceUrl(serviceUrl).operationTimeout(5, SECONDS).build();
+        var consumer = consumer(TOPIC, SubscriptionType.Failover).autoUpdatePartitionsInterval(10, SECONDS).subscribe();
+        cause("grow");
+        if (!CONTROL) cause("pause");
+        producer(TOPIC + "-partition-1").send(1);
+        boolean came = consumer.receive(35, SECONDS) != null;
+        return verdict(came, "the new partition's message " + (came ? "came" : "did not come in 35 s"));
     }
 
     /** A consumer without a queue waits in receiveAsync while its topic is unloaded. Control: it waits in receive. */

@@ -368,6 +368,20 @@ def new_topic_after_timeout(site):
 
 
 @case
+def new_partition_times_out(site):
+    cluster, path = Cluster(site), f"{path_of(TOPIC)}/partitions"
+    cluster.admin("PUT", path, 1)
+
+    def pause():
+        cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+        time.sleep(30)
+        cluster.tell(cluster.named("storage"), signal.SIGCONT)
+        cluster.attach(f"{TOPIC}-partition-1", lambda connection: connection.attach(f"{TOPIC}-partition-1"))[0].close()
+
+    return java(cluster, "newPartitionTimesOut", grow=lambda: cluster.admin("POST", path, 2), pause=pause)
+
+
+@case
 def rewind_under_cumulative_acks(site):
     """An operator rewinds a subscription whose consumer acks cumulatively. Control: it acks one by one."""
     cluster = Cluster(site)

@@ -160,6 +160,26 @@ def many_topics(folder):
         return result["verified"] and longest < 15, f"the slowest publish took {longest:.0f} s; verified: {result['verified']}"
 
 
+def after_a_power_cut(folder, absent, storage):
+    """Every node dies, and all but these return."""
+    with Stage(folder, storage=storage, brokers=2, shards=8) as stage:
+        stage.up()
+        stage.fill(names := topics("scans", 16))
+        stage.kill()
+        stage.start(*(name for name in stage.names() if CONTROL or name not in absent))
+        require(wait_until(lambda: stage.ready("meta"), 60), "etcd did not return")
+        unserved = stage.visit("publish", names, LIMIT)
+        return not unserved, f"{len(unserved)} of {len(names)} topics are unserved {LIMIT} s after the power is back"
+
+
+def power_cut_loses_a_node(folder):
+    return after_a_power_cut(folder, ["storage-0"], storage=3)
+
+
+def two_absent_at_a_cold_start(folder):
+    return after_a_power_cut(folder, ["storage-0", "storage-1"], storage=8)
+
+
 def overload_on_one_core(folder):
     """The drill of that name: three brokers that share a core are offered 800,000 messages a second for 30 s."""
     drill = [PROGRAMS / "drills", "--program", os.environ["LEDGERLINE"], "--runs", 1, "--out", folder]
@@ -171,5 +191,5 @@ def overload_on_one_core(folder):
 
 CASES = [
     healed_partition, silent_broker, mistyped_address, firewalled_broker, lookup_circle, early_broker, lone_broker, many_topics,
-    overload_on_one_core,
+    power_cut_loses_a_node, two_absent_at_a_cold_start, overload_on_one_core,
 ]
