@@ -369,14 +369,14 @@ def new_topic_after_timeout(site):
 
 @case
 def new_partition_times_out(site):
-    cluster, path = Cluster(site), f"{path_of(TOPIC)}/partitions"
+    cluster, path, new = Cluster(site), f"{path_of(TOPIC)}/partitions", f"{TOPIC}-partition-1"
     cluster.admin("PUT", path, 1)
 
     def pause():
         cluster.tell(cluster.named("storage"), signal.SIGSTOP)
         time.sleep(30)
         cluster.tell(cluster.named("storage"), signal.SIGCONT)
-        cluster.attach(f"{TOPIC}-partition-1", lambda connection: connection.attach(f"{TOPIC}-partition-1"))[0].close()
+        cluster.attach(new, lambda connection: connection.attach(new))  # It waits until the partition is served again.
 
     return java(cluster, "newPartitionTimesOut", grow=lambda: cluster.admin("POST", path, 2), pause=pause)
 
