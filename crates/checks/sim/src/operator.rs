@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledger::reconcile::{Answer, Question};
 use ledger::{ClosedGeneration, Key, Ranges, ShardId, Versioned};
-use metadata::{at_once, if_known, impasse, limits};
+use metadata::{at_once, if_known, impasse, limits, seats};
 use records::TopicName;
 use topics::admin::{Request, Verb};
 
@@ -130,14 +130,10 @@ impl World {
                 note!(self.env, "the operator gives up {:?} of {key}", after.lost);
                 if self.scenario.is_doomed {
                     self.env.checker.forgive(key.shard);
+                    self.env.checker.unheeded.insert(key.shard);
                 }
                 self.env.checker.on_rewrite(*key, &after);
-                let rewrite = Question::Rewrite {
-                    shard: key.shard,
-                    before: record.clone().into(),
-                    after: after.into(),
-                };
-                self.metadata.store.answer(&rewrite);
+                at_once(seats::give_up(&self.metadata.store, key.shard, record, after.lost));
                 self.metadata.notify(&mut self.env);
             }
         }

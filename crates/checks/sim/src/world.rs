@@ -131,6 +131,9 @@ impl World {
         self.demand("with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
+        self.demand("at the end", |world| {
+            Some(format!("accept-loss waits for shard {}", world.env.checker.unheeded.first()?))
+        });
     }
 
     pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {

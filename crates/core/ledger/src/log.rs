@@ -78,4 +78,6 @@ pub enum LogEvent {
     /// An operator has accepted the loss that was reported, so the topics may go on without that data. The open
     /// generation's number has [skipped ahead](GenerationId::after_loss).
     LossAccepted,
+    /// An operator has given up more entries of the generations in [`Log::closed`].
+    EntriesGivenUp,
 }

@@ -229,6 +229,20 @@ impl ShardRecord {
     }
 }
 
+impl Versioned<ShardRecord> {
+    /// What an operator writes in its place when giving up entries of a closed generation. Only the writer's mark
+    /// differs, but the owner's next swap now fails until it has taken notice.
+    pub fn notice(&self) -> ShardRecord {
+        ShardRecord { written_by: SwapId(self.value.written_by.0.wrapping_add(1)), ..self.value.clone() }
+    }
+
+    /// Whether nothing but such notices has been written since `earlier`.
+    pub fn is_notice_after(&self, earlier: &Self) -> bool {
+        self.revision > earlier.revision
+            && ShardRecord { written_by: earlier.value.written_by, ..self.value.clone() } == earlier.value
+    }
+}
+
 impl Seat {
     /// The same node and disk, as a closed generation names them.
     pub fn holder(&self) -> Holder {

@@ -51,6 +51,7 @@ impl Topics {
             LogEvent::Unreadable { id, reason } => log_events::on_unreadable(shard, id, &reason),
             LogEvent::Rolled => {}
             LogEvent::LossAccepted => self.phase.salvage(shard, cx),
+            LogEvent::EntriesGivenUp => self.phase.on_entries_given_up(shard, cx),
         }
     }
 

@@ -120,6 +120,8 @@ pub struct Checker {
     closed: BTreeMap<Key, ClosedGeneration>,
     /// An operator has accepted a loss of these shards' disks, so their true logs and cursors are no longer known.
     forgiven: BTreeSet<ShardId>,
+    /// The shards for whose next generation `accept-loss` is waiting, to know that their owners have heard of it.
+    pub unheeded: BTreeSet<ShardId>,
     /// The brokers that were started on a copy of the metadata store.
     rehearsers: Vec<Incarnation>,
 }
@@ -156,6 +158,7 @@ impl Checker {
             }),
             closed: BTreeMap::new(),
             forgiven: BTreeSet::new(),
+            unheeded: BTreeSet::new(),
             rehearsers: Vec::new(),
             retention: scenario.retention.filter(|retention| retention.backlog_policy == BacklogPolicy::Skip),
         }
@@ -246,6 +249,12 @@ impl Checker {
 
     pub fn times_forgotten(&self, topic: usize) -> u32 {
         self.topics[topic].times_forgotten
+    }
+
+    /// The same, for a send that is judged by earlier entries, which is a twin or a chunk. Until `accept-loss` has
+    /// returned, it counts as sent before that.
+    pub fn times_forgotten_by_owner(&self, topic: usize) -> u32 {
+        self.times_forgotten(topic).saturating_sub(self.unheeded.contains(&self.topics[topic].shard).into())
     }
 
     /// A client has got a receipt, and takes it to mean that `body` is stored. After a deletion or an

@@ -35,6 +35,7 @@ impl Checker {
         let now = self.step();
         let Some(generation) = self.ledgers.note_swap(now, swap) else { return };
         self.note_opening(swap);
+        self.unheeded.remove(&swap.shard);
         self.closed.extend(swap.closed.clone().map(|closed| (closed.key(swap.shard), closed)));
         if let Some(closed) = &swap.closed {
             self.histories.note_record(closed.key(swap.shard), closed);

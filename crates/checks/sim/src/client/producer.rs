@@ -343,7 +343,7 @@ impl Producer {
         if Some(label.sender) != self.instance.sender {
             checker.on_abandon(label.topic, label.sender, label.serial);
         }
-        let times_forgotten = checker.times_forgotten(self.plan.topic);
+        let times_forgotten = checker.times_forgotten_by_owner(self.plan.topic);
         self.instance.pending.push_back(Pending { since: session.env.now(), times_forgotten, ..latest });
         true
     }
@@ -377,8 +377,11 @@ impl Producer {
         let label = Label::new(self.plan.topic, sender, instance.next_serial, instance.topic_epoch);
         let payload = lay_out(label.before(&dice.bytes(length)), metadata.batch_size);
         instance.next_serial += 1;
-        let (body, times_forgotten) =
-            (Body::compose(&metadata, &payload), env.checker.times_forgotten(self.plan.topic));
+        let body = Body::compose(&metadata, &payload);
+        let times_forgotten = match index {
+            0 => env.checker.times_forgotten(self.plan.topic),
+            _ => env.checker.times_forgotten_by_owner(self.plan.topic),
+        };
         let pending = Pending { send, body, since: env.now(), times_forgotten };
         instance.latest = (count == 1).then(|| pending.clone());
         instance.pending.push_back(pending);

@@ -4,6 +4,9 @@
 //! fixes where the ledgers end, and would cut off anything confirmed after it. For the same reason it
 //! is never abandoned. So a roll first reads the record, while still confirming, and is not begun
 //! unless the metadata store answers.
+//!
+//! An operator who gives up entries leaves a [notice](Versioned::notice) in the record. The owner then reads the closed
+//! generations again, and rolls to show that it has.
 
 use std::time::Duration;
 
@@ -25,6 +28,8 @@ enum Phase {
     Idle,
     Probing(MetaId),
     Swapping(Box<PendingSwap>),
+    /// The closed generations are being read because of this notice.
+    Rereading(MetaId, Box<Versioned<ShardRecord>>),
 }
 
 #[derive(Debug)]
@@ -33,6 +38,7 @@ pub(super) struct Roller {
     record: Versioned<ShardRecord>,
     phase: Phase,
     requested: bool,
+    notice: Option<Box<Versioned<ShardRecord>>>,
     /// The next generation's number skips ahead, because a loss has been accepted.
     follows_loss: bool,
     last_attempt: Time,
@@ -45,6 +51,8 @@ pub(super) struct Roller {
 pub(super) enum Rolled {
     NotYet,
     Done(Option<ClosedGeneration>),
+    /// Not yet, but these are the closed generations after an operator's notice.
+    Reread(Vec<ClosedGeneration>),
 }
 
 impl Roller {
@@ -58,6 +66,7 @@ impl Roller {
             record,
             phase,
             requested: false,
+            notice: None,
             follows_loss: false,
             last_attempt: now,
             next_attempt: Time::NEVER,
@@ -78,9 +87,23 @@ impl Roller {
         self.requested = true;
     }
 
+    pub fn withdraw_request(&mut self) {
+        self.requested = false;
+    }
+
     pub fn request_after_loss(&mut self) {
         self.requested = true;
         self.follows_loss = true;
+    }
+
+    /// Returns whether `found` is an operator's notice, which is then acted on.
+    pub fn take_notice(&mut self, found: &Versioned<ShardRecord>) -> bool {
+        let is_notice = found.is_notice_after(&self.record);
+        if is_notice {
+            self.notice = Some(found.clone().into());
+            self.requested = true;
+        }
+        is_notice
     }
 
     /// Looks for a reason to roll. It walks the nodes, so it is called on ticks and changes of health.
@@ -103,6 +126,11 @@ impl Roller {
     pub fn flush(&mut self, writer: &Writer, env: &mut Env) {
         match &mut self.phase {
             Phase::Idle => {
+                if let Some(notice) = self.notice.take().filter(|it| it.is_notice_after(&self.record)) {
+                    let id = env.ask_meta(Some(self.shard), MetaRequest::ReadClosed(self.shard));
+                    self.phase = Phase::Rereading(id, notice);
+                    return;
+                }
                 let size = writer.confirmed();
                 let is_big = size.bytes >= env.tuning.roll_bytes || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
@@ -112,7 +140,7 @@ impl Roller {
                         Phase::Probing(env.ask_meta(Some(self.shard), MetaRequest::ReadShard(self.shard)));
                 }
             }
-            Phase::Probing(_) => {}
+            Phase::Probing(_) | Phase::Rereading(..) => {}
             Phase::Swapping(swap) => swap.flush(env),
         }
     }
@@ -120,7 +148,7 @@ impl Roller {
     pub fn deadline(&self) -> Time {
         match &self.phase {
             Phase::Idle => self.next_attempt,
-            Phase::Probing(_) => Time::NEVER,
+            Phase::Probing(_) | Phase::Rereading(..) => Time::NEVER,
             Phase::Swapping(swap) => swap.deadline(),
         }
     }
@@ -128,12 +156,17 @@ impl Roller {
     pub fn awaits(&self, id: MetaId) -> bool {
         match &self.phase {
             Phase::Idle => false,
-            Phase::Probing(probe) => *probe == id,
+            Phase::Probing(read) | Phase::Rereading(read, _) => *read == id,
             Phase::Swapping(swap) => swap.awaits(id),
         }
     }
 
     pub fn on_reply(&mut self, reply: MetaReply, writer: &mut Writer, env: &mut Env) -> Result<Rolled, Loss> {
+        if let (Phase::Rereading(_, notice), MetaReply::Closed(closed)) = (&self.phase, &reply) {
+            self.record = (**notice).clone();
+            self.rest(env);
+            return Ok(Rolled::Reread(closed.clone()));
+        }
         let Phase::Swapping(swap) = &mut self.phase else {
             self.on_probed(reply, writer, env)?;
             return Ok(Rolled::NotYet);
@@ -143,6 +176,11 @@ impl Roller {
                 writer.roll_to(record.value.open.clone().expect("a roll opens a generation"), roll_call);
                 *self = Self::new(self.shard, record, env);
                 Ok(Rolled::Done(closed))
+            }
+            // The swap has not applied, and now it never can.
+            Outcome::Lost(Loss::Superseded(Some(found))) if self.take_notice(&found) => {
+                self.rest(env);
+                Ok(Rolled::NotYet)
             }
             Outcome::Lost(loss) => {
                 probe::reached("roll: lost to a claim");
@@ -164,6 +202,9 @@ impl Roller {
             probe::reached("roll: not begun without the metadata store");
             return Ok(());
         };
+        if found.as_ref().is_some_and(|found| self.take_notice(found)) {
+            return Ok(());
+        }
         if found.as_ref() != Some(&self.record) {
             return Err(Loss::Superseded(found));
         }

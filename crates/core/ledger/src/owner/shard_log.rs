@@ -195,14 +195,24 @@ impl ShardLog {
         events: &mut Vec<LogEvent>,
     ) -> Result<(), Loss> {
         if self.roller.awaits(id) {
-            if let Rolled::Done(Some(closed)) = self.roller.on_reply(reply, &mut self.writer, env)? {
-                assert!(closed.id < self.open().id, "a closed generation takes no more entries");
-                self.closed.push(closed);
-                events.push(LogEvent::Rolled);
+            match self.roller.on_reply(reply, &mut self.writer, env)? {
+                Rolled::Done(Some(closed)) => {
+                    assert!(closed.id < self.open().id, "a closed generation takes no more entries");
+                    self.closed.push(closed);
+                    events.push(LogEvent::Rolled);
+                }
+                Rolled::Reread(fresh) => {
+                    // Its answer could be the older one.
+                    self.refresh = None;
+                    self.adopt_holders(fresh, events);
+                }
+                Rolled::Done(None) => {}
+                // Acks may have come during a swap that a notice has thwarted.
+                Rolled::NotYet => self.confirm(events),
             }
         } else if self.refresh.take_if(|awaited| *awaited == id).is_some() {
             if let MetaReply::Closed(fresh) = reply {
-                self.adopt_holders(fresh);
+                self.adopt_holders(fresh, events);
             }
         } else {
             if let Some((_, consent)) = &mut self.impasse {
@@ -213,15 +223,25 @@ impl ShardLog {
         Ok(())
     }
 
+    /// Takes the shard's record as the watch shows it, which may be an operator's notice.
+    pub fn on_record(&mut self, record: &Versioned<ShardRecord>) {
+        if self.impasse.is_none() {
+            self.roller.take_notice(record);
+        }
+    }
+
     /// Takes everything from the fresh records but their ledgers, because the read may be older than a trim made
     /// since.
-    fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>) {
+    fn adopt_holders(&mut self, fresh: Vec<ClosedGeneration>, events: &mut Vec<LogEvent>) {
+        let mut has_lost_more = false;
         for generation in fresh {
             if let Ok(index) = self.closed.binary_search_by_key(&generation.id, |closed| closed.id) {
+                has_lost_more |= generation.lost != self.closed[index].lost;
                 let ledgers = std::mem::take(&mut self.closed[index].ledgers);
                 self.closed[index] = ClosedGeneration { ledgers, ..generation };
             }
         }
+        events.extend(has_lost_more.then_some(LogEvent::EntriesGivenUp));
     }
 }
 
@@ -259,6 +279,8 @@ impl Log for ShardLog {
     }
 
     fn report_impasse(&mut self, cause: Cause) {
+        // A roll would void the operator's consent. The one that follows the consent answers any notice too.
+        self.roller.withdraw_request();
         self.impasse = Some((cause, ConsentRequest::default()));
     }
 }

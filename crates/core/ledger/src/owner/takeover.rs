@@ -31,7 +31,12 @@ pub struct Takeover {
 enum Phase {
     Claiming(PendingSwap),
     Recovering(Recovering),
-    Opening { swap: PendingSwap, earlier: Vec<ClosedGeneration> },
+    /// It goes back to `recovering` if an operator's [notice](Versioned::notice) thwarts the swap.
+    Opening {
+        swap: PendingSwap,
+        earlier: Vec<ClosedGeneration>,
+        recovering: Option<Box<Recovering>>,
+    },
 }
 
 #[derive(Debug)]
@@ -122,7 +127,12 @@ impl Takeover {
             )
         {
             self.report.copied = env.now.time;
-            self.phase = Phase::Opening { swap, earlier: std::mem::take(earlier) };
+            let opening = Phase::Opening { swap, earlier: std::mem::take(earlier), recovering: None };
+            if let Phase::Recovering(left) = std::mem::replace(&mut self.phase, opening)
+                && let Phase::Opening { recovering, .. } = &mut self.phase
+            {
+                *recovering = Some(left.into());
+            }
         }
     }
 
@@ -162,19 +172,29 @@ impl Takeover {
                 recovering.on_meta(id, reply, env);
                 Ok(Progress::Pending)
             }
-            Phase::Opening { swap, earlier } if swap.awaits(id) => match swap.on_reply(reply, env) {
-                Outcome::Applied { record, closed, roll_call } => {
-                    self.report.opened = env.now.time;
-                    let closed = earlier.drain(..).chain(closed).collect();
-                    let log = ShardLog::new(self.shard, record, closed, roll_call, env);
-                    Ok(Progress::Opened(Box::new(log)))
+            Phase::Opening { swap, earlier, recovering } if swap.awaits(id) => {
+                match swap.on_reply(reply, env) {
+                    Outcome::Applied { record, closed, roll_call } => {
+                        self.report.opened = env.now.time;
+                        let closed = earlier.drain(..).chain(closed).collect();
+                        let log = ShardLog::new(self.shard, record, closed, roll_call, env);
+                        Ok(Progress::Opened(Box::new(log)))
+                    }
+                    Outcome::Lost(Loss::Superseded(Some(found)))
+                        if recovering.as_ref().is_some_and(|it| found.is_notice_after(&it.claim)) =>
+                    {
+                        let recovering = *recovering.take().expect("it has just been looked at");
+                        let earlier = Earlier::Due(env.now.time);
+                        self.phase = Phase::Recovering(Recovering { claim: found, earlier, ..recovering });
+                        Ok(Progress::Pending)
+                    }
+                    Outcome::Lost(loss) => {
+                        probe::reached("takeover: a rival claimed before the close");
+                        Err(loss)
+                    }
+                    Outcome::Unknown => Ok(Progress::Pending),
                 }
-                Outcome::Lost(loss) => {
-                    probe::reached("takeover: a rival claimed before the close");
-                    Err(loss)
-                }
-                Outcome::Unknown => Ok(Progress::Pending),
-            },
+            }
             Phase::Claiming(_) | Phase::Opening { .. } => Ok(Progress::Pending),
         }
     }

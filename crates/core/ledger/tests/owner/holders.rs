@@ -1,13 +1,14 @@
 //! Whom a read asks, and how the owner learns that repair has changed who that should be.
 
 use ledger::log::{Log, LogEvent};
+use ledger::meta::Cause;
 use ledger::protocol::{Class, ReadResult, Span};
 use ledger::reconcile::Question;
 use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, StorageState};
 use metadata::{at_once, seats};
 use storage_engine::MemoryDisk;
 
-use crate::cluster::{Cluster, Name, READS, TOPIC};
+use crate::cluster::{Cluster, META, Name, READS, SWAPS, TOPIC};
 
 const NODES: [Name; 3] = ["a", "b", "c"];
 
@@ -106,7 +107,7 @@ fn a_read_skips_exactly_the_entries_that_an_operator_has_given_up() {
 #[test]
 fn a_takeover_that_waited_for_an_operator_knows_what_else_was_given_up_meanwhile() {
     let mut cluster = with_three_entries_closed();
-    cluster.hold("old", &[crate::cluster::META]);
+    cluster.hold("old", &[META]);
     for node in ["a", "b"] {
         cluster.restart_on(node, Default::default());
     }
@@ -115,6 +116,81 @@ fn a_takeover_that_waited_for_an_operator_knows_what_else_was_given_up_meanwhile
     rewrite(&mut cluster, |closed| closed.lost.entry(TOPIC).or_default().push(0..2));
     crate::consent::accept(&mut cluster);
     assert!(cluster.log("new").closed()[0].lost.contains_key(&TOPIC));
+}
+
+/// Gives up the first two entries, as the operator's command does.
+fn give_up(cluster: &mut Cluster) {
+    let key = cluster.closed()[0].key(ShardId(0));
+    let before = at_once(seats::status(&cluster.meta, key)).closed.unwrap();
+    let lost = [(TOPIC, Vec::from_iter(Some(0..2)))].into();
+    assert!(at_once(seats::give_up(&cluster.meta, key.shard, &before, lost)).is_some());
+}
+
+fn show_record(cluster: &mut Cluster) {
+    let record = cluster.record().unwrap();
+    cluster.log("old").on_record(&record);
+}
+
+fn knows_of_the_loss(cluster: &mut Cluster, broker: Name) -> bool {
+    cluster.log(broker).closed()[0].lost.contains_key(&TOPIC)
+}
+
+#[test]
+fn a_serving_owner_hears_of_entries_that_are_given_up_and_then_rolls() {
+    let mut cluster = with_three_entries_closed();
+    give_up(&mut cluster);
+    show_record(&mut cluster);
+    cluster.run();
+    assert!(cluster.broker("old").events.contains(&LogEvent::EntriesGivenUp));
+    cluster.wait(2_000);
+    assert_eq!(cluster.open_generation(), 3);
+    assert!(knows_of_the_loss(&mut cluster, "old"));
+}
+
+#[test]
+fn an_owner_whose_watch_is_silent_cannot_roll_without_hearing_of_them() {
+    for is_swapping in [false, true] {
+        let mut cluster = with_three_entries_closed();
+        if is_swapping {
+            cluster.hold_only(SWAPS, "old", &[META]);
+            cluster.roll("old");
+            cluster.append("old", "late");
+        }
+        give_up(&mut cluster);
+        cluster.release("old", &[META]);
+        cluster.roll("old");
+        cluster.wait(2_000);
+        assert!(cluster.open_generation() > 2 && knows_of_the_loss(&mut cluster, "old"));
+        assert_eq!(cluster.confirmed("old").len(), 3 + usize::from(is_swapping));
+    }
+}
+
+#[test]
+fn a_takeover_that_has_read_the_closed_generations_hears_of_them_under_the_same_claim() {
+    let mut cluster = with_three_entries_closed();
+    cluster.hold("new", &NODES);
+    cluster.claim("new");
+    let epoch = cluster.record().unwrap().value.epoch;
+    give_up(&mut cluster);
+    cluster.release("new", &NODES);
+    cluster.wait(500);
+    assert!(knows_of_the_loss(&mut cluster, "new"));
+    assert_eq!(cluster.record().unwrap().value.epoch, epoch);
+}
+
+#[test]
+fn entries_that_are_given_up_do_not_void_the_consent_to_another_loss() {
+    let mut cluster = with_three_entries_closed();
+    cluster.log("old").report_impasse(Cause::Loss("its cursors".into()));
+    cluster.wait(1_000);
+    give_up(&mut cluster);
+    show_record(&mut cluster);
+    cluster.wait(3_000);
+    assert_eq!(cluster.open_generation(), 2);
+    crate::consent::accept(&mut cluster);
+    cluster.wait(3_000);
+    assert!(cluster.broker("old").events.contains(&LogEvent::LossAccepted));
+    assert!(knows_of_the_loss(&mut cluster, "old"));
 }
 
 #[test]

@@ -80,6 +80,20 @@ fn a_last_chunk_is_refused_unless_all_the_others_are_stored() {
 }
 
 #[test]
+fn a_last_chunk_is_refused_if_an_earlier_one_was_given_up() {
+    let hears = |rig: &mut Rig| _ = rig.report(Some(ledger::log::LogEvent::EntriesGivenUp));
+    for learn in [hears, Rig::crash] {
+        let mut rig = Rig::new();
+        upload(&mut rig, &[10, 11, 20, 21]);
+        rig.wait(10_000);
+        rig.roll();
+        rig.log.closed.last_mut().unwrap().lost.entry(ledger::LedgerId(1)).or_default().push(0..1);
+        learn(&mut rig);
+        assert_eq!([12, 22].map(|number| is_refused(&mut rig, number)), [true, false]);
+    }
+}
+
+#[test]
 fn a_namesakes_chunks_complete_no_message() {
     for interrupt in interruptions() {
         let mut rig = Rig::new();

@@ -504,16 +504,17 @@ fn the_resend_of_an_entry_that_was_given_up_in_a_closed_generation_is_stored() {
 }
 
 #[test]
-#[should_panic(expected = "the resend is stored")]
-fn known_issue_an_owner_stores_the_resend_of_an_entry_that_was_given_up_while_it_served() {
-    let mut rig = Rig::new();
-    rig.produce(A, producer("p"));
-    rig.send_all(A, [0]);
-    rig.roll();
-    rig.disconnect(A);
-    rig.log.closed.last_mut().unwrap().lost.entry(LEDGER).or_default().push(0..1);
-    rig.produce(A, again("p"));
-    assert_eq!(rig.send_all(A, [0]), [true], "the resend is stored");
+fn an_owner_stores_the_resend_of_an_entry_that_was_given_up_while_it_served() {
+    for mut rig in [Rig::new(), by_number()] {
+        rig.produce(A, producer("p"));
+        rig.send_all(A, [0]);
+        rig.roll();
+        rig.disconnect(A);
+        rig.log.closed.last_mut().unwrap().lost.entry(LEDGER).or_default().push(0..1);
+        rig.report(Some(ledger::log::LogEvent::EntriesGivenUp));
+        rig.produce(A, again("p"));
+        assert_eq!(rig.send_all(A, [0]), [true], "the resend is stored");
+    }
 }
 
 /// The first run closes with sends on their way. A successor finds those beyond the checkpoint, where only the text of

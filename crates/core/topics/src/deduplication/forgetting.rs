@@ -143,6 +143,7 @@ impl Names {
                 name.numbers = Default::default();
             }
         });
+        self.settle();
     }
 
     /// Its producer may have left for good. If it may also be reconnecting, then even a spent name is kept for as long

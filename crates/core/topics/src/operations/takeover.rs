@@ -158,6 +158,13 @@ impl Phase {
         self.advance(shard, cx);
     }
 
+    /// An operator has given up entries. A shard that is not ready yet looks for those once it is.
+    pub fn on_entries_given_up(&self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        if matches!(self, Self::Ready) {
+            forget_lost_entries(shard, cx);
+        }
+    }
+
     /// Why the shard stays closed, if it does.
     pub fn failure(&self) -> Option<&str> {
         match self {
@@ -188,6 +195,7 @@ fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 }
 
 /// The resend of an entry that an operator has given up is the only copy left, and must not be taken for a duplicate.
+/// Nor may a last chunk be acknowledged whose earlier ones are gone.
 fn forget_lost_entries(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for generation in cx.log.closed() {
         for (&ledger, lost) in &generation.lost {
@@ -198,6 +206,9 @@ fn forget_lost_entries(shard: &mut Shard, cx: &mut Context<impl Log, impl Events
             let lost: Vec<_> =
                 lost.iter().map(|entries| first + entries.start..first + entries.end).collect();
             topic.producers.names.forget_lost(&lost);
+            if let Some((uploads, last)) = topic.producers.uploads.as_mut().zip(lost.last()) {
+                uploads.forget_lost(last.end);
+            }
             shard.writer.touch(ledger, cx.now);
         }
     }

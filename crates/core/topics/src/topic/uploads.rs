@@ -148,6 +148,20 @@ impl Uploads {
         self.is_changed.contains(&true)
     }
 
+    /// Gives up the uploads that begin before `lost_end`, since a chunk of theirs may be among the entries that are lost.
+    pub fn forget_lost(&mut self, lost_end: Offset) {
+        let count = self.confirmed.0.len();
+        self.confirmed.0.retain(|upload| {
+            if upload.first >= lost_end {
+                return true;
+            }
+            let Some(appended) = &mut self.appended else { return false };
+            // If it is not there, its last chunk is on its way.
+            appended.find(&upload.next).map(|index| appended.0.remove(index)).is_none()
+        });
+        self.is_changed[0] |= count != self.confirmed.0.len();
+    }
+
     /// Brings what its namespace pays for it up to date.
     pub fn settle(&mut self, account: impl FnOnce() -> Account) {
         let bytes = 2 * self.confirmed.0.capacity() * size_of::<Upload>();

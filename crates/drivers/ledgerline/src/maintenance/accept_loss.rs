@@ -4,17 +4,21 @@
 //! that such a node should hold is listed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use ledger::reconcile::{Gap, Question};
+use ledger::reconcile::Gap;
 use ledger::{
-    ClosedGeneration, Holder, Key, LedgerId, NodeName, Ranges, Replication, StorageRecord, StorageState,
-    Versioned,
+    ClosedGeneration, Holder, Key, LedgerId, NodeName, Ranges, Replication, ShardId, ShardRecord,
+    StorageRecord, StorageState, Versioned,
 };
 use metadata::{Client, cluster, impasse, seats};
 
 use super::copies::{self, Scrubbed};
 use super::{Access, listed};
+
+/// An owner that is running rolls within a second or two of a notice.
+const OWNERS_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,15 +75,38 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.yes {
             bail!("nothing was changed; if no disk can be brought back, run this again with --yes");
         }
+        let mut notices = BTreeMap::new();
         for hole in holes {
-            hole.give_up(&etcd).await?;
+            notices.extend(hole.give_up(&etcd).await?.map(|notice| (hole.key.shard, notice)));
         }
         for pending in impasses {
             impasse::accept(&etcd, pending).await?;
         }
+        await_owners(&etcd, notices).await?;
         println!("Accepted. One loss can hide the next, so run this again until it finds nothing.");
         Ok(())
     })
+}
+
+/// Waits until each shard has opened a generation after its notice. Its owner then takes no resend for a duplicate of an
+/// entry that is gone. A shard that has stopped at another loss serves nobody until it has done so.
+async fn await_owners(etcd: &Client, notices: BTreeMap<ShardId, ShardRecord>) -> Result<()> {
+    let deadline = Instant::now() + OWNERS_PATIENCE;
+    for (shard, notice) in notices {
+        while seats::open_generation(etcd, shard).await? == notice.open
+            && impasse::pending(etcd).await?.iter().all(|pending| pending.shard != shard)
+        {
+            if Instant::now() >= deadline {
+                println!(
+                    "No broker has shown yet that it knows of the loss in shard {shard}. Until its next generation \
+                     opens, do not send the lost messages again."
+                );
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+    Ok(())
 }
 
 async fn find_holes(etcd: &Client) -> Result<Search> {
@@ -146,10 +173,8 @@ impl Hole {
     }
 
     /// Does nothing if the record has changed since it was checked; the next run then finds the hole again.
-    async fn give_up(self, etcd: &Client) -> Result<()> {
+    async fn give_up(&self, etcd: &Client) -> Result<Option<ShardRecord>> {
         let lost = self.merged_with(self.record.value.lost.clone());
-        let after = ClosedGeneration { lost, ..self.record.value.clone() }.into();
-        let rewrite = Question::Rewrite { shard: self.key.shard, before: self.record.into(), after };
-        Ok(seats::answer(etcd, &rewrite).await.map(drop)?)
+        Ok(seats::give_up(etcd, self.key.shard, &self.record, lost).await?)
     }
 }
