@@ -313,8 +313,7 @@ fn draw_tuning(dice: &mut Dice) -> Tuning {
             parked_entries_max: tiny_or(1..=20, usual.parked_entries_max),
             snapshot_gap_bytes: tiny_or(10..=1_000, usual.snapshot_gap_bytes),
             state_entry_bytes: tiny_or(16..=200, usual.state_entry_bytes),
-            // With room for less than a record, every commit takes so many round trips that any attach times out.
-            state_window_bytes: tiny_or(200..=2_000, usual.state_window_bytes),
+            state_window_bytes: tiny_or(16..=1_000, usual.state_window_bytes),
             load_steps_per_turn: tiny_or(1..=100, usual.load_steps_per_turn),
             probe_millis: tiny_or(50..=1_000, usual.probe_millis as usize) as u64,
             retention_interval_millis: tiny_or(100..=1_000, usual.retention_interval_millis as usize) as u64,

@@ -97,6 +97,27 @@ fn what_changes_while_a_snapshot_is_written_is_kept_whether_or_not_it_had_been_c
     assert_nothing_is_forgotten(&mut rig);
 }
 
+/// Otherwise every repeat of an attach that timed out behind a slow snapshot could begin the next one.
+#[test]
+fn a_slow_snapshot_is_not_followed_at_once_by_another() {
+    let mut rig = large();
+    let client = begin_snapshot(&mut rig);
+    while rig.confirm_one() {
+        rig.tick(100);
+    }
+    rig.disconnect(client);
+    // So many generations cost a successor more than another snapshot would.
+    let snapshots = rig.shared.stats().snapshots;
+    for number in NAMES..NAMES + 200 {
+        rig.roll();
+        visit(&mut rig, number);
+    }
+    assert_eq!(rig.shared.stats().snapshots, snapshots);
+    rig.wait(180_000);
+    visit(&mut rig, NAMES + 200);
+    assert_eq!(rig.shared.stats().snapshots, snapshots + 1, "it was only put off");
+}
+
 #[test]
 fn a_snapshot_that_its_owner_did_not_finish_counts_for_nothing() {
     let mut rig = large();

@@ -35,7 +35,7 @@ pub fn on_confirmed(
                 let (position, payload) = own_entry();
                 shard.writer.entry_confirmed(position, payload.bytes.len(), cx.now);
             }
-            Action::Committed { snapshot_at } => shard.writer.committed(snapshot_at, cx.log),
+            Action::Committed { snapshot_at } => shard.writer.committed(snapshot_at, cx.now.time, cx.log),
             Action::Emit(address, event) => cx.events.emit(address, event),
             Action::Unsubscribed(address, request_id) => cx.events.emit(address, Event::Done(request_id)),
             Action::AnnounceEviction(address) => cx.shared.announce_eviction(address, None, cx.events),

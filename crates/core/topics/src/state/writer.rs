@@ -19,6 +19,7 @@ use crate::api::Events;
 use crate::entries::{Chain, Offset, Start};
 use crate::ledger_list::LedgerList;
 use crate::log::{Action, Pending};
+use crate::settings::CLIENT_BACKOFF;
 use crate::shared::{Context, Shared};
 use crate::stored::{Header, Record};
 use crate::topic::Table;
@@ -29,6 +30,9 @@ const GENERATION_COST: usize = 4096;
 /// The pace of snapshots that are written only to let old generations go. Any topic's trim asks for one, and a large
 /// one holds up its shard's attaches and ack receipts.
 const EARLY_SNAPSHOT_BYTES_PER_SECOND: usize = 64 << 10;
+/// After a snapshot, small commits have the state ledger to themselves for this many times as long as it took. An attach
+/// that timed out behind one then gets through when it is repeated, however slow the disks or small the window.
+const RESPITE: u32 = 3;
 
 /// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
 const ASSURED_BYTES: usize = 4 << 10;
@@ -61,6 +65,8 @@ pub struct Writer {
     snapshot_wanted: bool,
     /// When this owner last wrote one.
     snapshot_time: Option<Time>,
+    /// When the [`RESPITE`] after it ends.
+    respite_until: Time,
 
     records: Vec<u8>,
     /// Topics whose cursors or deduplication state have changed since the last commit.
@@ -188,7 +194,10 @@ impl Writer {
         let gap_max = cx.shared.tuning.snapshot_gap_bytes.max(2 * self.snapshot_bytes);
         let rest = Duration::from_secs((self.snapshot_bytes / EARLY_SNAPSHOT_BYTES_PER_SECOND) as u64);
         let has_rested = self.snapshot_time.is_none_or(|time| time + rest <= cx.now.time);
-        let is_snapshot = (self.snapshot_wanted && has_rested) || self.snapshot_at.is_none() || gap > gap_max;
+        let is_worth_it = (self.snapshot_wanted && has_rested) || gap > gap_max;
+        let is_snapshot = self.snapshot_at.is_none()
+            || self.gap_bytes > gap_max
+            || (is_worth_it && self.respite_until <= cx.now.time);
         let mut bytes = std::mem::take(&mut self.records);
         if is_snapshot {
             bytes = Vec::new();
@@ -277,9 +286,11 @@ impl Writer {
         }
     }
 
-    pub fn committed(&mut self, snapshot_at: Option<Offset>, log: &mut impl Log) {
+    pub fn committed(&mut self, snapshot_at: Option<Offset>, now: Time, log: &mut impl Log) {
         self.in_flight = false;
         if snapshot_at.is_some() {
+            let took = self.snapshot_time.map_or(Duration::ZERO, |began| now - began);
+            self.respite_until = now + RESPITE * took.min(CLIENT_BACKOFF);
             self.snapshot_at = snapshot_at;
             self.trim(log);
         }
