@@ -14,7 +14,7 @@ follows from the code; it was not staged with real processes. The draw is 16 to 
 
 **Fix.** After a snapshot, no other begins for three times as long as it took, and at most for three minutes (`RESPITE` in `topics/src/state/writer.rs`). The
 exception is when the small commits since then have added up to twice its size, in which case they have had their turn. Three seeds that failed with
-the first draw pass with this change alone.
+the first draw pass with this change alone. So did 600 seeds with the smallest windows, slow links and frequent rolls, of which one failed without it.
 
 **Cost.** After a slow snapshot, old generations of the state ledger are kept for up to three minutes longer. One snapshot still holds up attaches and ack receipts.
 
