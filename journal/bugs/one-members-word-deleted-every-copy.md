@@ -17,7 +17,7 @@ A changed value would have done as much harm: the node rewrites a file without t
 **Cost.** Storage nodes read each generation's record twice. A node that reaches only one member of several deletes nothing until it reaches
 another; if it was given one address, it finds the others by their advertised ones. Each member reads its whole database three times in ten minutes.
 
-**Not covered.** A store of one member cannot notice a changed value. Brokers can still read a damaged record until the member is outvoted.
+A store of one member, and the brokers' reads, [rely on checksums](a-damaged-record-was-believed.md).
 
 **Rejected, by reasoning.** etcd's own check at the start stops a member that differs from *any* other, so a damaged member would stop the sound ones.
 

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use metadata::Endpoints;
-use tokio::time::sleep;
+use ledger::ShardId;
+use metadata::{Client, Endpoints, seats};
+use tokio::time::{sleep, timeout};
 
 use crate::peers;
 
@@ -15,6 +16,7 @@ use crate::peers;
 const COMPARE_EVERY: Duration = Duration::from_secs(600);
 /// The first pause after a comparison that settled nothing. It doubles.
 const COMPARE_AGAIN: Duration = Duration::from_millis(500);
+const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns once this member has been outvoted twice in a row. Once could be a compaction that was under way.
 pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
@@ -38,19 +40,35 @@ async fn is_outvoted(local: &Endpoints, others: &BTreeMap<String, String>) -> Op
     let own = local.checksum(0).await.ok()?;
     let mut hashes = Vec::new();
     for report in peers::reports(others).await.into_iter().filter(|report| report.pid.is_some()) {
-        let member = Endpoints::new(&[report.client_url]).await.ok()?;
+        let member = Endpoints::new(std::slice::from_ref(&report.client_url)).await.ok()?;
         // A member refuses to hash a revision that it has not reached.
         if member.can_read().await {
             let theirs = member.checksum(own.header()?.revision()).await.ok();
-            hashes.extend(
-                theirs.filter(|it| it.compact_version() == own.compact_version()).map(|it| it.hash()),
-            );
+            let theirs = theirs.filter(|it| it.compact_version() == own.compact_version());
+            hashes.extend(theirs.map(|it| (it.hash(), report.client_url)));
         }
     }
-    let votes = |hash: u32| hashes.iter().filter(|&&other| other == hash).count();
+    let votes = |hash: u32| hashes.iter().filter(|(other, _)| *other == hash).count();
     let majority = others.len().div_ceil(2) + 1;
     if 1 + votes(own.hash()) >= majority {
         return Some(false);
     }
-    hashes.iter().any(|&hash| votes(hash) >= majority).then_some(true)
+    let (_, url) = hashes.iter().find(|(hash, _)| votes(*hash) >= majority)?;
+    if audit(url.clone()).await.is_none() {
+        tracing::error!(
+            "the other members differ from this one, and could not show that their records are intact. \
+             Keep this member's directory: it may have the only sound copy"
+        );
+        return None;
+    }
+    Some(true)
+}
+
+/// Members that agree may all have their databases from one damaged leader, so their checksums must hold too.
+async fn audit(url: String) -> Option<()> {
+    let member = timeout(CONNECT_WITHIN, Client::connect(&[url], None)).await.ok()?.ok()?;
+    for shard in 0..member.settings().shards {
+        seats::audit(&member, ShardId(shard)).await.ok()?;
+    }
+    Some(())
 }

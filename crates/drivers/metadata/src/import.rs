@@ -10,7 +10,7 @@ use ledger::lineage::{Fork, Provenance};
 use ledger::{ClosedGeneration, Key, ShardId, ShardRecord, Versioned};
 
 use crate::kv::{GETS_MAX, Op, Store, Txn, revision_of};
-use crate::{Error, key, lineage, seats};
+use crate::{Error, checksum, key, lineage, seats};
 
 /// Whether `source` has all that is known of a stopped shard: both what `live` has, and what `live` has lost.
 pub async fn is_possible(source: &impl Store, live: &impl Store, shard: ShardId) -> Result<bool, Error> {
@@ -68,7 +68,7 @@ async fn replace(
     before: &Versioned<ShardRecord>,
     after: &ShardRecord,
 ) -> Result<bool, Error> {
-    let txn = Txn::of([Op::put(key::shard(shard), after)]).guarded(key::shard(shard), before.revision);
+    let txn = Txn::of(checksum::put(key::shard(shard), after)).guarded(key::shard(shard), before.revision);
     Ok(live.transact(txn).await?.guards_held)
 }
 

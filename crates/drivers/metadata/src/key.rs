@@ -58,10 +58,18 @@ const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
 /// The closed generations that have an empty seat, each with the nodes in its other seats.
 pub const VACANCIES: &str = "/ledgerline/vacant/";
+/// For each shard and closed generation, the checksum of its record.
+const CHECKSUMS: &str = "/ledgerline/checksum/";
 
-/// Whether a list under this prefix can be long. The others are one namespace's usage or watchers.
+/// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, or the checksums
+/// that come with a long list.
 pub fn grows_with_the_cluster(prefix: &str) -> bool {
-    !(prefix.starts_with(USAGE) || prefix.starts_with(WATCHERS))
+    !(prefix.starts_with(USAGE) || prefix.starts_with(WATCHERS) || prefix.starts_with(CHECKSUMS))
+}
+
+/// Where the checksum of this record lies, or those of the records under this prefix.
+pub fn checksum(key: &str) -> String {
+    key.replacen("/ledgerline/", CHECKSUMS, 1)
 }
 
 pub fn shard(shard: ShardId) -> String {
@@ -183,8 +191,12 @@ pub fn seats_of(node: &str) -> String {
     format!("{SEATS}{node}/")
 }
 
+pub fn seats_in(node: &str, shard: ShardId) -> String {
+    format!("{}{:010}/", seats_of(node), shard.0)
+}
+
 pub fn seat(node: &str, key: Key) -> String {
-    format!("{}{:010}/{:020}/{}", seats_of(node), key.shard.0, key.generation.0, key.tenure)
+    format!("{}{:020}/{}", seats_in(node, key.shard), key.generation.0, key.tenure)
 }
 
 pub fn vacancy(shard: ShardId, generation: GenerationId) -> String {
@@ -225,6 +237,7 @@ mod tests {
         golden.value("closed", closed(id, generation));
         golden.value("lineage", tenure(id, key.tenure));
         golden.value("seat", seat("storage-0", key));
+        golden.value("checksum", checksum(&closed(id, generation)));
         golden.value("vacancy", vacancy(id, generation));
         golden.value("mark", mark(DiskId(1)));
         golden.value("schema", schema("fleet/eu/trucks", 7));

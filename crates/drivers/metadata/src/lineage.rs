@@ -10,7 +10,7 @@ use ledger::meta::Swap;
 use ledger::{Key, NodeName, ShardId, ShardRecord, Versioned};
 
 use crate::kv::{GETS_MAX, Op, Outcome, Store, Txn, revision_of};
-use crate::{Error, Fatal, key, starts};
+use crate::{Error, Fatal, checksum, key, starts};
 
 /// The write that must go with a swap, if it ends a tenure.
 pub(crate) fn end_tenure(swap: &Swap) -> Option<Op> {
@@ -53,8 +53,9 @@ pub(crate) async fn report(
         }
         let expected = revision_of(&shard);
         let stopped = evidence.clone().stop(shard.map(|shard| shard.value));
-        let txn = Txn::of(starts::restored(None).into_iter().chain([Op::put(shard_key.clone(), &stopped)]))
-            .guarded(shard_key.clone(), expected);
+        let txn =
+            Txn::of(starts::restored(None).into_iter().chain(checksum::put(shard_key.clone(), &stopped)))
+                .guarded(shard_key.clone(), expected);
         if store.transact(txn).await?.guards_held {
             tracing::error!(witness = %evidence.reported_by, "stopped shard {}: {}", generation.shard, evidence.advice());
         }

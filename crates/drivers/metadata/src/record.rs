@@ -58,4 +58,5 @@ records! {
     "deletion" => records::intents::Deletion,
     "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,
+    "checksum" => crate::checksum::Checksum,
 }

@@ -1,6 +1,7 @@
 //! The metadata store against real etcd processes.
 
 mod catalogue;
+mod checksums;
 mod client;
 mod cluster;
 mod contract;

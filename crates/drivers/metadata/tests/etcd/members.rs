@@ -10,7 +10,7 @@ use metadata::{Adviser, Client, broker, seats};
 
 use crate::client::claim;
 use crate::cluster::{Members, eventually, eventually_some};
-use crate::records::{closed, swap};
+use crate::records::{closed, storage_record, swap};
 
 async fn write(members: &Members, shards: Range<u32>) {
     let client = members.client().await;
@@ -163,22 +163,35 @@ async fn with_a_damaged_member(count: usize, intact: &[u8], damaged: &[u8]) -> M
     let client = members.client().await;
     let close = || broker::answer(&client, "broker", None, swap(0, Revision::ABSENT, 1, Some(closed(10))));
     eventually_some("a swap", async || close().await.ok()).await;
-    let database = members.data_dir(0).join("etcd/member/snap/db");
-    let find = |bytes: &[u8]| bytes.windows(intact.len()).position(|window| window == intact);
-    eventually("the record is in the database", async || find(&std::fs::read(&database).unwrap()).is_some())
-        .await;
-    // Until a later write is there too, the record may be replayed from the log.
-    write(&members, 777..778).await;
-    let has_later = |bytes: Vec<u8>| bytes.windows(10).any(|window| window == b"0000000777");
-    eventually("so is a later one", async || has_later(std::fs::read(&database).unwrap())).await;
-    members.kill([0]).await;
-    let mut bytes = std::fs::read(&database).unwrap();
-    while let Some(at) = find(&bytes) {
-        bytes[at..at + damaged.len()].copy_from_slice(damaged);
-    }
-    std::fs::write(&database, bytes).unwrap();
-    members.restart_only([0]).await;
+    damage(&mut members, 0..1, intact, damaged).await;
     members
+}
+
+async fn damage(members: &mut Members, victims: Range<usize>, intact: &[u8], damaged: &[u8]) {
+    let databases: Vec<_> =
+        victims.clone().map(|it| members.data_dir(it).join("etcd/member/snap/db")).collect();
+    let find = |bytes: &[u8]| bytes.windows(intact.len()).position(|window| window == intact);
+    for database in &databases {
+        eventually("the record is in the database", async || {
+            find(&std::fs::read(database).unwrap()).is_some()
+        })
+        .await;
+    }
+    // Until a later write is there too, the record may be replayed from the log.
+    write(members, 777..778).await;
+    let has_later = |bytes: Vec<u8>| bytes.windows(10).any(|window| window == b"0000000777");
+    for database in &databases {
+        eventually("so is a later one", async || has_later(std::fs::read(database).unwrap())).await;
+    }
+    members.kill(victims.clone()).await;
+    for database in &databases {
+        let mut bytes = std::fs::read(database).unwrap();
+        while let Some(at) = find(&bytes) {
+            bytes[at..at + damaged.len()].copy_from_slice(damaged);
+        }
+        std::fs::write(database, bytes).unwrap();
+    }
+    members.restart_only(victims).await;
 }
 
 /// What a node that knows only the first member is told of that generation.
@@ -217,6 +230,22 @@ async fn a_damaged_member_rejoins_and_its_reads_are_then_confirmed() {
     })
     .await;
     assert!(members.data_dir(0).join("set-aside").exists());
+}
+
+/// As when a damaged leader has sent its database to a member that rejoined.
+#[tokio::test]
+async fn two_members_with_the_same_damage_do_not_replace_the_sound_one() {
+    let mut members = Members::start(3).await;
+    let client = members.client().await;
+    client.register_storage("a", storage_record(1)).await.unwrap();
+    let close = || broker::answer(&client, "broker", None, swap(0, Revision::ABSENT, 1, Some(closed(10))));
+    eventually_some("a swap", async || close().await.ok()).await;
+    damage(&mut members, 0..2, b"line/closed/", b"line/blosed/").await;
+    members.kill([2]).await;
+    members.restart_only([2]).await;
+    // It compares itself with the others at its start, and would give way within a second.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    assert!(!members.data_dir(2).join("set-aside").exists());
 }
 
 /// The first member gets its directory from an earlier cluster at the same addresses, which has the longer log.

@@ -1,0 +1,152 @@
+//! A store with one copy of its records, in which a bit has flipped. Nothing may be deleted or served on its word.
+
+use std::cell::RefCell;
+
+use ledger::meta::{MetaReply, MetaRequest, Swap, Trim};
+use ledger::*;
+use metadata::kv::{Item, Op, Outcome, Store, Txn};
+use metadata::{Error, MemoryStore, at_once, broker, if_known, seats};
+use records::{Change, Retention};
+
+use crate::records::*;
+
+const SHARD: ShardId = ShardId(0);
+const SHARD_KEY: &str = "/ledgerline/live/shard/0000000000";
+const CLOSED_KEY: &str = "/ledgerline/closed/0000000000/00000000000000000010";
+
+/// Changes one byte of a record as it is first written, behind the back of whoever writes it.
+struct Flipping<'a>(&'a MemoryStore, RefCell<Option<(&'a str, usize)>>);
+
+impl Store for Flipping<'_> {
+    async fn transact(&self, mut txn: Txn) -> Result<Outcome, Error> {
+        for op in &mut txn.then {
+            if let Op::Put { key, value, .. } = op
+                && let Some((_, at)) = self.1.borrow_mut().take_if(|(wanted, _)| key == wanted)
+                && let Some(byte) = value.get_mut(at)
+            {
+                *byte ^= 4;
+            }
+        }
+        self.0.transact(txn).await
+    }
+}
+
+impl metadata::catalogue::CatalogueStore for Flipping<'_> {}
+
+fn empty() -> MemoryStore {
+    let replication = Replication::new(3, 3, 2).unwrap();
+    let store = MemoryStore::new(ClusterSettings { id: ClusterId(1), shards: 1, replication });
+    store.register_storage("a", storage_record(1));
+    store
+}
+
+/// Generation 10 is closed and 11 is open.
+fn with_flip(flip: Option<(&str, usize)>) -> MemoryStore {
+    let store = empty();
+    let first = swap(SHARD.0, Revision::ABSENT, 1, Some(closed(10)));
+    at_once(broker::answer(&Flipping(&store, flip.into()), "broker", None, first));
+    store
+}
+
+fn item(store: &MemoryStore, key: &str) -> Item {
+    at_once(store.list(key.into())).remove(0)
+}
+
+fn with_each_flip(key: &str) -> impl Iterator<Item = MemoryStore> {
+    (0..item(&with_flip(None), key).value.len()).map(move |at| with_flip(Some((key, at))))
+}
+
+fn write(store: &MemoryStore, ops: impl IntoIterator<Item = Op>) {
+    at_once(store.transact(Txn::of(ops)));
+}
+
+fn status(store: &MemoryStore, generation: u64) -> Option<reconcile::GenerationStatus> {
+    if_known(seats::status(store, closed(generation).key(SHARD)))
+}
+
+fn trim(store: &MemoryStore) -> MetaReply {
+    let (open, generation, ledgers) = (closed(11).key(SHARD), GenerationId(10), vec![LedgerId(1)]);
+    store.request(
+        "broker",
+        MetaRequest::Trim(Trim { open, shard: SHARD, epoch: Epoch(1), generation, ledgers }),
+    )
+}
+
+/// As by a broker that has the record from its watch.
+fn claim(store: &MemoryStore, found: Versioned<ShardRecord>) -> MetaReply {
+    let MetaRequest::Swap(claim) = swap(SHARD.0, found.revision, 2, None) else { unreachable!() };
+    store.request("broker", MetaRequest::Swap(Swap { replaces: Some(found.value.into()), ..claim }))
+}
+
+#[test]
+fn a_damaged_record_of_a_closed_generation_is_neither_told_nor_rewritten() {
+    for store in with_each_flip(CLOSED_KEY) {
+        assert_eq!(status(&store, 10), None);
+        assert_eq!(store.request("broker", MetaRequest::ReadClosed(SHARD)), MetaReply::Unknown);
+        assert_eq!(trim(&store), MetaReply::Unknown);
+    }
+}
+
+/// With a higher number for the open generation, the real one looks closed and trimmed.
+#[test]
+fn a_damaged_record_of_a_shard_is_neither_told_nor_claimed() {
+    let mut claims = 0;
+    for store in with_each_flip(SHARD_KEY) {
+        assert_eq!(status(&store, 11), None);
+        let read = async { Ok(store.get::<ShardRecord>(SHARD_KEY.into()).await.ok().flatten()) };
+        if let Some(found) = at_once(read) {
+            assert_eq!(claim(&store, found), MetaReply::Unknown);
+            claims += 1;
+        }
+    }
+    assert_ne!(claims, 0);
+}
+
+#[test]
+fn a_record_under_a_damaged_key_is_missed_and_passes_for_no_other() {
+    let store = with_flip(None);
+    let (key, value) = (CLOSED_KEY.replace("010", "000"), item(&store, CLOSED_KEY).value);
+    write(&store, [Op::Delete(CLOSED_KEY.into()), Op::Put { key, value, lease: None }]);
+    assert_eq!(store.request("broker", MetaRequest::ReadClosed(SHARD)), MetaReply::Unknown);
+    assert_eq!(status(&store, 0), None);
+}
+
+#[test]
+fn what_an_earlier_build_writes_or_trims_is_no_damage() {
+    for has_checksums in [false, true] {
+        let store = with_flip(None);
+        // That build's other records, as far as the checksums can tell.
+        let other = empty();
+        let lesser = ClosedGeneration { ledgers: closed(10).ledgers.split_off(&LedgerId(2)), ..closed(10) };
+        other.request("broker", swap(SHARD.0, Revision::ABSENT, 5, Some(lesser.clone())));
+        let put = |key: &str| Op::Put { key: key.into(), value: item(&other, key).value, lease: None };
+        write(&store, [SHARD_KEY, CLOSED_KEY].map(put));
+        let delete_all = |prefix: &str| {
+            write(&store, at_once(store.list(prefix.into())).into_iter().map(|item| Op::Delete(item.key)))
+        };
+        if !has_checksums {
+            delete_all("/ledgerline/checksum/");
+        }
+        assert_eq!(status(&store, 10).unwrap().closed.unwrap().value, lesser);
+        assert_eq!(at_once(seats::closed_generations(&store, SHARD)), [lesser]);
+        assert!(matches!(claim(&store, store.shard(SHARD).unwrap()), MetaReply::Swapped(_)));
+
+        ["/ledgerline/closed/", "/ledgerline/seat/"].into_iter().for_each(delete_all);
+        assert_eq!(at_once(seats::closed_generations(&store, SHARD)), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a broker is told of a limit that nobody set")]
+fn known_issue_a_damaged_retention_record_drops_nothing() {
+    let (store, retention) = (empty(), Retention { ttl_seconds: Some(86_400), ..Retention::default() });
+    let key = "/ledgerline/live/retention/fleet/eu";
+    store.set_retention("fleet/eu", Some(retention));
+    // The last byte of the time to live.
+    let at = item(&store, key).value.len() - 2;
+    let flipping = Flipping(&store, Some((key, at)).into());
+    at_once(metadata::cluster::set_retention(&flipping, "fleet/eu", Some(retention)));
+    let is_wrong =
+        |change: &Change| matches!(change, Change::Retention(_, Some(it)) if it.value != retention);
+    assert!(!store.snapshot().iter().any(is_wrong), "a broker is told of a limit that nobody set");
+}

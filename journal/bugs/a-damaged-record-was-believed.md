@@ -1,0 +1,26 @@
+# A damaged record was believed wherever no second member contradicted it
+
+**Symptom.** With one etcd member, or in standalone, a flipped bit in a closed generation's record took a ledger out of it, and one in a shard's
+record made the open generation look trimmed. Storage nodes would delete either. With three members, a broker believed a damaged one until that was
+outvoted. And two members with the same damage, as when a damaged leader has sent its database to one that rejoined, replaced the sound third.
+
+**Cause.** Only a comparison could find damage, since no record had a checksum.
+
+**Fix.** The records of shards and of closed generations have a checksum, under a key of its own that is written in the same transaction.
+
+- A storage node's read, a broker's list of closed generations and a trim count a record that fails it as no answer. So only that shard waits.
+- A swap is guarded by the checksum of the record that it replaces, because a broker has that record from its watch.
+- A checksum with no record means damage if a seat key is still there. Otherwise an earlier build has trimmed the generation.
+- A member gives way to a majority only if the majority's records pass. If they do not, it stays and logs an error.
+
+**Rejected, by reasoning.** A checksum inside the record would stop every node of an earlier build during an upgrade, and could not show that a record is missing.
+
+**Cost.** One more key for each shard and closed generation. A takeover lists those too, and its first claim of a record from an earlier build takes two
+transactions. A bit that flips in a checksum stops a shard whose record is sound. In a store of one member, such a shard waits for a backup, and
+a storage node that holds its generations deletes nothing after its next start.
+
+**Not covered.** A record that an earlier build wrote has no checksum until it is next written. No other kind of record has one, and of those a retention
+can drop messages. To cover it, a broker's watch would have to check its snapshot, and treat a damaged limit as unconfirmed.
+
+**Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_retention_record_drops_nothing`, and
+`two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it.
