@@ -203,6 +203,11 @@ pub fn vacancy(shard: ShardId, generation: GenerationId) -> String {
     format!("{VACANCIES}{:010}/{:020}", shard.0, generation.0)
 }
 
+/// The record of the generation that has this [`vacancy`].
+pub fn closed_with(vacancy: &str) -> String {
+    vacancy.replacen(VACANCIES, CLOSED, 1)
+}
+
 /// The inverse of [`seat`], for this node's keys alone.
 pub fn parse_seat(node: &str, key: &str) -> Option<Key> {
     let (shard, rest) = key.strip_prefix(&seats_of(node))?.split_once('/')?;

@@ -10,3 +10,4 @@ mod races;
 mod records;
 mod roll_call;
 mod starts;
+mod vacancies;
