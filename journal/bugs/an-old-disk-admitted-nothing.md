@@ -5,17 +5,19 @@ one. The topic was served without the message. With two empty disks it rightly w
 
 **Cause.** An old disk looks whole, so it admitted no loss, and a recovery counted only one bad disk.
 
-**Fix.** A disk has a count, its *mark*. The node raises it at each start, and every ten seconds while it takes entries, first on the disk
+**Fix.** A disk has a count, its *mark*. The node raises it at each start, and every second while it takes entries, first on the disk
 and then in etcd. A disk whose mark is below etcd's answers fences as one with a gap in its journal does. Its mark stays low until it has caught up.
 
 **Rejected, by reasoning.** Giving the old disk a new ID. Recoveries would then ignore the entries that it still has, and if all the
 disks were old, accepting the loss would give up whole generations.
 
-**Cost.** A new file and a new key for each disk. Three syncs and one write to etcd at each start, and every ten seconds on a busy node.
+**Cost.** A new file and a new key for each disk. Three syncs and one write to etcd at each start, and every second on a busy node.
 Disks that are restored from copies older than etcd's now stop their shards until an operator accepts the loss.
 
 **What cannot be fixed.** A copy that was taken after the last mark, or restored together with etcd, is a state that the disk could have
-had after a crash. Only a write to etcd before every receipt would tell them apart.
+had after a crash. Only a write to etcd before every receipt would tell them apart, once the owner and the other copy have gone. Publishing would then stop
+whenever etcd does. The interval was ten seconds at first, which left more of this than need be.
 
-**Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`.
+**Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`,
+and `a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old`.
 The remainder is shown by `known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing` in the same file.

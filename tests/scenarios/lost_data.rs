@@ -130,6 +130,27 @@ fn an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has()
 }
 
 #[test]
+fn a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old() {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 3"));
+    cluster.start_all_with_spares(&["storage-2"]);
+    cluster.produce("topic", &["first"]);
+    let old = cluster.snapshot("storage-0");
+    // A mark is in etcd before the next is on the disk. The first may have been on its way during the copy.
+    for _ in 0..3 {
+        let mark = || std::fs::read(cluster.data_dir("storage-0").join("mark")).unwrap().split_off(4096);
+        let before = mark();
+        cluster.produce("topic", &["later"]);
+        eventually("the mark has risen", || mark() != before);
+    }
+    ["broker", "storage-0", "storage-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    cluster.roll_back(&old);
+    cluster.wipe("storage-1");
+    cluster.start("storage");
+    cluster.launch("broker");
+    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+}
+
+#[test]
 fn a_read_whose_holders_are_all_down_raises_an_alert_until_one_returns() {
     let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6"));
     let (first, spares) = (["storage-0", "storage-1", "storage-2"], ["storage-3", "storage-4", "storage-5"]);

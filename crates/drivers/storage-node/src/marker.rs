@@ -11,8 +11,9 @@ use crate::hub::Hub;
 use crate::reconcile::Reconciling;
 use crate::{Directory, Error, Server};
 
-/// A copy of the disk goes unrecognised only if the node stopped within this time of the copy's first missing entry.
-const RAISE_EVERY: Duration = Duration::from_secs(10);
+/// A copy of the disk goes unrecognised only if the node stopped, or lost etcd, within this time of the copy's first
+/// missing entry.
+const RAISE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Marker {
     hub: Arc<Hub>,
