@@ -6,21 +6,22 @@ outvoted. And two members with the same damage, as when a damaged leader has sen
 
 **Cause.** Only a comparison could find damage, since no record had a checksum.
 
-**Fix.** The records of shards and of closed generations have a checksum, under a key of its own that is written in the same transaction.
+**Fix.** The records of shards, closed generations and retentions have a checksum, under a key of its own that is written in the same transaction.
 
 - A storage node's read, a broker's list of closed generations and a trim count a record that fails it as no answer. So only that shard waits.
 - A swap is guarded by the checksum of the record that it replaces, because a broker has that record from its watch.
 - A checksum with no record means damage if a seat key is still there. Otherwise an earlier build has trimmed the generation.
+- A broker takes a damaged or missing retention for one without limits. If one of its limits is set again, the others become unconfirmed.
 - A member gives way to a majority only if the majority's records pass. If they do not, it stays and logs an error.
 
 **Rejected, by reasoning.** A checksum inside the record would stop every node of an earlier build during an upgrade, and could not show that a record is missing.
 
-**Cost.** One more key for each shard and closed generation. A takeover lists those too, and its first claim of a record from an earlier build takes two
+**Cost.** One more key for each shard, closed generation and retention. A retention that an earlier build deletes during an upgrade counts as missing. A takeover lists those too, and its first claim of a record from an earlier build takes two
 transactions. A bit that flips in a checksum stops a shard whose record is sound. In a store of one member, such a shard waits for a backup, and
 a storage node that holds its generations deletes nothing after its next start.
 
-**Not covered.** A record that an earlier build wrote has no checksum until it is next written. No other kind of record has one, and of those a retention
-can drop messages. To cover it, a broker's watch would have to check its snapshot, and treat a damaged limit as unconfirmed.
+**Not covered.** A record that an earlier build wrote has no checksum until it is next written. A pass that wrote the missing ones would
+cover later damage, at the price of one write for each old generation. Other kinds of record have none.
 
-**Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_retention_record_drops_nothing`, and
+**Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_record_from_an_earlier_build_is_not_believed`, and
 `two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it.

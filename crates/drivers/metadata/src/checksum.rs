@@ -1,4 +1,4 @@
-//! Checksums for the records that say where a shard's entries are, since the store keeps none of its own.
+//! Checksums for the records that say where a shard's entries are and when they may go, since the store keeps none.
 //!
 //! Each lies under a key of its own, and is written in its record's transaction. An earlier build writes the record
 //! alone, so a checksum says nothing about a record with a later revision.
@@ -39,13 +39,17 @@ pub(crate) fn verify<'a>(records: &[Item], checksums: &'a [Item]) -> Result<Vec<
     let mut checksums: BTreeMap<_, _> = checksums.iter().map(|item| (&item.key, item)).collect();
     for record in records {
         let Some(checksum) = checksums.remove(&key::checksum(&record.key)) else { continue };
-        let differs = || checksum.value != encode(&Checksum(crc32c::crc32c(&record.value)));
-        // A flipped bit in a key can uncover an earlier revision.
-        if record.revision < checksum.revision || (record.revision == checksum.revision && differs()) {
+        if is_damaged(record, checksum) {
             return Err(damaged(&record.key));
         }
     }
     Ok(checksums.into_values().collect())
+}
+
+pub(crate) fn is_damaged(record: &Item, checksum: &Item) -> bool {
+    let differs = || checksum.value != encode(&Checksum(crc32c::crc32c(&record.value)));
+    // A flipped bit in a key can uncover an earlier revision.
+    record.revision < checksum.revision || (record.revision == checksum.revision && differs())
 }
 
 /// It counts as no answer, so that only this shard waits, and goes on once the member has been replaced.

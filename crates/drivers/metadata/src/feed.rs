@@ -1,10 +1,13 @@
 //! Translating a watch's events into the changes that a broker or a storage node acts on.
 
+use std::collections::BTreeMap;
+
+use ledger::Versioned;
 use ledger::reconcile::News;
-use records::Change;
+use records::{Change, Retention};
 
 use crate::kv::Item;
-use crate::{Fatal, key, starts};
+use crate::{Fatal, checksum, key, starts};
 
 /// One write to the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +77,28 @@ impl Event {
 }
 
 pub fn changes<'a>(events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<Change>, Fatal> {
-    events.into_iter().filter_map(|event| event.change().transpose()).collect()
+    let events: Vec<_> = events.into_iter().collect();
+    let mut changes: Vec<_> =
+        events.iter().filter_map(|it| it.change().transpose()).collect::<Result<_, _>>()?;
+    changes.extend(lift_damaged_limits(&events));
+    Ok(changes)
+}
+
+/// A retention comes together with its checksum, in one write or one snapshot. If it is damaged or missing, it is
+/// replaced by one without limits: a topic that had none at all would be given its namespace's.
+fn lift_damaged_limits(events: &[&Event]) -> Vec<Change> {
+    let limits = events.iter().filter(|event| event.key().starts_with(key::RETENTION.trim_end_matches('/')));
+    let latest: BTreeMap<_, _> = limits.map(|event| (event.key(), event.item())).collect();
+    let lift = |sum: &Item| {
+        let scope = sum.key.strip_prefix(key::RETENTION_CHECKSUMS)?;
+        let record = latest.get(key::retention(scope).as_str()).copied().flatten();
+        record.is_none_or(|record| checksum::is_damaged(record, sum)).then_some(())?;
+        tracing::error!("etcd's record of the limits of {scope} is damaged, so none holds; set them again");
+        let [age_seconds, bytes, backlog_bytes, ttl_seconds] = [Retention::LIFTED; 4];
+        let value = Retention { age_seconds, bytes, backlog_bytes, ttl_seconds, ..Retention::default() };
+        Some(Change::Retention(scope.into(), Some(Versioned { revision: sum.revision, value })))
+    };
+    latest.values().flatten().copied().filter_map(lift).collect()
 }
 
 pub fn news<'a>(node: &str, events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<News>, Fatal> {

@@ -27,6 +27,8 @@ pub const ROLL_CALL: &str = "/ledgerline/live/storage-roll-call";
 pub const RETENTION: &str = "/ledgerline/live/retention/";
 /// Of a retention that has been written since a restore, the limits that nobody has set since.
 pub const UNCONFIRMED: &str = "/ledgerline/live/unconfirmed/";
+/// The checksums of the retentions, which lie here so that a broker's watch brings them along.
+pub const RETENTION_CHECKSUMS: &str = "/ledgerline/live/retention-checksum/";
 /// Rewritten with every limit, so that its revision tells how recent they all are.
 pub const LIMITS_CHANGED: &str = "/ledgerline/live/limits-changed";
 /// Says which retentions are from before a restore.
@@ -69,7 +71,10 @@ pub fn grows_with_the_cluster(prefix: &str) -> bool {
 
 /// Where the checksum of this record lies, or those of the records under this prefix.
 pub fn checksum(key: &str) -> String {
-    key.replacen("/ledgerline/", CHECKSUMS, 1)
+    match key.strip_prefix(RETENTION) {
+        Some(scope) => format!("{RETENTION_CHECKSUMS}{scope}"),
+        None => key.replacen("/ledgerline/", CHECKSUMS, 1),
+    }
 }
 
 pub fn shard(shard: ShardId) -> String {

@@ -12,7 +12,7 @@ use records::{LimitKinds, Retention};
 
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::starts::{self, Starts};
-use crate::{Error, key, roll_call};
+use crate::{Error, checksum, key, roll_call};
 
 /// The writes and guards that replace a retention. The `untouched` limits stay unconfirmed, if they are.
 pub(crate) async fn replace(
@@ -22,27 +22,32 @@ pub(crate) async fn replace(
     after: &Retention,
     untouched: LimitKinds,
 ) -> Result<Txn, Error> {
-    let gets = [key::RESTORED.into(), key::unconfirmed(scope)].map(Op::Get);
+    let own = key::retention(scope);
+    let gets = [key::RESTORED.into(), key::unconfirmed(scope), key::checksum(&own), own.clone()].map(Op::Get);
     let read = store.transact(Txn::of(roll_call::reads().into_iter().chain(gets))).await?;
     // After a cold start, the roll call must first note how recent the limits were.
     roll_call::latest(&read)?;
     let (restored, noted) = (read.record(2)?, read.record::<LimitKinds>(3)?);
     let restored_revision = revision_of(&restored);
+    // What is taken over from a damaged record must not hold by its new checksum.
+    let is_damaged = read.reads[5].iter().zip(&read.reads[4]).any(|(it, sum)| checksum::is_damaged(it, sum));
+    let noted = if is_damaged { Some(LimitKinds::ALL) } else { noted.map(|noted| noted.value) };
     let left = before.map_or(LimitKinds::NONE, |before| {
-        unconfirmed_of(before, noted.map(|noted| noted.value), starts::restored_at(restored)).and(untouched)
+        unconfirmed_of(before, noted, starts::restored_at(restored)).and(untouched)
     });
     let note = match left {
         LimitKinds::NONE => Op::Delete(key::unconfirmed(scope)),
         _ => Op::put(key::unconfirmed(scope), &left),
     };
-    Ok(Txn::of([note, Op::put(key::retention(scope), after), starts::limits_changed()])
+    Ok(Txn::of([note].into_iter().chain(checksum::put(own, after)).chain([starts::limits_changed()]))
         .guarded(key::retention(scope), before.map_or(Revision::ABSENT, |before| before.revision))
         .guarded(key::RESTORED.into(), restored_revision))
 }
 
 /// The writes that must go with the deletion of a retention.
-pub(crate) fn forget(scope: &str) -> [Op; 2] {
-    [Op::Delete(key::unconfirmed(scope)), starts::limits_changed()]
+pub(crate) fn forget(scope: &str) -> [Op; 3] {
+    let checksum = key::checksum(&key::retention(scope));
+    [Op::Delete(key::unconfirmed(scope)), Op::Delete(checksum), starts::limits_changed()]
 }
 
 fn unconfirmed_of(

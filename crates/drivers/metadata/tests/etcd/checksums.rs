@@ -136,17 +136,50 @@ fn what_an_earlier_build_writes_or_trims_is_no_damage() {
     }
 }
 
+const RETENTION_KEY: &str = "/ledgerline/live/retention/fleet/eu";
+
+fn change_retention(store: &impl Store, edit: impl Fn(&mut Retention)) {
+    at_once(async { Ok(metadata::catalogue::settings::change_retention(store, "fleet/eu", edit).await) })
+        .unwrap();
+}
+
+/// What a broker that starts now takes for the time to live.
+fn time_to_live(store: &MemoryStore) -> Option<u64> {
+    store.snapshot().into_iter().rev().find_map(|change| match change {
+        Change::Retention(_, record) => record?.value.ttl_seconds,
+        _ => None,
+    })
+}
+
 #[test]
-#[should_panic(expected = "a broker is told of a limit that nobody set")]
-fn known_issue_a_damaged_retention_record_drops_nothing() {
-    let (store, retention) = (empty(), Retention { ttl_seconds: Some(86_400), ..Retention::default() });
-    let key = "/ledgerline/live/retention/fleet/eu";
-    store.set_retention("fleet/eu", Some(retention));
+fn a_damaged_retention_drops_nothing_until_it_is_set_again() {
+    let (store, set) = (empty(), |it: &mut Retention| it.ttl_seconds = Some(86_400));
+    change_retention(&store, set);
+    assert_eq!(time_to_live(&store), Some(86_400));
     // The last byte of the time to live.
-    let at = item(&store, key).value.len() - 2;
-    let flipping = Flipping(&store, Some((key, at)).into());
-    at_once(metadata::cluster::set_retention(&flipping, "fleet/eu", Some(retention)));
-    let is_wrong =
-        |change: &Change| matches!(change, Change::Retention(_, Some(it)) if it.value != retention);
-    assert!(!store.snapshot().iter().any(is_wrong), "a broker is told of a limit that nobody set");
+    let at = item(&store, RETENTION_KEY).value.len() - 2;
+    change_retention(&Flipping(&store, Some((RETENTION_KEY, at)).into()), set);
+    assert_eq!(time_to_live(&store), Retention::LIFTED);
+
+    change_retention(&store, |it| it.bytes = Some(1 << 30));
+    assert!(at_once(metadata::limits::unconfirmed(&store)).contains_key("fleet/eu"));
+    change_retention(&store, set);
+    assert!(at_once(metadata::limits::unconfirmed(&store)).is_empty());
+    assert_eq!(time_to_live(&store), Some(86_400));
+
+    // As if its key were damaged.
+    write(&store, [Op::Delete(RETENTION_KEY.into())]);
+    assert_eq!(time_to_live(&store), Retention::LIFTED);
+}
+
+/// An earlier build wrote no checksum, so nothing in a store of one member can show the damage.
+#[test]
+#[should_panic(expected = "a node is told of a damaged record")]
+fn known_issue_a_damaged_record_from_an_earlier_build_is_not_believed() {
+    let mut stores = with_each_flip(CLOSED_KEY);
+    let is_believed = |store: MemoryStore| {
+        write(&store, [Op::Delete(CLOSED_KEY.replace("/closed/", "/checksum/closed/"))]);
+        at_once(async { Ok(seats::status(&store, closed(10).key(SHARD)).await.is_ok()) })
+    };
+    assert!(!stores.any(is_believed), "a node is told of a damaged record");
 }
