@@ -14,6 +14,16 @@ another time is a namesake's, and is refused too. A replicator is never refused,
 refused, and so is the one that has waited longest once a topic has 1,024 unfinished. Go and C++ cannot be told to fail a send, so they repeat
 a refused chunk until it times out, and their later sends wait behind it.
 
+**Found later.**
+
+- After an accepted loss, a message could be finished whose first chunk had been given up. The simulator found it. An owner now gives up
+  every upload that began before a lost entry (`a_message_cannot_be_finished_once_an_operator_has_given_up_one_of_its_chunks`).
+- Unfinished messages were charged to their namespace, but nothing stopped them at 128 KiB for each of any number of topics. A namespace that
+  has overdrawn its memory now keeps 32 for each topic (`a_namespace_without_memory_keeps_few_unfinished_messages`).
+- On any client, a chunk that is older than the one before it is now taken for a namesake's (`a_chunk_that_is_older_than_the_one_before_it_is_a_namesakes`).
+  A newer one cannot be told from the next chunk of a client that dates each anew, since all else in the two is alike. So on unknown clients
+  namesakes can still mix (`known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks`).
+
 **Tests.** `a_last_chunk_is_refused_unless_all_the_others_are_stored`, `a_namesakes_chunks_complete_no_message`. The simulator's chunks now
 share their message's key, times and size, as real ones do. It fails on a last chunk that is stored without the others, and on a refusal that
 has no reason.

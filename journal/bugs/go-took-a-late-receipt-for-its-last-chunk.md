@@ -13,3 +13,4 @@ chunks, which is more than the client allows by default, nor while the producer 
 go when a producer repeats its attach in mid-message. Without that, the random model of stock producers had those chunks stored twice.
 
 **Tests.** `go_gets_no_receipt_for_a_chunk_until_the_last_is_stored`, and the case `producers/go_chunk_takes_a_late_receipt`.
+`known_issue_go_gets_no_early_receipt_for_a_message_of_over_1024_chunks` shows what is left.

@@ -88,6 +88,8 @@ pub enum Record {
     InUse(Option<SubscriptionId>, bool),
     /// The offset at which the topic's ledger in this generation begins. No earlier record names an offset in a later ledger.
     Anchor(SavedStart),
+    /// `Crossings` leaves out no message that begins at this offset or later. Older builds stored chunks without it.
+    TrackedFrom(u64),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -79,7 +79,7 @@ impl Checker {
                 }
                 let log = self.topics[index].log.iter_mut();
                 for stored in log.filter(|stored| stored.position.generation == trim.generation) {
-                    stored.trimmed_at = self.now;
+                    stored.trimmed_at = stored.trimmed_at.min(self.now);
                 }
             }
         }
@@ -120,6 +120,9 @@ impl Checker {
             }
             if ordinal < end {
                 stored.trimmed = true;
+                if retention.backlog_bytes.is_none() {
+                    stored.trimmed_at = self.now;
+                }
             } else {
                 stored.is_message = false;
             }

@@ -31,7 +31,7 @@ pub struct Stored {
     /// A true time by which it was stored, as far as the present owner can know.
     pub dated_millis: u64,
     pub trimmed: bool,
-    /// When the metadata store let it go. A subscription that skips it for a backlog limit does not show that.
+    /// When it was first seen to be deleted. A subscription that skips it for a backlog limit does not show that.
     pub trimmed_at: Step,
     /// Whether it is owed to anyone. A chunk is only if it is the last of its message, and the others are in the topic.
     pub is_message: bool,

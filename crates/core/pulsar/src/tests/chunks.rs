@@ -2,8 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use ledger::Payload;
 use message::{Body, Chunk, Metadata};
-use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Frame, MessageId, Seek, SubType, Subscribe};
+use pulsar_wire::{
+    Ack, AckId, AckType, Command, Connect, Frame, GetLastMessageId, MessageId, Seek, SubType, Subscribe,
+};
 use records::Retention;
 use topics::ClientId;
 
@@ -347,4 +350,186 @@ fn an_abandoned_message_holds_up_the_retention_for_a_while_and_then_cannot_be_fi
         interrupt(&mut rig);
         assert!(is_refused(&mut rig, 12));
     }
+}
+
+/// An older build saved nothing about chunks. So these entries are stored as small messages, and then exchanged.
+#[test]
+fn the_retention_keeps_the_first_chunks_that_an_older_build_stored() {
+    for (interrupt, has_newer) in interruptions().into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = keeping_nothing();
+        rig.disconnect(A);
+        let mut ids = rig.fill(3);
+        rig.roll();
+        ids.extend(rig.fill(1));
+        rig.wait(10_000);
+        let ledgers = rig.log.ledgers.iter_mut().filter(|((_, ledger), _)| *ledger == LEDGER);
+        for (entry, number) in ledgers.flat_map(|(_, entries)| entries).zip([10, 11, 1, 12]) {
+            let Body { crc, bytes } = piece(number).body.unwrap();
+            *entry = Payload { crc, bytes };
+        }
+        rig.crash();
+        if has_newer {
+            ids.extend(upload(&mut rig, &[20, 21, 22]));
+        }
+        rig.consume(A, subscribe(SubType::Exclusive), 4);
+        assert_eq!(rig.received(A), [1, 10, 11, 12]);
+        rig.ask(A, ack(&ids[2..3]));
+        rig.disconnect(A);
+        interrupt(&mut rig);
+        rig.wait(10_000);
+        assert_eq!(rig.unacked()[..3], [10, 11, 12]);
+
+        rig.ask(A, subscribe(SubType::Exclusive));
+        rig.ask(A, cumulative(ids[ids.len() - 1]));
+        rig.roll();
+        (0..2).for_each(|_| rig.wait(10_000));
+        assert_eq!(rig.stored(), [0; 0]);
+    }
+}
+
+/// Has the consumer sent the first chunk of a message with a small one inside it, and leaves the next read unanswered.
+fn stall_in_mid_message(version: &str, request: impl Fn(&[MessageId]) -> Subscribe) -> (Rig, Vec<Frame>) {
+    let mut rig = Rig::new();
+    let ids = upload(&mut rig, &[10, 1, 11, 12]);
+    rig.crash();
+    greet(&mut rig, A, version);
+    rig.ask(A, request(&ids));
+    rig.log.read_entries_max = Some(1);
+    rig.tell(A, pulsar_wire::Flow { consumer_id: 0, permits: 100 });
+    let mut frames = Vec::new();
+    while !frames.iter().any(|frame: &Frame| frame.body.as_ref().map(number_in) == Some(10)) {
+        assert!(rig.confirm_one() || rig.answer_one());
+        frames = rig.frames(A);
+    }
+    (rig, frames)
+}
+
+/// Clients drop a part after a minute. Those for Java and C++ then ack the chunks that follow it, the last among them.
+#[test]
+fn a_message_begins_again_if_its_client_may_have_dropped_the_first_chunks() {
+    for kind in KINDS {
+        for (millis, rest) in [(30_000, &[11, 12][..]), (60_000, &[10, 11, 12])] {
+            let (mut rig, _) = stall_in_mid_message(JAVA, |_| subscribe(kind));
+            rig.wait(millis);
+            assert_eq!(rig.received(A), rest);
+        }
+    }
+    let (mut rig, mut frames) = stall_in_mid_message("Pulsar-CPP-v4.2.0", |_| subscribe(SubType::Shared));
+    rig.wait(60_000);
+    frames.extend(rig.frames(A));
+    let uuid = |frame: &Frame| Some(frame.body.as_ref()?.metadata().ok()?.chunk?.uuid.to_vec());
+    let uuids: Vec<_> = frames.iter().filter_map(uuid).collect();
+    assert!(uuids[0] != uuids[1] && uuids[1] == uuids[3], "{uuids:?}");
+}
+
+#[test]
+fn a_message_gets_through_however_slow_every_read_is() {
+    let (mut rig, _) = stall_in_mid_message(JAVA, |_| subscribe(SubType::Shared));
+    for _ in 0..50 {
+        rig.tick(60_000);
+        while rig.confirm_one() {}
+        rig.answer_one();
+    }
+    assert!(rig.received(A).ends_with(&[10, 11, 12]));
+}
+
+/// It has those under the message's own id.
+#[test]
+fn a_java_readers_ack_of_chunks_that_it_has_dropped_counts_for_nothing() {
+    let (mut rig, frames) = stall_in_mid_message(JAVA, |ids| reader(ids[2]));
+    let Command::Message(first) = &frames[frames.len() - 1].command else { panic!("{frames:?}") };
+    rig.tell(A, Ack { request_id: None, ..ack(&[first.message_id]) });
+    rig.wait(60_000);
+    assert_eq!(rig.received(A), [10, 11, 12]);
+}
+
+#[test]
+fn a_message_cannot_be_finished_once_an_operator_has_given_up_one_of_its_chunks() {
+    let mut rig = Rig::new();
+    upload(&mut rig, &[10, 11, 20, 21]);
+    rig.wait(10_000);
+    rig.roll();
+    rig.log.closed[0].lost.entry(LEDGER).or_default().push(1..2);
+    rig.crash();
+    assert_eq!([12, 22].map(|number| is_refused(&mut rig, number)), [true, false]);
+}
+
+#[test]
+fn a_chunk_that_is_older_than_the_one_before_it_is_a_namesakes() {
+    let mut rig = Rig::new();
+    upload(&mut rig, &[10, 110]);
+    assert_eq!([11, 111, 12, 112].map(|number| is_refused(&mut rig, number)), [true, false, true, false]);
+    assert_eq!(rig.unacked(), [110, 111, 112]);
+}
+
+#[test]
+fn a_namespace_without_memory_keeps_few_unfinished_messages() {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.fixed_bytes = 32 << 10);
+    rig.produce(CAMERA, producer("camera"));
+    let chunk_of = |sequence: u64, index| {
+        let uuid = sequence.to_le_bytes();
+        let chunk = Some(Chunk { uuid: &uuid, index, count: 2 });
+        send_with(&Metadata { chunk, ..metadata("camera", sequence) }, sequence)
+    };
+    for sequence in 0..1_000 {
+        if rig.ask(CAMERA, chunk_of(sequence, 0)).contains(&Command::Ping) {
+            rig.pong(CAMERA);
+        }
+    }
+    assert!(matches!(rig.ask(CAMERA, chunk_of(999, 1))[0], Command::SendReceipt(_)));
+    assert!(matches!(rig.ask(CAMERA, chunk_of(1, 1))[0], Command::SendError(_)));
+}
+
+#[test]
+#[should_panic(expected = "the message is made of two")]
+fn known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks() {
+    let mut rig = Rig::new();
+    upload(&mut rig, &[110, 10]);
+    assert!(is_refused(&mut rig, 111) || is_refused(&mut rig, 112), "the message is made of two");
+}
+
+#[test]
+#[should_panic(expected = "Go can take these for the last chunk's")]
+fn known_issue_go_gets_no_early_receipt_for_a_message_of_over_1024_chunks() {
+    let mut rig = Rig::new();
+    greet(&mut rig, FILLER, "Pulsar-Go-v0.21.0");
+    let receipts = rig.fill_with(1_025, |number, metadata| {
+        metadata.sequence_id = 0;
+        metadata.chunk = Some(Chunk { uuid: b"u", index: number as u32, count: 1_026 });
+    });
+    assert!(receipts.is_empty(), "Go can take these for the last chunk's");
+}
+
+fn last_id(rig: &mut Rig) -> (i64, i64) {
+    match &rig.ask(A, GetLastMessageId::default())[..] {
+        [.., Command::GetLastMessageIdResponse(it)] => (it.last_message_id.ledger, it.last_message_id.entry),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "a reader would wait for a message that never comes")]
+fn known_issue_the_last_id_leaves_out_an_unfinished_message() {
+    let mut rig = Rig::new();
+    let ids = upload(&mut rig, &[1, 10]);
+    rig.consume(A, reader(ids[0]), 100);
+    assert!(
+        last_id(&mut rig) == (ids[0].ledger, ids[0].entry),
+        "a reader would wait for a message that never comes"
+    );
+}
+
+/// A Java reader that starts at a consumer's chunked message, inclusively, compares its first chunk's id with the last id.
+#[test]
+#[should_panic(expected = "a reader that starts there is told that nothing is available")]
+fn known_issue_no_first_chunk_has_an_id_beyond_the_last_id() {
+    let mut rig = Rig::new();
+    greet(&mut rig, A, JAVA);
+    upload(&mut rig, &[10, 1, 11, 12]);
+    rig.consume(A, subscribe(SubType::Exclusive), 100);
+    let first = rig.messages(A)[1].1.message_id;
+    assert!(
+        (first.ledger, first.entry) <= last_id(&mut rig),
+        "a reader that starts there is told that nothing is available"
+    );
 }

@@ -79,8 +79,13 @@ fn apply_ack(
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
     let entries = ack.entries.as_ref().map_err(Refusal::clone)?;
+    let has_chunks = shard.table[key.ledger].producers.uploads.is_some();
     let (subscription, chain) = shard.table.subscription(key);
     let cumulative = ack.is_cumulative;
+    // Such a reader gets chunks under their message's own id, and acks those that it drops.
+    let may_be_of_chunks = has_chunks
+        && !(subscription.durable || cumulative || ack.request_id.is_some())
+        && subscription.consumer(handle).habits.drops_chunks_below_its_ack;
     if cumulative && subscription.is_shared() {
         return Err(RefusalKind::NotAllowed.because("a shared subscription takes individual acks only"));
     }
@@ -104,6 +109,7 @@ fn apply_ack(
             // Clients gather acks, and may send some from before a seek after it. One that is waited for is meant.
             Ok(offset) | Err(offset)
                 if offset >= subscription.unsent_since_seek && ack.request_id.is_none() => {}
+            Ok(offset) if may_be_of_chunks && subscription.is_unsent(offset) => {}
             Ok(offset) if unacked.len() <= ACK_SET_WORDS_MAX => {
                 if !subscription.is_shared() {
                     subscription.consumer(handle).note_ack(offset);

@@ -49,13 +49,17 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         alarm: Time::NEVER,
         deliveries: 0,
         has_expired_any: false,
+        passed_chunk: None,
         has_full_window: false,
         backlog: 0,
         steps: 0,
     };
     let mut found = Vec::new();
     let oldest_wanted = topic.subscriptions.dispatch(&mut round, &mut found);
-    let Round { alarm, deliveries, has_expired_any, steps, .. } = round;
+    let Round { alarm, deliveries, has_expired_any, passed_chunk, steps, .. } = round;
+    if let Some(offset) = passed_chunk {
+        topic.producers.uploads.get_or_insert_default().note_passed(offset, &topic.entries.chain);
+    }
     cx.shared.budgets.effort.spend(|| topic.name.namespace(), steps);
     if topic.producers.intake == Intake::Closed {
         topic.subscriptions.announce_end(topic.entries.chain.end(), cx.events);

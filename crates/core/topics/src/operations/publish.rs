@@ -86,6 +86,7 @@ pub fn publish(
                                    send the whole message again";
                     return fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
                 }
+                uploads.track_from(topic.entries.chain.end());
                 uploads.append(piece);
             }
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };

@@ -123,6 +123,9 @@ impl Phase {
             if topic.places.len() > 0 {
                 topic.places.charge_to(&cx.shared.budgets.fixed.account(topic.name.namespace()));
             }
+            if let Some(uploads) = &mut topic.producers.uploads {
+                uploads.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()));
+            }
             if topic.entries.restore_lost_times() {
                 shard.writer.touch(topic.ledger, cx.now);
             }

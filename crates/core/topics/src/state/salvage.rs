@@ -73,6 +73,7 @@ pub fn gather<'a>(
                 | Record::Anchor(_)
                 | Record::Uploads(_)
                 | Record::Crossings(_)
+                | Record::TrackedFrom(_)
                 | Record::Counted(_)
                 | Record::LimitsSeen(_)
                 | Record::Acked(..)
@@ -176,7 +177,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.timeline = Timeline::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);
-        topic.producers.uploads.iter_mut().for_each(|uploads| uploads.load(Vec::new()));
+        topic.producers.uploads.iter_mut().for_each(|uploads| uploads.forget_progress());
         topic
             .subscriptions
             .iter_mut()

@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
+
+use ledger::Time;
 
 use super::costs::PENDING_ENTRY_BYTES;
 use super::fetch::Fetcher;
@@ -17,6 +20,12 @@ pub const TRAIL_ENTRIES: usize =
     (size_of::<Trail>() + PLACES_MAX * size_of::<Offset>()) / PENDING_ENTRY_BYTES + 1;
 /// A search goes back in steps that double up to this many entries. Passed chunks stay cached for as many.
 pub const REACH_MAX: u64 = 1024;
+/// Clients drop a message's first chunks after a minute. One that has been under way for nearly as long begins again,
+const PART_LIFETIME: Duration = Duration::from_secs(45);
+/// if it has just been held up for this long. Over a link that is merely slow, it would come no sooner the next time.
+const STALL: Duration = Duration::from_secs(10);
+/// It does so only this often, since it must get through in the end.
+const RESTARTS_MAX: u8 = 3;
 
 /// What a subscription has once it has met a chunk, for as long as it has consumers.
 #[derive(Debug, Default)]
@@ -47,6 +56,9 @@ pub struct Parcel {
     pub uuid: Option<String>,
     /// The entries that it waits to have read.
     pub needs: Option<Range<Offset>>,
+    /// When its first chunk was sent, and its latest.
+    pub sent: Option<(Time, Time)>,
+    pub restarts: u8,
 }
 
 #[derive(Debug)]
@@ -70,6 +82,20 @@ impl Parcel {
         self.piece.index = 0;
         let is_scattered = self.last - first >= u64::from(self.piece.count);
         self.stage = Stage::Sending { next: first, is_scattered };
+    }
+
+    /// Begins again, if the client may have dropped what it has been sent.
+    pub fn restart_if_stale(&mut self, now: Time) {
+        let is_stale = |(first, latest)| now - first >= PART_LIFETIME && now - latest >= STALL;
+        if self.restarts == RESTARTS_MAX || !self.sent.is_some_and(is_stale) {
+            return;
+        }
+        self.restarts += 1;
+        self.sent = None;
+        self.uuid.iter_mut().for_each(|uuid| uuid.push('+'));
+        self.places.clear();
+        self.piece.index = self.piece.count - 1;
+        self.search_before(self.last, self.piece.index.into());
     }
 
     pub fn search_before(&mut self, end: Offset, reach: u64) {

@@ -37,6 +37,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub alarm: Time,
     pub deliveries: u64,
     pub has_expired_any: bool,
+    /// The oldest chunk that has been acked because others follow it.
+    pub passed_chunk: Option<Offset>,
     /// Whether a consumer of the subscription that is being served was passed over for want of memory.
     pub has_full_window: bool,
     /// How many entries that subscription has not acked.

@@ -58,6 +58,7 @@ impl Subscription {
             }
         }
         self.ack(offset, &[]);
+        round.passed_chunk = Some(offset.min(round.passed_chunk.unwrap_or(offset)));
         round.has_expired_any = true;
         true
     }
@@ -85,6 +86,8 @@ impl Subscription {
             stage,
             uuid,
             needs: None,
+            sent: None,
+            restarts: 0,
         };
         if parcel.places.is_empty() {
             probe::reached("dispatch: a message's chunks are searched for");
@@ -136,6 +139,12 @@ impl Subscription {
         parcels.chain(passed).filter(|offset| offset + REACH_MAX > unsent).fold(unsent, Offset::min)
     }
 
+    /// Whether the consumer that is served has yet to be sent all of the message at `offset`.
+    pub fn is_unsent(&self, offset: Offset) -> bool {
+        let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+        !self.is_shared() && (offset >= self.next || parcels.any(|parcel| parcel.last == offset))
+    }
+
     /// Goes on with a consumer's parcel.
     fn carry_on(&mut self, taker: usize, round: &mut Round<impl Log, impl Events>) {
         let Some(mut parcel) = self.consumers[taker].parcel.take() else { return };
@@ -178,7 +187,8 @@ impl Subscription {
         parcel: &mut Parcel,
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<(), Halt> {
-        let start = round.chain.start().offset;
+        let (start, now) = (round.chain.start().offset, round.cx.now.time);
+        parcel.restart_if_stale(now);
         match &mut parcel.stage {
             _ if round.is_spent() => Err(Halt::Later),
             Stage::Searching { stretch, .. } if stretch.end <= start => Err(Halt::Broken),
@@ -212,6 +222,7 @@ impl Subscription {
                         entry.body = entry.body.with_uuid(uuid.as_bytes());
                     }
                     self.emit(taker, parcel.last, id, &entry, round);
+                    parcel.sent.get_or_insert((now, now)).1 = now;
                     if wanted.is_last() {
                         if !round.is_persistent {
                             self.ack(parcel.last, &[]);

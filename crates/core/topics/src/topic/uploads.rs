@@ -20,6 +20,8 @@ use crate::stored::{Record, SavedUpload};
 
 /// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused.
 const UPLOADS_MAX: usize = 1024;
+/// The same, for a namespace that has overdrawn its memory.
+const UPLOADS_MAX_OVERDRAWN: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 struct Upload {
@@ -38,6 +40,12 @@ struct Series(Vec<Upload>);
 impl Series {
     fn find(&self, piece: &Piece) -> Option<usize> {
         self.0.iter().rposition(|upload| upload.next.is_of(piece))
+    }
+
+    /// Removes an upload that is confirmed up to `next`. False if it is any further here: its next chunk is on its way.
+    fn give_up(&mut self, next: &Piece) -> bool {
+        let index = self.find(next).filter(|&index| self.0[index].next == *next);
+        index.map(|index| self.0.remove(index)).is_some()
     }
 
     /// Counts the chunk at `offset`. If it completes a message, returns where that begins.
@@ -71,8 +79,10 @@ pub struct Uploads {
     /// For each ledger in which a message begins that ends in a later one: from the first such message's first chunk, to
     /// the last such message's last.
     crossings: Vec<Range<Offset>>,
-    /// Whether the state ledger must be told of `confirmed`, and of `crossings`.
-    is_changed: [bool; 2],
+    /// Messages that begin before this may cross unnoticed, since an older build stored them. They also end before it.
+    tracked_from: Option<Offset>,
+    /// Whether the state ledger must be told of `confirmed`, of `crossings`, and of `tracked_from`.
+    is_changed: [bool; 3],
     charge: Option<Charge>,
 }
 
@@ -84,6 +94,7 @@ impl Uploads {
         match series.find(&piece).map(|index| series.0[index].next) {
             _ if piece.index == 0 => false,
             Some(next) if is_dated_alike && next.publish_time != piece.publish_time => true,
+            Some(next) if next.index == piece.index && piece.publish_time < next.publish_time => true,
             // A refusal costs a reconnection, so one for each message is enough.
             next => piece.is_last() && next.is_none_or(|next| next.index != piece.index),
         }
@@ -115,6 +126,24 @@ impl Uploads {
         }
     }
 
+    /// Says that every message that begins at `offset` or later is seen from its first chunk on.
+    pub fn track_from(&mut self, offset: Offset) -> Offset {
+        self.is_changed[2] |= self.tracked_from.is_none();
+        *self.tracked_from.get_or_insert(offset)
+    }
+
+    /// A subscription has passed the chunk at `offset`. If it is not known where that message ends, the chunk is kept for
+    /// as long as any entry that may be its last.
+    pub fn note_passed(&mut self, offset: Offset, chain: &Chain) {
+        let untracked = offset..self.track_from(chain.end()).saturating_sub(1);
+        let covers = |it: &Range<Offset>| it.start <= untracked.start && it.end >= untracked.end;
+        if chain.link_of(offset).end <= untracked.end && !self.crossings.iter().any(covers) {
+            self.crossings.retain(|it| it.start < untracked.start || it.end > untracked.end);
+            self.crossings.push(untracked);
+            self.is_changed[1] = true;
+        }
+    }
+
     /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come.
     pub fn needed_from(&self, released: Offset) -> Offset {
         let crossings = self.crossings.iter().filter(|it| it.end >= released).map(|it| it.start);
@@ -132,19 +161,11 @@ impl Uploads {
             } else {
                 tuning.producer_memory_seconds
             };
-            if now - *upload.idle_since.get_or_insert(now) < Duration::from_secs(seconds) {
-                return true;
-            }
-            let Some(appended) = &mut self.appended else { return false };
-            // If it is any further there, its next chunk is on its way.
-            let index = appended.find(&upload.next).filter(|&index| appended.0[index].next == upload.next);
-            index.map(|index| appended.0.remove(index)).is_none()
+            now - *upload.idle_since.get_or_insert(now) < Duration::from_secs(seconds)
+                || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
         });
         self.is_changed[0] |= counts[0] != self.confirmed.0.len();
         self.is_changed[1] |= counts[1] != self.crossings.len();
-        for series in std::iter::once(&mut self.confirmed).chain(&mut self.appended) {
-            series.0.shrink_to(2 * series.0.len());
-        }
         self.is_changed.contains(&true)
     }
 
@@ -162,15 +183,31 @@ impl Uploads {
         self.is_changed[0] |= count != self.confirmed.0.len();
     }
 
-    /// Brings what its namespace pays for it up to date.
+    /// Forgets what cannot be trusted once part of the state ledger is lost.
+    pub fn forget_progress(&mut self) {
+        self.confirmed = Series::default();
+        self.tracked_from = None;
+    }
+
+    /// Brings what its namespace pays for it up to date. If that cannot pay, the oldest uploads are given up.
     pub fn settle(&mut self, account: impl FnOnce() -> Account) {
-        let bytes = 2 * self.confirmed.0.capacity() * size_of::<Upload>();
-        self.charge.get_or_insert_with(|| account().charge(0)).set(bytes);
+        let charge = self.charge.get_or_insert_with(|| account().charge(0));
+        if charge.account().is_overdrawn() {
+            let excess = self.confirmed.0.len().saturating_sub(UPLOADS_MAX_OVERDRAWN);
+            let gives_up = |it: &mut Upload| self.appended.as_mut().is_none_or(|all| all.give_up(&it.next));
+            self.is_changed[0] |= self.confirmed.0.extract_if(..excess, gives_up).count() > 0;
+        }
+        for series in std::iter::once(&mut self.confirmed).chain(&mut self.appended) {
+            if series.0.capacity() > 4 * series.0.len().max(1) {
+                series.0.shrink_to(2 * series.0.len());
+            }
+        }
+        charge.set(2 * self.confirmed.0.capacity() * size_of::<Upload>());
     }
 
     /// The records for a snapshot.
     pub fn save_all(&self) -> impl Iterator<Item = Record> {
-        self.records([!self.confirmed.0.is_empty(), !self.crossings.is_empty()])
+        self.records([!self.confirmed.0.is_empty(), !self.crossings.is_empty(), true])
     }
 
     /// The records for what has changed since the last call.
@@ -194,12 +231,19 @@ impl Uploads {
         self.crossings = crossings;
     }
 
-    fn records(&self, [uploads, crossings]: [bool; 2]) -> impl Iterator<Item = Record> + use<> {
+    pub fn load_tracked_from(&mut self, offset: Offset) {
+        self.tracked_from = Some(offset);
+    }
+
+    fn records(&self, [uploads, crossings, tracking]: [bool; 3]) -> impl Iterator<Item = Record> + use<> {
         let saved =
             |&Upload { next: Piece { uuid, index, count, bytes, publish_time }, first, .. }: &Upload| {
                 SavedUpload { uuid, index, count, bytes, publish_time, first }
             };
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
-        uploads.into_iter().chain(crossings.then(|| Record::Crossings(self.crossings.clone())))
+        let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
+        [uploads, crossings, self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom)]
+            .into_iter()
+            .flatten()
     }
 }
