@@ -294,6 +294,26 @@ def python_chunks_through_breaks(site):
 
 
 @case
+def python_stall_in_mid_message(site):
+    """Storage stands still for longer than the client keeps a part, which it checks once a minute. Control: for five seconds."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    client.create_producer(TOPIC, chunking_enabled=True, send_timeout_millis=0).send(bytes(25 * LARGE))
+    cluster.publish(["last"])
+    # A successor would take the shard after the stall, and begin the message again.
+    for name in set(cluster.named("broker")) - {cluster.owner()}:
+        cluster.end(name)
+    consumer = client.subscribe(TOPIC, "billing", **EARLIEST)
+    while not (sent := json.loads(cluster.admin("GET", f"{path_of(TOPIC)}/stats"))["bytesOutCounter"]):
+        pass
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    time.sleep(5 if CONTROL else 125)
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    sizes = [len(message.data()) for message in received(consumer, 25)]
+    return with_backlog(cluster, (sizes[:1] == [25 * LARGE], f"storage stopped after {sent} bytes, and it got messages of {sizes}"))
+
+
+@case
 def python_nacks_chunks(site):
     """A Shared consumer nacks a large message. Control: a small one."""
     cluster = Cluster(site)
