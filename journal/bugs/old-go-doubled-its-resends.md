@@ -14,6 +14,7 @@ the resending goroutine may merely be paused, and a pause must not cost a right 
 **Tried.** Doubting these releases' pongs ended the duplicates, but not the loss. With 20 KB messages the client then reconnected until its sends timed out.
 
 **Fix.** Their producers are refused with `NotAllowedError`, and a text that names 0.17.0, which resends without rotating.
+A client that greets in the old way but names 0.17 or later is served. At first it was told to use a release that it already claimed to be.
 
 **Cost.** Those releases cannot publish, and so cannot write to a dead-letter or retry topic either. They still consume. A program that
 was built with 0.16 and without module information does not say its release, and is served.

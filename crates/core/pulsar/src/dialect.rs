@@ -123,7 +123,10 @@ pub fn ignores_try_again(connect: &Connect) -> bool {
 /// Before 0.17, Go's client rotates its queue while it resends, and matches receipts against whichever send is first
 /// just then. Nothing that it sends shows when it has finished, so no receipt is ever known to be safe.
 pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
-    GO_BEFORE_0_17.iter().any(|prefix| connect.client_version.starts_with(prefix)).then_some(
+    let version = &connect.client_version;
+    let claims_later =
+        version.strip_prefix("Pulsar Go v").is_some_and(|claimed| release(claimed).ge([0, 17]));
+    (GO_BEFORE_0_17.iter().any(|prefix| version.starts_with(prefix)) && !claims_later).then_some(
         "this release of pulsar-client-go doubles and loses messages when it resends them; publish with 0.17.0 or later",
     )
 }

@@ -261,6 +261,7 @@ fn a_producer_of_go_s_client_before_0_17_is_refused_and_told_what_to_use() {
         ("Pulsar Go version unknown", true),
         ("Pulsar-Go-v0.16.0-billing", true),
         ("Pulsar-Go-v0.17.0", false),
+        ("Pulsar Go v0.21.0", false),
         ("Pulsar-Go-version-unknown", false),
     ] {
         let port = &mut Port::default();
