@@ -1,52 +1,98 @@
 //! Whether a topic or a subscription is in use, as a deletion without force must know.
 //!
-//! A client that its broker has lost or sent away is attached nowhere for a while, and yet has not gone. So the state
-//! ledger says what had clients, and the next owner awaits them.
+//! A client that its broker has lost or sent away is attached nowhere for a while, and yet has not gone. So it is
+//! awaited, and the state ledger tells the next owner whom to await. Only the return of those very clients ends the
+//! wait early, or one that came and went meanwhile would speak for them.
 
 use ledger::Time;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
-/// What is known of some clients, besides whether they are attached now.
+/// Some clients, as the sum of the hashes of their names. It takes the same room however many they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clients(u32);
+
+impl Clients {
+    pub const NONE: Self = Self(0);
+
+    /// One client, by what stays the same when it attaches again.
+    pub fn named(names: impl Serialize) -> Self {
+        let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
+        Self(SipHasher13::new().hash(&names) as u32 | 1)
+    }
+
+    pub fn and(self, others: Self) -> Self {
+        Self(self.0.wrapping_add(others.0))
+    }
+}
+
+/// Who is attached, and who is expected back.
 #[derive(Debug, Default)]
 pub struct Attendance {
-    is_saved_as_in_use: bool,
-    awaited_until: Option<Time>,
+    present: Clients,
+    saved: Clients,
+    awaited: Option<(Clients, Time)>,
 }
 
 impl Attendance {
-    pub fn is_saved_as_in_use(&self) -> bool {
-        self.is_saved_as_in_use
+    pub fn present(&self) -> Clients {
+        self.present
+    }
+
+    /// What the state ledger says, unless that is nobody.
+    pub fn saved(&self) -> Option<Clients> {
+        Some(self.saved).filter(|&saved| saved != Clients::NONE)
     }
 
     pub fn is_awaited(&self, now: Time) -> bool {
-        self.awaited_until.is_some_and(|until| now < until)
+        self.awaited.is_some_and(|(_, until)| now < until)
     }
 
     /// Takes what the state ledger says.
-    pub fn restore(&mut self, is_in_use: bool) {
-        self.is_saved_as_in_use = is_in_use;
+    pub fn restore(&mut self, clients: Clients) {
+        self.saved = clients;
     }
 
-    /// The clients, if there were any, have lost their attachments through no wish of their own.
-    pub fn await_return(&mut self, until: Time) {
-        if self.is_saved_as_in_use {
-            self.awaited_until = self.awaited_until.max(Some(until));
-        }
+    /// Awaits the clients of the last owner.
+    pub fn await_saved(&mut self, until: Time) {
+        self.awaited = self.saved().map(|clients| (clients, until));
     }
 
-    /// A client has attached. Returns whether the state ledger has yet to say so.
-    pub fn note_arrival(&mut self) -> bool {
-        self.awaited_until = None;
-        !self.is_saved_as_in_use
+    /// Some of the clients are about to be sent away.
+    pub fn await_present(&mut self, until: Time) {
+        let (_, due) = self.awaited.get_or_insert((self.present, until));
+        *due = until.max(*due);
+    }
+
+    /// Returns whether the state ledger is now out of date.
+    pub fn note_arrival(&mut self, client: Clients) -> bool {
+        self.set_present(self.present.and(client))
+    }
+
+    /// Returns whether the state ledger is now out of date.
+    pub fn note_departure(&mut self, client: Clients) -> bool {
+        self.set_present(Clients(self.present.0.wrapping_sub(client.0)))
+    }
+
+    fn set_present(&mut self, present: Clients) -> bool {
+        self.present = present;
+        self.awaited.take_if(|(awaited, _)| *awaited == present);
+        self.to_save() != self.saved
     }
 
     /// Gives up on clients that are overdue. Returns whether it did.
     pub fn expire(&mut self, now: Time) -> bool {
-        self.awaited_until.take_if(|until| *until <= now).is_some()
+        self.awaited.take_if(|(_, until)| *until <= now).is_some()
     }
 
     /// What the state ledger must now be told, if anything.
-    pub fn take_change(&mut self, has_clients: bool) -> Option<bool> {
-        let is_in_use = has_clients || self.awaited_until.is_some();
-        (std::mem::replace(&mut self.is_saved_as_in_use, is_in_use) != is_in_use).then_some(is_in_use)
+    pub fn take_change(&mut self) -> Option<Clients> {
+        let clients = self.to_save();
+        (std::mem::replace(&mut self.saved, clients) != clients).then_some(clients)
+    }
+
+    /// A client that is both awaited and present counts twice, which only makes the next owner wait to the end.
+    fn to_save(&self) -> Clients {
+        self.awaited.map_or(self.present, |(awaited, _)| awaited.and(self.present))
     }
 }

@@ -23,8 +23,8 @@ pub const QUIET: Duration = Duration::from_millis(400);
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long after a takeover the last owner's clients are awaited. Stock clients take up to 90 s to find that a broker is silent.
 pub const RETURN_AFTER_TAKEOVER: Duration = Duration::from_secs(120);
-/// The same after an unload or an operator's seek, of which they are told at once.
-pub const RETURN_AFTER_UNLOAD: Duration = Duration::from_secs(8);
+/// The same for clients that are evicted, of which they are told at once.
+pub const RETURN_AFTER_EVICTION: Duration = Duration::from_secs(8);
 /// How long a client that was sent away may take to come back, if one attempt fails.
 pub const RECONNECTION: Duration = CLIENT_BACKOFF.saturating_mul(2);
 /// A ledger goes only once its newest message has expired, and a busy topic's open one never has. So under an age

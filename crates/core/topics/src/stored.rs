@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use crate::api::Counting;
+use crate::attendance::Clients;
 
 /// Follows the version byte in each entry, and is followed by some of a commit's bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,8 +85,8 @@ pub enum Record {
     Bygone(Vec<(Range<u64>, i64)>),
     /// The deletion with this number holds the topic's attaches, or none does any more.
     Held(Option<u64>),
-    /// Whether this subscription has consumers; or, without one, whether the topic has producers or readers.
-    InUse(Option<SubscriptionId>, bool),
+    /// This subscription's consumers; or, without one, the topic's producers and readers.
+    InUse(Option<SubscriptionId>, Clients),
     /// The offset at which the topic's ledger in this generation begins. No earlier record names an offset in a later ledger.
     Anchor(SavedStart),
     /// `Crossings` leaves out no message that begins at this offset or later. Older builds stored chunks without it.

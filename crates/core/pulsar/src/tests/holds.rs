@@ -1,10 +1,10 @@
 //! An operator's change acts once, on what it was meant for.
 
-use pulsar_wire::{CloseConsumer, SubType};
+use pulsar_wire::{AckId, CloseConsumer, CloseProducer, Seek, SubType, Subscribe};
 use records::TopicName;
 use records::intents::IntentId;
-use topics::MessageId;
 use topics::admin::{Condition, Outcome, Request, RequestId, Verb};
+use topics::{ClientId, MessageId};
 
 use super::operator::{report, run};
 use super::rig::*;
@@ -140,5 +140,71 @@ fn a_client_that_has_left_is_not_awaited() {
     rig.consume(A, subscribe(SubType::Shared), 0);
     rig.ask(A, CloseConsumer { consumer_id: subscribe(SubType::Shared).consumer_id, ..Default::default() });
     rig.crash();
+    assert_eq!(run(&mut rig, hold(false)), Outcome::Done);
+}
+
+fn named(name: &str) -> Subscribe {
+    Subscribe { consumer_name: name.into(), ..subscribe(SubType::Shared) }
+}
+
+/// Attaches a producer or a consumer of this name.
+fn arrive(rig: &mut Rig, client: ClientId, name: &str, is_consumer: bool) {
+    rig.heard(client);
+    if is_consumer {
+        rig.consume(client, named(name), 0);
+    } else {
+        rig.produce(client, producer(name));
+    }
+}
+
+fn leave(rig: &mut Rig, client: ClientId) {
+    rig.ask(client, CloseConsumer::default());
+    rig.ask(client, CloseProducer::default());
+}
+
+#[test]
+fn only_the_return_of_all_that_were_cut_off_ends_the_wait_for_them() {
+    for is_consumer in [false, true] {
+        for (comers, is_over) in [
+            (&["visitor"][..], false),
+            (&["east"], false),
+            (&["east", "visitor"], false),
+            (&["west", "east"], true),
+        ] {
+            let mut rig = Rig::new();
+            arrive(&mut rig, A, "east", is_consumer);
+            arrive(&mut rig, B, "west", is_consumer);
+            rig.crash();
+            for (client, name) in [A, B].into_iter().zip(comers) {
+                arrive(&mut rig, client, name, is_consumer);
+            }
+            [A, B].into_iter().for_each(|client| leave(&mut rig, client));
+            let expected = if is_over { Outcome::Done } else { Outcome::ClientsAwaited };
+            assert_eq!(run(&mut rig, hold(false)), expected, "{comers:?}");
+        }
+    }
+}
+
+#[test]
+fn a_client_that_came_between_two_takeovers_is_awaited_too() {
+    let mut rig = Rig::new();
+    arrive(&mut rig, A, "east", false);
+    rig.crash();
+    arrive(&mut rig, B, "west", false);
+    rig.crash();
+    arrive(&mut rig, A, "east", false);
+    leave(&mut rig, A);
+    assert_eq!(run(&mut rig, hold(false)), Outcome::ClientsAwaited);
+}
+
+#[test]
+fn a_consumer_that_its_own_seek_has_sent_away_is_awaited() {
+    let mut rig = Rig::new();
+    let first = rig.fill(1).remove(0);
+    leave(&mut rig, FILLER);
+    arrive(&mut rig, A, "east", true);
+    rig.ask(A, Seek { message_id: Some(AckId::new(first.ledger, first.entry)), ..Default::default() });
+    assert_eq!(run(&mut rig, hold(false)), Outcome::ClientsAwaited);
+    (0..2).for_each(|_| rig.wait(5_000));
     assert_eq!(run(&mut rig, hold(false)), Outcome::Done);
 }

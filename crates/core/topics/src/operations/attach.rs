@@ -4,7 +4,10 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{attach_consumer, attach_producer, detach, holds, rivals};
-use crate::api::{Access, Attach, Event, Events, Handle, ProducerOptions, Refusal, Role};
+use crate::api::{
+    Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
+};
+use crate::attendance::Clients;
 use crate::deduplication::Naming;
 use crate::log::Action;
 use crate::settings::RIVAL_POLL;
@@ -199,16 +202,24 @@ fn enrol(
 ) -> Handle {
     let topic = &mut shard.table[ledger];
     topic.producers.count += usize::from(matches!(party, Party::Producer(_)));
-    let subscription = if let Party::Consumer(id) = party { topic.subscriptions.with_id(id) } else { None };
-    let attendance =
-        subscription.filter(|it| it.durable).map_or(&mut topic.attendance, |it| &mut it.attendance);
-    if attendance.note_arrival() {
+    let identity = match (party, &waiting.attach.role) {
+        (Party::Producer(producer), _) => {
+            Clients::named(topic.producers.names.get(producer.name).map(|name| name.text.as_str()))
+        }
+        (Party::Consumer(_), Role::Consumer(ConsumerOptions { subscription, name, .. })) => {
+            let (Attachment::Producer(id) | Attachment::Consumer(id)) = waiting.attach.address.attachment;
+            Clients::named((subscription, name, name.is_empty().then_some(id)))
+        }
+        (Party::Consumer(_), Role::Producer(_)) => unreachable!("an attach is accepted in its own role"),
+    };
+    if topic.attendance_of(party).note_arrival(identity) {
         shard.writer.touch(ledger, cx.now);
     }
     let attached = Attached {
         address: waiting.attach.address,
         ledger,
         party,
+        identity,
         labels: std::mem::take(&mut waiting.attach.labels),
         charge: waiting.reserved.take().expect("room is reserved before an attach is tried"),
     };

@@ -6,6 +6,7 @@ use ledger::{LedgerId, Time};
 use super::{create, readers};
 use crate::api::{Address, Attachment, ClientId, Event, Events, RefusalKind};
 use crate::log::{Action, Confirmation};
+use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Party, Shared, SubscriptionKey};
 use crate::subscription::Consumer;
@@ -31,16 +32,16 @@ pub fn remove_attachment(
     cx: &mut Context<impl Log, impl Events>,
 ) -> bool {
     let Some(handle) = shard.roster.get(address) else { return false };
-    let Attached { ledger, party, .. } = cx.shared.attachments[handle];
+    let Attached { ledger, party, identity, .. } = cx.shared.attachments[handle];
     match party {
         Party::Producer(producer) => {
             cx.shared.attachments.remove(address, &mut shard.roster);
-            let Topic { name, producers, .. } = &mut shard.table[ledger];
+            let Topic { name, producers, attendance, .. } = &mut shard.table[ledger];
             // If Pulsar's rule has just been turned on, the name's number must stay.
             producers.rule = cx.shared.policies.rule_of(name);
             producers.remove(address, producer.name, cx.shared);
             producers.count -= 1;
-            if producers.names.has_changes() || producers.count == 0 {
+            if attendance.note_departure(identity) || producers.names.has_changes() {
                 shard.writer.touch(ledger, cx.now);
             }
             let may_be_held = || {
@@ -68,6 +69,10 @@ pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, imp
         shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle))
     {
         return evict_some(shard, key, |other| other == address, cx);
+    }
+    if let Some(handle) = shard.roster.get(address) {
+        let Attached { ledger, party, .. } = cx.shared.attachments[handle];
+        shard.table[ledger].attendance_of(party).await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
     if !detach(shard, address, cx) {
         return;
@@ -171,6 +176,10 @@ pub fn evict_some(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let name = shard.table.subscription(key).0.name.clone();
+    if shard.table.subscription(key).0.addresses().any(&leaves) {
+        let attendance = shard.table[key.ledger].attendance_of(Party::Consumer(key.id));
+        attendance.await_present(cx.now.time + RETURN_AFTER_EVICTION);
+    }
     for consumer in remove_consumers(shard, key, leaves, cx) {
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
@@ -202,8 +211,13 @@ fn remove_consumers(
     subscription.has_lost_consumer = true;
     cx.shared.stats.consumers -= gone.len();
     for consumer in &gone {
-        cx.shared.attachments.remove(consumer.address, &mut shard.roster);
+        let attached =
+            cx.shared.attachments.remove(consumer.address, &mut shard.roster).expect("it is listed");
+        if shard.table[key.ledger].attendance_of(attached.party).note_departure(attached.identity) {
+            shard.writer.touch(key.ledger, cx.now);
+        }
     }
+    let subscription = shard.table.subscription(key).0;
     subscription.announce_change(was_active, cx.events);
     if subscription.consumers.is_empty() {
         subscription.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));

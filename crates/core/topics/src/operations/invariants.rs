@@ -4,6 +4,7 @@
 //! holds it, or a limit no longer limits. So the simulator compares every total with a recount after each
 //! step. Whoever adds a total adds its recount here.
 
+use crate::attendance::Clients;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
 
@@ -43,12 +44,14 @@ impl Totals {
 pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     shard.table.check_invariants();
     shard.pending.check_invariants();
-    let mut consumers = 0;
+    let (mut consumers, mut present) = (0, Clients::NONE);
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {
+        present = present.and(topic.attendance.present());
         totals.name_bytes += topic.producers.names.recount_bytes();
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
         for subscription in topic.subscriptions.iter() {
             subscription.check_invariants();
+            present = present.and(subscription.attendance.present());
             totals.read_bytes +=
                 subscription.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
             if let Some(charge) = subscription.delay_charge() {
@@ -70,6 +73,8 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
         producers += usize::from(matches!(shared.attachments[handle].party, Party::Producer(_)));
     }
     assert_eq!(roster.len(), producers + consumers, "every route leads to a consumer");
+    let identities = roster.iter().map(|&(_, handle)| shared.attachments[handle].identity);
+    assert_eq!(identities.fold(Clients::NONE, Clients::and), present, "exactly the attached are present");
     totals.topics += shard.table.live();
     totals.producers += producers;
     totals.consumers += consumers;

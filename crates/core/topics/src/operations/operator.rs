@@ -11,7 +11,6 @@ use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
-use crate::settings::RETURN_AFTER_UNLOAD;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, Record};
@@ -73,11 +72,7 @@ fn apply_verb(
             holds::hold(shard, ledger, deletion, cx.now);
         }
         Verb::Release => holds::release(shard, ledger?, cx.now),
-        Verb::Unload => {
-            let (ledger, until) = (ledger?, cx.now.time + RETURN_AFTER_UNLOAD);
-            shard.table[ledger].attendances().for_each(|each| each.await_return(until));
-            unload::begin(shard, ledger, cx);
-        }
+        Verb::Unload => unload::begin(shard, ledger?, cx),
         Verb::Delete => delete(shard, ledger?, cx),
         Verb::Terminate => {
             let ledger = create::topic_for(shard, topic, cx)?;
@@ -115,7 +110,6 @@ fn apply_verb(
             let chain = &shard.table[key.ledger].entries.chain;
             let offset = place_of(to, chain)?.min(asked_end.max(chain.start().offset));
             let is_there = chain.find(to.ledger, to.entry) == Ok(offset);
-            shard.table.subscription(key).0.attendance.await_return(cx.now.time + RETURN_AFTER_UNLOAD);
             seek::move_cursor(
                 shard,
                 key,
@@ -128,7 +122,6 @@ fn apply_verb(
         }
         Verb::SeekTime { name, time } => {
             let key = idle_key_of(shard, ledger?, &name)?;
-            shard.table.subscription(key).0.attendance.await_return(cx.now.time + RETURN_AFTER_UNLOAD);
             seek::search_for(shard, key, time, Asker::Operator(id));
             return Ok(None);
         }

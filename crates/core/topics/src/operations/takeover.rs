@@ -189,7 +189,7 @@ fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Con
 fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     forget_lost_entries(shard, cx);
     for topic in shard.table.iter_mut().filter(|topic| topic.life == Life::Live) {
-        topic.attendances().for_each(|each| each.await_return(cx.now.time + RETURN_AFTER_TAKEOVER));
+        topic.attendances().for_each(|each| each.await_saved(cx.now.time + RETURN_AFTER_TAKEOVER));
         topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
         if probe::planted(probe::Bug::ForgetDeduplication) {
             topic.producers.names.forget_entries();

@@ -10,6 +10,7 @@ use ledger::LedgerId;
 use slotmap::SlotMap;
 
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
+use crate::attendance::Clients;
 use crate::deduplication::NameId;
 use crate::stored::SubscriptionId;
 
@@ -21,6 +22,8 @@ pub struct Attached {
     pub ledger: LedgerId,
     pub party: Party,
     pub labels: Labels,
+    /// What it is known by when it returns.
+    pub identity: Clients,
     /// What it costs its namespace.
     pub charge: Charge,
 }

@@ -34,7 +34,7 @@ use crate::api::{Refusal, RefusalKind};
 use crate::attendance::Attendance;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
-use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Policies, Shared, SubscriptionKey, TopTen};
+use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Policies, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -106,6 +106,13 @@ impl Topic {
     pub fn has_producers_or_readers(&self) -> bool {
         self.producers.count > 0
             || self.subscriptions.iter().any(|each| !each.durable && !each.consumers.is_empty())
+    }
+
+    /// Where such a client counts. A reader's subscription does not outlive its owner, so it counts with the producers.
+    pub fn attendance_of(&mut self, party: Party) -> &mut Attendance {
+        let subscription =
+            if let Party::Consumer(id) = party { self.subscriptions.with_id(id) } else { None };
+        subscription.filter(|it| it.durable).map_or(&mut self.attendance, |it| &mut it.attendance)
     }
 
     /// Its own, and each subscription's.
