@@ -16,6 +16,7 @@ topic is deleted under the same hold. If the author falls silent for 4 s, the br
 
 **Cost.** A deletion takes three writes to etcd and two commits at each owner, where it took one of each, and opens the shards of partitions that were
 never used. Attaches wait meanwhile, and for some 6 s if the broker dies. After a deletion that was called off, a topic's next attach may need etcd.
+The wait grows with the partitions: with TLS, on an overloaded machine, deleting a subscription from 10,000 took three minutes.
 Each broker reads the list of deletions once a second. The format `metadata` has the new key `deletion/`, and `state-ledger` the new record `Held`.
 
 **Test.** `no_attach_gets_past_a_hold_even_if_it_was_admitted_before`,

@@ -12,7 +12,10 @@ checks in the same step as it acts that no operator has changed the subscription
 it (`topics/src/operations/holds.rs`). So a pause after the check does no harm, however long it is.
 
 A request that the network or a proxy holds up, and then delivers on a live connection, cannot be told from a new one: HTTP carries no time of
-sending.
+sending. That stays open (`known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since`). HAProxy passes on a caller's close right behind its
+request, and none of 160 deletions and skips that a paused one had held did harm. For a caller that sends one request and reads one answer no fix is
+possible. Libraries that follow redirects could be sent to a URL that is good for two seconds, which a caller that has given up would never ask for.
+That has not been tried.
 
 **Cost.** A change takes one more round trip to each owner. For a second after such a pause a broker answers 503 to every change. A change to a whole
 namespace's subscriptions stops when its caller hangs up. The format `node-api` has new verbs and outcomes.

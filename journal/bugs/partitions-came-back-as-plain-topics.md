@@ -10,3 +10,16 @@ parent's name.
 Plain topics that already have such a name go on working.
 
 **Test.** `using_a_partitions_name_creates_nothing`.
+
+## Those that existed still took a namesake's limits
+
+**How it showed.** A plain topic `orders-partition-1` that an earlier version had made still lost its messages to the time to live of `orders`. And the
+first fix refused names such as `log-partition-20270105`, which no partition can have.
+
+**Fix.** A lane checks the name against the partitioned topics. One that is not among their partitions may also be a partition that a restore has
+forgotten, so of its namesake's limit and its namespace's it gets whichever keeps more. A name whose number is 10,000 or more is created by being used.
+
+**Cost.** Such a topic may keep more than its namespace asks for, and it still shares its namesake's schemas, under which its messages were written.
+
+**Test.** `a_plain_topic_with_a_partitions_name_keeps_what_its_namesake_drops`, `what_may_not_be_a_partition_keeps_what_its_namesake_or_its_namespace_keeps`,
+`a_name_that_no_partition_can_have_is_created_by_being_used`.

@@ -138,6 +138,26 @@ fn a_deletion_that_was_abandoned_after_its_decision_is_finished() {
     assert_eq!(expect(&cluster, "GET N/orders/subscriptions", "", 200), "[]");
 }
 
+/// A restore of etcd can bring back the record of a deletion that was finished long ago.
+#[test]
+fn a_decided_deletion_that_comes_back_destroys_no_newer_topic() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    cluster.produce("orders", &["newer"]);
+    eventually("a deletion is decided", || {
+        let id = begin_deletion(&cluster, "orders");
+        let decide = async |etcd: &_| {
+            deletions::update(etcd, "public/default/orders", id, |it| it.is_decided = true).await
+        };
+        cluster.with_etcd(decide).unwrap().is_some()
+    });
+    eventually("it is over", || {
+        cluster.with_etcd(async |etcd| deletions::all(etcd).await.unwrap()).is_empty()
+    });
+    expect(&cluster, "PUT N/orders", "", 204);
+    assert_eq!(backlog(&cluster, "orders"), 1);
+}
+
 #[test]
 fn a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not() {
     let cluster = Cluster::up(SHAPE);
@@ -270,4 +290,88 @@ fn a_topic_with_every_record_and_the_most_schemas_can_be_deleted() {
     }
     expect(&cluster, "DELETE N/orders", "", 204);
     expect(&cluster, "GET schemas/public/default/orders/schema", "", 404);
+}
+
+#[test]
+fn a_plain_topic_may_have_the_longest_name() {
+    let cluster = Cluster::up(SHAPE);
+    let name = "x".repeat(1024 - "persistent://public/default/".len());
+    expect(&cluster, &format!("PUT N/{name}/partitions"), "2", 412);
+    expect(&cluster, &format!("PUT N/{name}"), "", 204);
+    expect(&cluster, &format!("DELETE N/{name}"), "", 204);
+}
+
+#[test]
+fn a_plain_topic_with_a_partitions_name_keeps_what_its_namesake_drops() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders", "", 204);
+    // Earlier versions made such a topic for any client that named it.
+    let create = async |etcd: &_| {
+        metadata::catalogue::topics::create(etcd, "public/default/orders-partition-1", 0).await
+    };
+    cluster.with_etcd(create).unwrap();
+    expect(&cluster, "POST N/orders/messageTTL?messageTTL=1", "", 204);
+    for topic in ["orders-partition-1", "orders"] {
+        expect(&cluster, &format!("PUT N/{topic}/subscription/billing"), "", 204);
+        cluster.produce(topic, &["a"]);
+    }
+    // Two in turn, so that the plain topic's message is older than the limit by a wide margin.
+    eventually("the namesake's message expires", || backlog(&cluster, "orders") == 0);
+    cluster.produce("orders", &["b"]);
+    eventually("the next expires", || backlog(&cluster, "orders") == 0);
+    assert_eq!(backlog(&cluster, "orders-partition-1"), 1);
+    expect(&cluster, "GET N/orders-partition-1/messageTTL", "", 204);
+}
+
+/// The client has been told of one partition, and is slow to subscribe. It finds the other at its next poll.
+#[test]
+#[should_panic(expected = "the subscription has missed the new partition's first message")]
+fn known_issue_a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "1", 204);
+    expect(&cluster, "POST N/orders/partitions", "2", 204);
+    let subscribe = |topic: &str| {
+        cluster.produce(topic, &["before"]);
+        let request = Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() };
+        assert!(matches!(client_of(&cluster, topic).ask(request), Command::Success(_)));
+    };
+    subscribe("orders-partition-0");
+    subscribe("orders-partition-1");
+    let missed = "the subscription has missed the new partition's first message";
+    assert_eq!(backlog(&cluster, "orders-partition-1"), 1, "{missed}");
+}
+
+/// A proxy has held the request up, and passes it on without the news that its caller has hung up.
+#[test]
+#[should_panic(expected = "the late request has skipped a newer message")]
+fn known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    let mut late = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-1"))).unwrap();
+    expect(&cluster, "POST N/orders/subscription/billing/skip_all", "", 204);
+    cluster.produce("orders", &["new"]);
+    let line = "POST /admin/v2/persistent/public/default/orders/subscription/billing/skip_all";
+    write!(late, "{line} HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n").unwrap();
+    std::io::read_to_string(late).unwrap();
+    assert_eq!(backlog(&cluster, "orders"), 1, "the late request has skipped a newer message");
+}
+
+#[test]
+fn a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/partitions", "1", 204);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    let port = cluster.http_port("broker-0");
+    thread::scope(|scope| {
+        let line = "POST /admin/v2/persistent/public/default/orders/partitions";
+        let began = Instant::now();
+        let growth = scope.spawn(move || http(port, line, &["Host: 127.0.0.1"], "2").status);
+        eventually("both are listed", || expect(&cluster, "GET N/orders/partitions", "", 200).contains('2'));
+        expect(&cluster, "DELETE N/orders/subscription/billing", "", 204);
+        expect(&cluster, "PUT N/orders-partition-0/subscription/billing", "", 204);
+        let was_slow = began.elapsed() >= Duration::from_secs(1);
+        assert_eq!(growth.join().unwrap(), 204);
+        let has_it = expect(&cluster, "GET N/orders-partition-1/subscriptions", "", 200).contains("billing");
+        assert!(has_it || was_slow);
+    });
 }

@@ -45,6 +45,17 @@ impl Retention {
         }
     }
 
+    /// The record with each age, size and time to live raised to the other's. Both are as [in force](Self::in_force).
+    pub fn or_longer(self, other: Self) -> Self {
+        let longer = |own: Option<u64>, other: Option<u64>| Some(own?.max(other?));
+        Self {
+            age_seconds: longer(self.age_seconds, other.age_seconds),
+            bytes: longer(self.bytes, other.bytes),
+            ttl_seconds: longer(self.ttl_seconds, other.ttl_seconds),
+            ..self
+        }
+    }
+
     /// What a namespace's record means for a topic without one of its own.
     pub fn in_force(self) -> Self {
         Self::default().over(self)

@@ -96,6 +96,11 @@ impl Heirs<'_> {
                 Err(failure) => return Err(failure),
             }
         }
+        if let Some(heir) = self.added.first().filter(|_| !self.copied.is_empty()) {
+            // One that was copied may have been deleted since, and made anew on the old partitions alone.
+            let kept = self.api.inspect(heir, true).await?.subscriptions;
+            self.copied = &self.copied & &kept.into_iter().map(|each| each.name).collect();
+        }
         subscriptions.retain(|each| !self.copied.contains(&each.name));
         let has_news = !subscriptions.is_empty();
         for each in subscriptions {

@@ -140,6 +140,17 @@ impl Api {
         members_of(topic, topics::partitions(&self.store, &topic.path(), false).await?)
     }
 
+    /// The topic that an existing one is a partition of, or else itself.
+    pub async fn whole_of(&self, topic: &TopicName) -> Result<TopicName, Failure> {
+        self.members(topic).await?;
+        let Some(whole) = topic.parent() else { return Ok(topic.clone()) };
+        match self.members(&whole).await {
+            Ok(partitions) if partitions.contains(topic) => Ok(whole),
+            Ok(_) | Err(Failure { status: StatusCode::NOT_FOUND, .. }) => Ok(topic.clone()),
+            Err(failure) => Err(failure),
+        }
+    }
+
     /// Fails unless the topic is partitioned.
     pub async fn partitions(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
         let members = self.members(topic).await?;

@@ -181,8 +181,7 @@ async fn unset_ttl(api: Api, names: Names) -> Done {
 }
 
 pub async fn read(api: &Api, names: &Names, applied: bool) -> Result<Retention, Failure> {
-    api.members(&names.topic).await?;
-    let whole = names.topic.parent().unwrap_or(names.topic.clone());
+    let whole = api.whole_of(&names.topic).await?;
     let own = cluster::retention(&api.store, &whole.path()).await?.unwrap_or_default();
     let inherited = cluster::retention(&api.store, names.namespace()).await?.unwrap_or_default();
     Ok(if applied { own.over(inherited) } else { own })

@@ -120,7 +120,9 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: 
         }
         return Err(Failure::refused("such a name is a partition's; create the partitioned topic instead"));
     }
-    topic.partition(PARTITIONS_MAX).map_err(Failure::refused)?;
+    if partitions > 0 {
+        topic.partition(PARTITIONS_MAX).map_err(Failure::refused)?;
+    }
     namespaces::policies(&api.store, topic.namespace()).await?;
     let (path, properties) = (topic.path(), properties.unwrap_or_default());
     api.after_deletion(topic, || topics::create_with(&api.store, &path, partitions, &properties)).await?;
@@ -129,8 +131,7 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: 
 
 /// A partition has those of its whole topic.
 async fn properties(api: Api, names: Names) -> Answer {
-    api.members(&names.topic).await?;
-    let whole = names.topic.parent().unwrap_or(names.topic);
+    let whole = api.whole_of(&names.topic).await?;
     Ok(Json(json!(topics::properties(&api.store, &whole.path()).await?)))
 }
 

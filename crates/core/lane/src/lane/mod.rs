@@ -402,7 +402,10 @@ impl Lane {
                 shards.shared.policies.require_encryption(&namespace, policies.encryption_required);
                 shards.shared.policies.set_deduplication(namespace, policies.deduplication == Some(true));
             }
-            Change::Partitions(topic, partitions) => self.catalogue.set_partitions(topic, partitions),
+            Change::Partitions(topic, partitions) => {
+                shards.shared.policies.set_partitions(topic.clone(), partitions);
+                self.catalogue.set_partitions(topic, partitions);
+            }
             Change::Following(following) => cluster.directory.set_following(following, now),
         }
     }

@@ -106,6 +106,13 @@ async fn using_a_partitions_name_creates_nothing() {
 }
 
 #[tokio::test]
+async fn a_name_that_no_partition_can_have_is_created_by_being_used() {
+    let (store, topic) = (store(), format!("{TOPIC}-partition-20270105"));
+    assert_eq!(topics::partitions(&store, &topic, true).await, Ok(0));
+    assert!(admits(&store, &topic, true).await);
+}
+
+#[tokio::test]
 async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions() {
     let store = store();
     namespaces::create(&store, "harbor/east").await.unwrap();

@@ -5,7 +5,7 @@
 use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
 use records::intents::IntentId;
-use records::partitions::{check_count, partition_of};
+use records::partitions::{PARTITIONS_MAX, check_count, partition_of};
 use records::quota::Amounts;
 use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
@@ -115,12 +115,11 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
         }
         let AutoCreation { is_allowed: auto_create, partitions: auto_partitions } =
             standing.policies.auto_creation();
-        let partition_of = partition_of(topic);
-        let may_create = may_create && auto_create && partition_of.is_none();
+        let may_create = may_create && auto_create && !may_name_partition(topic);
         if may_create && auto_partitions == 0 {
             return Ok(0);
         }
-        if let Some((parent, index)) = partition_of
+        if let Some((parent, index)) = partition_of(topic)
             && Standing::of(store, parent).await?.count().is_some_and(|count| index < count)
         {
             return Ok(0);
@@ -156,7 +155,7 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
                 return Err(Refusal::Conflict(message).into());
             }
             // A broker without the store may have called it plain, but the namespace decides what it becomes.
-            None if *may_create && rule.is_allowed && partition_of(topic).is_none() => {
+            None if *may_create && rule.is_allowed && !may_name_partition(topic) => {
                 try_create(store, topic, rule.partitions).await? && rule.partitions == 0
             }
             None => return Err(missing(topic)),
@@ -282,6 +281,11 @@ pub(super) async fn remove_orphan(store: &impl CatalogueStore, name: &str) -> Re
     let Change { txn, charge } = Index::read(store, name).await?.clear(0);
     let txn = txn.guarded(key::topic(name), Revision::ABSENT);
     store.commit(namespace_of(name), Change { txn, charge }).await.map(drop)
+}
+
+/// No partition has a number as high as a date or most serial numbers.
+fn may_name_partition(topic: &str) -> bool {
+    partition_of(topic).is_some_and(|(_, index)| index < PARTITIONS_MAX)
 }
 
 fn missing(topic: &str) -> Failure {
