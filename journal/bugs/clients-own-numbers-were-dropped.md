@@ -20,16 +20,30 @@ with one of those is stored. They are saved with each checkpoint and rebuilt by 
 messages but has no name. To keep the gaps only in memory either loses a send at a takeover or, in doubt, stores just the retries that a takeover causes.
 To tell C++ 0 instead of -1 stops the recount, but an application that resumes after its last ID would skip its first message.
 
-**Cost.** The state ledger has a new record, `Counted`, written only under the rule. A producer's gaps take 4 to 8 KB if its IDs are sparse or
-its batches compressed, and 32 KB at most. Go's batches are parsed twice more. A new Python producer is pinged after each of its first receipts.
+**Cost.** The state ledger has a new record, `Counted`, written only under the rule. A producer's gaps take 32 to 64 KB if its IDs are sparse or
+its batches compressed. Go's batches are parsed twice more. A new Python producer is pinged after each of its first receipts.
 The broker cannot see who chose an ID, so three kinds of repeat are now stored where Pulsar drops them:
 
 - In Go, one that begins inside a compressed or encrypted batch, until the producer repeats the first ID of one.
-- In Go, one that lies over 512 gaps back, once the producer has sent out of order.
+- In Go, one that lies over 1,024 gaps back, if the producer has sent out of order or its batches cannot be read.
 - In Python, one above the answer to a reconnection that came before the broker knew of a receipt being read, until the next pong.
 
-**What remains.** A Go producer that has never sent out of order gives up a gap once 128 later gaps are open, or sparse IDs would pile up. Its
-very first overtaken send would have to wait that long. A Python producer is taken to have had a receipt once it has answered a ping behind
-one. That is wrong if all those sends had timed out, and it then loses its connection before a further receipt.
+**What the first fix got wrong.**
 
-**Test.** `pulsar/src/tests/counting.rs`.
+- It gave up a gap once 128 later ones were open, and each compressed batch leaves one. A delayed message takes its ID before it waits in a queue of
+  1,000, so it could still be lost. Gaps are now never given up where batches cannot be read, and otherwise only behind 1,024 later ones.
+- It merged gaps too soon where batches had sparse IDs, so an application that repeated its last thousand messages had half of them doubled.
+- It judged a batch by its first ID, as Pulsar does for these clients. One that began with a repeat lost its new messages. If it can be read, it is now
+  stored whole, with the repeats, as a batch of Java's would be.
+- It took any answered ping to show that Python had had a receipt, even one whose send had timed out. A receipt that is a second late now shows nothing.
+
+**What remains.** Each of these has two runs that look alike to a broker, of which one must go wrong.
+
+- Go's very first overtaken send is dropped if over 1,024 others have been passed over and none has come. That needs a queue of over twice the default size.
+  An application that leaves out IDs sends the same frames, and memory for its gaps has to end somewhere. To merge them instead would double its repeats.
+- A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. Its first new
+  ID is then the first that it resent, which is also what an application's own repeat would have. The client does not say its timeout, or what it has ignored.
+- A compressed or encrypted batch of Go's hides its IDs. A repeat that begins inside one looks like an overtaken send, and is stored. One that begins with
+  a used ID is dropped whole. The broker could decompress batches, but it has no codecs, and could never decrypt them.
+
+**Test.** `pulsar/src/tests/counting.rs`, in which three tests are expected to fail.

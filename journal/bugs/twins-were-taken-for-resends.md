@@ -9,7 +9,13 @@ acknowledged, and the connection broke. The other ten were then acknowledged as 
 twin. Twins that other messages have followed are still recognised. A first attempt stored those too, and so doubled all that followed them, and
 had the last chunk of a complete message refused.
 
-**Cost.** A producer that makes twins may have the messages of its last millisecond stored twice when its connection breaks.
+A second attempt doubted twins even after an earlier send had been recognised as a resend, and so doubled messages that used to be stored once.
+Receipts are read in order, so the entries behind a resent one are resent too. The doubt now touches only an attachment's first send, or a twin that
+the comparing has skipped ahead to. And the newest entry must lie right behind a twin in the topic, since old twins can stay in a history long after
+what followed them has gone. The simulator's checker excuses only a send that is stored as twins already, or a run's newest that follows those directly.
+
+**Cost.** A producer that makes twins may have the messages of its last millisecond stored twice when its connection breaks, and so may
+the one message that follows them, if it is the only one without a receipt.
 
 **What no broker can fix.** Take two runs. In the first, the application sends X; it is stored, and the connection breaks before the receipt is read.
 In the second, the receipt is read, the application sends a twin, and the connection breaks before that arrives. In both, the broker gets X, loses the
@@ -17,5 +23,6 @@ connection, gets the same attach, and gets X again. A client says nothing else o
 So the broker does the same in both. To store is to double every resend that is the only one in flight, and to drop is to lose a lone twin. We drop,
 since the first run is every producer's at every failover, and the second needs an application that repeats an ID and its content within a millisecond.
 
-**Test.** `twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored`, and for what remains
+**Test.** `twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored`,
+`twins_are_not_doubled_once_an_earlier_resend_has_shown_where_their_producer_is`, and for what remains
 `known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored`.

@@ -85,13 +85,18 @@ impl Dialect {
             Self::PulsarRs => Habits {
                 counting: Counting::FromZero,
                 restamps_resends: true,
+                knows_late_receipts: true,
                 acks_by_index: true,
                 repeats_first_subscribe: true,
                 ..none
             },
-            Self::Plain => {
-                Habits { ignores_eviction: true, acks_by_index: true, repeats_first_subscribe: true, ..none }
-            }
+            Self::Plain => Habits {
+                ignores_eviction: true,
+                knows_late_receipts: true,
+                acks_by_index: true,
+                repeats_first_subscribe: true,
+                ..none
+            },
             Self::Unknown => none,
         }
     }

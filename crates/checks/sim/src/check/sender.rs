@@ -25,10 +25,10 @@ pub struct Sender {
     /// Its producer has resent something too long after the original, and this run has stored nothing new since. The
     /// promise then lets all its resends be stored again.
     pub is_resending_late: bool,
-    /// Whether its producer has made twins. The newest of its sends then cannot be told from a new twin.
+    /// Whether its producer has made twins.
     pub has_twins: bool,
-    /// Such a send has been stored again, and nothing new since. So may the resends that follow it.
-    is_resending_twins: bool,
+    /// Its latest send to be stored, if that followed a twin of its producer's directly.
+    pub behind_twin: Option<Serial>,
     /// How often each is stored, and when it was first written.
     stored: BTreeMap<Serial, (u32, u64)>,
 }
@@ -39,8 +39,21 @@ impl Sender {
         self.stored.get(&serial).map(|&(_, millis)| millis)
     }
 
-    /// It was written at the true time `millis`. `entry` names it in a violation.
-    pub fn store(&mut self, serial: Serial, payload: &Payload, millis: u64, entry: impl Fn() -> String) {
+    /// Whether this send is stored as twins.
+    pub fn is_twin(&self, serial: Serial) -> bool {
+        self.has_twins && self.stored.get(&serial).is_some_and(|&(times, _)| times > 1)
+    }
+
+    /// It was written at the true time `millis`. If it `may_be_twin`, no broker could tell its resend from a new message.
+    /// `entry` names it in a violation.
+    pub fn store(
+        &mut self,
+        serial: Serial,
+        payload: &Payload,
+        millis: u64,
+        may_be_twin: bool,
+        entry: impl Fn() -> String,
+    ) {
         let next = self.stored.last_key_value().map_or(0, |(serial, _)| serial + 1);
         ensure!(
             self.sent.contains(&(payload.crc, payload.bytes.clone())),
@@ -51,13 +64,11 @@ impl Sender {
         let (times, _) = self.stored.entry(serial).or_insert((0, millis));
         let is_new = serial + 1 >= next && *times <= self.repeats.get(&serial).copied().unwrap_or(0);
         self.is_resending_late &= *times > 0;
-        let may_be_twin = self.has_twins && (serial + 1 == next || self.repeats.contains_key(&serial));
-        self.is_resending_twins = *times > 0 && (self.is_resending_twins || may_be_twin);
         if !is_new && self.is_resending_late {
             probe::reached("client: a resend comes too late, and is stored again");
         }
         ensure!(
-            is_new || self.is_resending_late || self.is_resending_twins || self.may_be_doubled,
+            is_new || self.is_resending_late || may_be_twin || self.may_be_doubled,
             StoredOnce,
             "{} is stored again",
             entry()

@@ -12,7 +12,7 @@ use pulsar_wire::MessageId;
 use super::duplicates::Patience;
 use super::ledgers::{Chain, Ledgers};
 use super::sender::{Numbers, Sender};
-use super::{Label, Step, ensure, is_early_chunk, violated};
+use super::{Label, SenderId, Serial, Step, ensure, is_early_chunk, violated};
 
 /// An entry's index in the true log.
 pub type Ordinal = usize;
@@ -50,6 +50,8 @@ pub struct Topic {
     saved: Ordinal,
     /// By their ids.
     pub senders: Vec<Sender>,
+    /// The last send that each producer has had stored.
+    latest_sends: BTreeMap<u64, (SenderId, Serial)>,
     /// By producer name.
     pub numbers: BTreeMap<String, Numbers>,
     pub patience: Patience,
@@ -101,6 +103,7 @@ impl Topic {
             log: Vec::new(),
             saved: 0,
             senders: Vec::new(),
+            latest_sends: BTreeMap::new(),
             numbers: BTreeMap::new(),
             patience,
             epochs: BTreeMap::new(),
@@ -275,13 +278,19 @@ impl Topic {
         let Some(run) = self.senders.get(usize::from(sender)) else {
             violated!(Order, "{} is from a stranger", entry())
         };
+        // The promise excepts twins, and a run's newest entry if that follows one directly.
+        let is_twin =
+            |(sender, serial): (SenderId, Serial)| self.senders[usize::from(sender)].is_twin(serial);
+        let follows_twin = self.latest_sends.insert(run.producer_id, (sender, serial)).is_some_and(is_twin);
+        let may_be_twin = run.is_twin(serial) || run.behind_twin == Some(serial);
         if run.first_millis(serial).is_some_and(|first| self.patience.runs_out(first, millis)) {
             // A run may begin with the bytes that an earlier run ended with, so the label does not say which is late.
             let producer_id = run.producer_id;
             let runs = self.senders.iter_mut().filter(|run| run.producer_id == producer_id);
             runs.for_each(|run| run.is_resending_late = true);
         }
-        self.senders[usize::from(sender)].store(serial, payload, millis, entry);
+        self.senders[usize::from(sender)].store(serial, payload, millis, may_be_twin, entry);
+        self.senders[usize::from(sender)].behind_twin = follows_twin.then_some(serial);
         if !metadata.is_replicated {
             self.numbers.entry(producer.to_owned()).or_default().store(self.log.len(), metadata, millis);
         }

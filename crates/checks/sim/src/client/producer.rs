@@ -14,7 +14,6 @@ use super::{Kind, Session, Wish};
 use crate::check::{Label, SenderId, Serial, ensure, is_early_chunk, violated};
 use crate::clock::START;
 use crate::env::Env;
-use crate::network::Socket;
 
 const KEYS: u8 = 4;
 
@@ -121,11 +120,6 @@ pub struct Producer {
     is_turned_away: bool,
     /// How many sends have timed out on this attachment, and may still get their receipts.
     expired: usize,
-    /// Where it is attached, if it has sent nothing there.
-    idle_on: Option<Socket>,
-    /// Whether Go's client has repeated its attach, as a broker asks an idle one to. The promise then makes an exception
-    /// for twins, so it sends none.
-    has_repeated_attach: bool,
 }
 
 impl Producer {
@@ -137,8 +131,6 @@ impl Producer {
             has_asked_for_exclusive: false,
             is_turned_away: false,
             expired: 0,
-            idle_on: None,
-            has_repeated_attach: false,
         }
     }
 
@@ -226,8 +218,6 @@ impl Producer {
         instance.topic_epoch = success.topic_epoch;
         self.is_turned_away = false;
         self.expired = 0;
-        self.has_repeated_attach =
-            self.idle_on.replace(session.socket) == Some(session.socket) && kind == Kind::Go;
         let counts_on = self.plan.numbering == Numbering::Counted && kind != Kind::PulsarRs;
         let next_sequence_id = if counts_on { success.last_sequence_id.wrapping_add(1) as u64 } else { 0 };
         if instance.sender.is_none() {
@@ -292,11 +282,7 @@ impl Producer {
     fn compose(&mut self, session: &mut Session) {
         self.plan.entries -= 1;
         let is_pulsar_rs = session.links.kind == Kind::PulsarRs;
-        if !is_pulsar_rs
-            && session.dice.chance(self.plan.repetition)
-            && !self.has_repeated_attach
-            && self.repeat(session)
-        {
+        if !is_pulsar_rs && session.dice.chance(self.plan.repetition) && self.repeat(session) {
             return;
         }
         let is_chunked = !is_pulsar_rs && session.dice.chance(self.plan.chunking);
@@ -411,7 +397,6 @@ impl Producer {
 
     fn transmit(&mut self, session: &mut Session, first: usize) {
         for Pending { send, body, .. } in self.instance.pending.range_mut(first..) {
-            self.idle_on = None;
             if session.links.kind == Kind::PulsarRs {
                 *body = restamped(body, wall_millis(session.env));
             }

@@ -105,10 +105,10 @@ fn a_number_from_inside_a_batch_of_go_s_is_used() {
 #[test]
 fn the_gaps_that_an_application_leaves_do_not_pile_up() {
     let mut rig = attached(GO);
-    rig.send_all(A, (1..2_000).map(|number| number * 10));
+    rig.send_all(A, (1..3_000).map(|number| number * 10));
     fail_over(&mut rig, 100);
-    let repeated = (1..2_000).rev().map(|number| numbered(0, number * 10));
-    assert_eq!(rig.send_frames(A, repeated), [false; 1_999]);
+    let repeated = (1..3_000).rev().map(|number| numbered(0, number * 10));
+    assert_eq!(rig.send_frames(A, repeated), [false; 2_999]);
     assert_eq!(rig.send_all(A, [15]), [false]);
 }
 
@@ -208,4 +208,82 @@ fn a_named_producer_of_pulsar_rs_has_its_resends_stored_once_and_loses_nothing_o
         }
         assert_eq!(rig.stored(), [0, 1, 2, 3, 4]);
     }
+}
+
+#[test]
+fn go_s_first_overtaken_send_is_stored_behind_any_number_of_compressed_batches() {
+    for batches in [300, 3_000] {
+        let mut rig = attached(GO);
+        rig.send_frames(A, (0..batches).map(|nth| batch([2 * nth + 1, 2 * nth + 2], 1, 1)));
+        assert_eq!(rig.send_all(A, [0]), [true], "{batches}");
+    }
+}
+
+/// Every other message is delayed, and so takes its number before it waits in the client's queue.
+fn overtake_delayed_messages(count: u64) -> Vec<bool> {
+    let mut rig = attached(GO);
+    rig.send_all(A, (0..count).map(|nth| 2 * nth + 1));
+    rig.send_all(A, [0])
+}
+
+#[test]
+fn go_s_first_overtaken_send_is_stored_behind_a_whole_queue_of_the_default_size() {
+    assert_eq!(overtake_delayed_messages(1_000), [true]);
+}
+
+#[test]
+#[should_panic(expected = "it is stored")]
+fn known_issue_go_s_first_overtaken_send_is_stored_although_thousands_wait_with_it() {
+    assert_eq!(overtake_delayed_messages(2_100), [true], "it is stored");
+}
+
+#[test]
+fn go_s_batches_with_sparse_numbers_are_dropped_when_its_application_repeats_them() {
+    let batches = |from: u64, time| {
+        (from..30).map(move |nth| batch((1..=100).map(|it| nth * 1_000 + it * 10), 0, time))
+    };
+    let mut rig = attached(GO);
+    rig.send_frames(A, batches(0, 1));
+    assert_eq!(rig.send_frames(A, batches(5, 2)), [false; 25]);
+}
+
+#[test]
+fn a_batch_of_go_s_that_begins_with_a_repeat_is_stored_for_its_new_messages() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch(0..5, 0, 1)]);
+    assert_eq!(rig.send_frames(A, [batch(0..5, 0, 2), batch(0..6, 0, 3)]), [false, true]);
+}
+
+/// Python's first sends time out, and it ignores their receipts, which take `millis`. So it counts again after a failure.
+fn recount_after_timeouts(millis: u64) -> Vec<bool> {
+    let mut rig = attached(PYTHON);
+    for number in 0..3 {
+        rig.tell(A, send("p", number));
+        rig.tick(millis);
+        rig.settle();
+        rig.heard(A);
+        answer_pings(&mut rig);
+    }
+    rig.wait(HOUSEKEEPING);
+    assert_eq!(fail_over(&mut rig, 100), 2);
+    rig.send_frames(A, [numbered(3, 3), numbered(4, 3)])
+}
+
+#[test]
+fn a_late_receipt_does_not_show_that_python_will_not_count_again() {
+    assert_eq!(recount_after_timeouts(1_000), [true, true]);
+}
+
+#[test]
+#[should_panic(expected = "both are stored")]
+fn known_issue_python_loses_nothing_although_it_ignored_receipts_that_left_in_time() {
+    assert_eq!(recount_after_timeouts(0), [true, true], "both are stored");
+}
+
+#[test]
+#[should_panic(expected = "the repeat is dropped")]
+fn known_issue_a_repeat_that_begins_inside_a_compressed_batch_of_go_s_is_dropped() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch(0..10, 1, 1), batch(10..20, 1, 1)]);
+    assert_eq!(rig.send_frames(A, [batch(5..10, 1, 2)]), [false], "the repeat is dropped");
 }

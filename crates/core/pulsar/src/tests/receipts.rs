@@ -145,3 +145,68 @@ fn twins_that_a_forwarded_message_has_followed_are_still_taken_for_resends() {
     rig.produce(A, again("p"));
     assert_eq!(rig.send_frames(A, frames()), [false; 3]);
 }
+
+#[test]
+fn twins_are_not_doubled_once_an_earlier_resend_has_shown_where_their_producer_is() {
+    for (stored, read) in [(&[4, 5, 5][..], 0), (&[5, 5, 6], 0), (&[5, 5, 5, 6], 2), (&[4, 5, 5, 6, 6], 0)] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        rig.send_all(A, stored.iter().copied());
+        rig.crash();
+        rig.produce(A, again("p"));
+        let new = &stored[stored.len() - 1..];
+        rig.send_all(A, [&stored[read..], new].concat());
+        assert_eq!(rig.stored(), [stored, new].concat());
+    }
+}
+
+#[test]
+fn twins_whose_receipts_were_withheld_are_stored_once_however_slow_the_disks_stay() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [5]);
+    for request in [None, Some(again("p"))] {
+        if let Some(request) = request {
+            rig.heard(A);
+            rig.produce(A, request);
+        }
+        (0..2).for_each(|_| rig.tell(A, send("p", 5)));
+        rig.tick(1_000);
+        rig.settle();
+    }
+    assert_eq!((rig.receipts(A), rig.stored()), (vec![id_of(1, 1), id_of(1, 2)], vec![5; 3]));
+    assert_eq!(rig.send_all(A, [5]), [true]);
+}
+
+#[test]
+fn no_receipt_is_withheld_from_pulsar_rs_although_its_next_run_counts_from_zero() {
+    for version in ["pulsar-rs-v6.9.0", "pulsar-rs-v6.9.1"] {
+        let mut rig = Rig::new();
+        rig.connect(A, version);
+        rig.produce(A, producer("p"));
+        rig.send_all(A, [0]);
+        // The program runs again, and counts from zero.
+        rig.crash();
+        rig.produce(A, producer("p"));
+        rig.tell(A, send_with(&metadata("p", 0), 1));
+        rig.tick(1_000);
+        rig.settle();
+        assert_eq!(rig.receipts(A), [id_of(2, 0)], "{version}");
+    }
+}
+
+#[test]
+fn twins_that_an_earlier_attachment_has_left_behind_double_no_later_message() {
+    let mut rig = Rig::tuned(|tuning| tuning.receipts_per_ping = 1);
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [5, 5]);
+    rig.disconnect(A);
+    rig.produce(B, again("p"));
+    rig.send_all(B, [6]);
+    rig.pong(B);
+    rig.send_all(B, [7]);
+    rig.wait(100);
+    rig.crash();
+    rig.produce(B, again("p"));
+    assert_eq!(rig.send_all(B, [7]), [false]);
+}

@@ -366,3 +366,29 @@ fn a_producer_that_is_only_idle_keeps_its_name_and_its_connection_and_is_asked_o
     }
     assert_eq!((rig.send_all(A, [0]), &rig.shared.hang_up[..]), (vec![true], &[][..]));
 }
+
+#[test]
+fn a_twin_is_not_lost_because_its_idle_producer_was_asked_to_attach_again() {
+    // The second send is a twin or a straggler's copy, and the client reads the first one's receipt or is cut off.
+    for (is_twin, is_cut_off) in [(true, false), (false, false), (false, true)] {
+        let mut rig = reconnected(Rig::new());
+        rig.ask(B, producer("p"));
+        rig.pong(A);
+        rig.wait(500);
+        rig.heard(A);
+        rig.produce(A, attach(2));
+        rig.wait(500);
+        assert_eq!(error_in(&rig.heard(B)), Some(ServerError::ProducerBusy));
+        write(&mut rig, [0, 0]);
+        rig.settle();
+        let heard = rig.heard(A);
+        assert!(matches!(heard[..], [Command::SendReceipt(_), Command::CloseProducer(_)]), "{heard:?}");
+        if !is_cut_off {
+            rig.ask(A, attach(3));
+        }
+        rig.disconnect(A);
+        rig.produce(B, attach(4));
+        rig.send_all(B, u64::from(!is_twin && !is_cut_off)..2);
+        assert_eq!(rig.stored(), &[0, 0, 1][usize::from(!is_twin)..]);
+    }
+}

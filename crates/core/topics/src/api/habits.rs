@@ -13,6 +13,8 @@ pub struct Habits {
     pub counting: Counting,
     /// A resend has another publish time than its original.
     pub restamps_resends: bool,
+    /// A producer never gives two sends one number, so it takes no late receipt for another send's.
+    pub knows_late_receipts: bool,
     /// An attach may overtake sends that the same producer has queued for the connection.
     pub overtakes_sends: bool,
     /// A consumer that attaches again just after a delivery may drop one message, and keep those that follow it.

@@ -15,11 +15,10 @@ use super::session::Session;
 use crate::api::Counting;
 use crate::stored::{Recount, SavedCount};
 
-/// Until a producer has gone back to a gap, its gaps are probably its application's own. One is then given up once this
-/// many later gaps are open and this many entries have followed it.
-const UNUSED_GAPS_KEPT: usize = 128;
-/// Beyond this many gaps the older half become one, which can only have a message stored twice.
-const GAPS_MAX: usize = 1_024;
+/// Beyond this many gaps the older half become one, which can only have a message stored twice. But if no send has ever
+/// come for one, and no batch hides its numbers, they are the application's own and are given up. The half that stays is
+/// more than the 1,000 sends that wait in a client by default.
+const GAPS_MAX: usize = 2_048;
 
 /// Where one producer's count stands.
 #[derive(Clone, Debug)]
@@ -31,8 +30,6 @@ struct Gaps {
     is_disordered: bool,
     /// Whether the gaps may hold numbers that are used, as those inside a compressed batch are.
     is_vague: bool,
-    /// Where the last gap began some entries ago, and how many.
-    ageing: (u64, usize),
     /// The state ledger knows of no gap that begins here or later.
     unsaved_from: Option<u64>,
 }
@@ -46,14 +43,16 @@ pub struct Count {
     accepted: Gaps,
     /// The receipt of the first send that came after a pong, once there is one.
     flushed_by: Option<u64>,
-    /// How many more entries must be confirmed before no recount is left to come.
+    /// The first receipt that was not late. The client ignores one whose send has timed out.
+    timely_receipt: Option<u64>,
+    /// How many more entries must be confirmed before `confirmed` is as far with the recount as `accepted`.
     recount_ends_in: Option<u32>,
 }
 
 impl Gaps {
     fn from(start: u64, recount: Recount) -> Self {
         let ranges = Vec::from_iter(Some(start..u64::MAX));
-        Self { ranges, recount, is_disordered: false, is_vague: false, ageing: (0, 0), unsaved_from: Some(0) }
+        Self { ranges, recount, is_disordered: false, is_vague: false, unsaved_from: Some(0) }
     }
 
     fn open_end(&self) -> u64 {
@@ -76,12 +75,8 @@ impl Gaps {
         }
         let first = metadata.sequence_id;
         self.is_disordered |= first < self.open_end() && self.find(first).is_some();
-        self.ageing.1 += 1;
         if counting == Counting::Recounting && metadata.deliver_at.is_none() {
             self.close_below(first);
-        } else if !self.is_disordered && self.ageing.1.min(self.ranges.len()) > UNUSED_GAPS_KEPT {
-            self.close_below(self.ageing.0.min(self.ranges[self.ranges.len() - UNUSED_GAPS_KEPT].start));
-            self.ageing = (self.open_end(), 0);
         }
         self.take(first);
         if metadata.message_count() > 1 {
@@ -96,7 +91,9 @@ impl Gaps {
         self.ranges
             .splice(index..=index, [start..number, number + 1..end].into_iter().filter(|it| !it.is_empty()));
         self.touch(start);
-        if self.ranges.len() > GAPS_MAX {
+        if self.ranges.len() > GAPS_MAX && !self.is_disordered && !self.is_vague {
+            self.close_below(self.ranges[GAPS_MAX / 2].start);
+        } else if self.ranges.len() > GAPS_MAX {
             // The first stays apart, so that a return to the very beginning is still known for one.
             self.ranges[1].end = self.ranges[GAPS_MAX / 2].end;
             self.ranges.drain(2..=GAPS_MAX / 2);
@@ -115,7 +112,14 @@ impl Gaps {
 
 impl Count {
     fn new(counting: Counting, gaps: Gaps) -> Self {
-        Self { counting, accepted: gaps.clone(), confirmed: gaps, flushed_by: None, recount_ends_in: None }
+        Self {
+            counting,
+            accepted: gaps.clone(),
+            confirmed: gaps,
+            flushed_by: None,
+            timely_receipt: None,
+            recount_ends_in: None,
+        }
     }
 
     /// For a producer that takes a name whose numbers `end` here. `None` if the count that the name has goes on.
@@ -144,9 +148,11 @@ impl Count {
         Self::new(counting, Gaps { is_vague: true, ..Gaps::from(start, Recount::Over) })
     }
 
-    /// Whether a send with this number may be new, whatever Pulsar's rule says.
-    pub fn excuses(&self, number: u64) -> bool {
-        self.counting == Counting::FromZero || self.accepted.find(number).is_some()
+    /// Whether a send may be new, whatever Pulsar's rule says. These clients do not declare a batch's highest number.
+    pub fn excuses(&self, metadata: &Metadata, body: &Body) -> bool {
+        self.counting == Counting::FromZero
+            || self.accepted.find(metadata.sequence_id).is_some()
+            || body.batched_sequence_ids(metadata).any(|number| number >= self.accepted.open_end())
     }
 
     /// Whether the name's producer gives its resends a new publish time.
@@ -172,18 +178,29 @@ impl Count {
             if session.read() >= flushed_by
                 || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
             {
-                self.accepted.recount = Recount::Over;
-                self.recount_ends_in = Some(unconfirmed);
+                let recount = if self.has_taken_receipt(session) { Recount::Over } else { Recount::Possible };
+                if std::mem::replace(&mut self.accepted.recount, recount) != recount {
+                    self.recount_ends_in = Some(unconfirmed);
+                }
             }
         }
         self.accepted.advance(self.counting, metadata, body);
+    }
+
+    /// The session's next receipt is not late.
+    pub fn note_timely_receipt(&mut self, session: &Session) {
+        self.timely_receipt.get_or_insert(session.receipts + 1);
+    }
+
+    fn has_taken_receipt(&self, session: &Session) -> bool {
+        self.timely_receipt.is_some_and(|receipt| session.read() >= receipt)
     }
 
     /// Counts an entry that is confirmed, or that a takeover has found. It is `None` if its number is another's.
     pub fn confirm(&mut self, entry: Option<(Metadata, &Body)>) {
         self.recount_ends_in = self.recount_ends_in.map(|entries| entries - 1);
         if self.recount_ends_in.take_if(|entries| *entries == 0).is_some() {
-            self.confirmed.recount = Recount::Over;
+            self.confirmed.recount = self.accepted.recount;
             self.confirmed.touch(0);
         }
         if let Some((metadata, body)) = entry {
@@ -192,8 +209,8 @@ impl Count {
     }
 
     /// The producer has read all its receipts, and has nothing else under way. Returns whether that changes anything.
-    pub fn rest(&mut self) -> bool {
-        let was_possible = self.confirmed.recount == Recount::Possible;
+    pub fn rest(&mut self, session: &Session) -> bool {
+        let was_possible = self.confirmed.recount == Recount::Possible && self.has_taken_receipt(session);
         if was_possible {
             (self.confirmed.recount, self.accepted.recount) = (Recount::Over, Recount::Over);
             self.confirmed.touch(0);
@@ -245,7 +262,7 @@ impl Count {
         ranges.retain(|gap| gap.start < from);
         ranges.extend(gaps);
         let is_sorted = ranges.iter().flat_map(|gap| [gap.start, gap.end]).is_sorted();
-        let gaps = Gaps { ranges, recount, is_disordered, is_vague, ageing: (0, 0), unsaved_from: None };
+        let gaps = Gaps { ranges, recount, is_disordered, is_vague, unsaved_from: None };
         is_sorted.then(|| Self::new(counting, gaps))
     }
 }

@@ -33,7 +33,7 @@ impl Names {
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
                 let is_done = session.read() > 0 && session.unread() == 0 && name.unconfirmed == 0;
-                if is_done && name.count.as_mut().is_some_and(|count| count.rest()) {
+                if is_done && name.count.as_mut().is_some_and(|count| count.rest(session)) {
                     rested.push(id);
                 }
                 if !session.has_gone_quiet() {

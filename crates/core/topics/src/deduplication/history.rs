@@ -50,6 +50,11 @@ impl History {
         self.entries.range(self.index_of(offset)..).copied()
     }
 
+    /// The offset from which on it has only its `count` newest entries.
+    pub fn start_of_newest(&self, count: usize) -> Offset {
+        self.entries.get(self.len().saturating_sub(count)).map_or(Offset::MAX, |entry| entry.offset)
+    }
+
     /// Whether any entry lies in `offsets`.
     pub fn has_any(&self, offsets: Range<Offset>) -> bool {
         // A producer alone asks about the gap before its newest entry, for every message.
@@ -61,14 +66,17 @@ impl History {
     }
 
     /// Whether a send with the bytes of this entry may well be a new *twin* of it, and not its resend. That is so if its
-    /// producer lost its connection among twins: all from this entry on are twins, or it is the newest and follows one.
-    pub fn may_have_new_twin(&self, entry: Entry) -> bool {
+    /// producer lost its connection among twins: all from this entry on are twins, or it is the newest and right behind one.
+    /// But receipts are read in order, so a producer that has resent the entry before `from` will resend the next too.
+    pub fn may_have_new_twin(&self, entry: Entry, from: Offset) -> bool {
         let latest = || self.entries.iter().rev().take(TWINS_SOUGHT);
         let is_twin = |entry: &Entry| latest().filter(|it| it.fingerprint == entry.fingerprint).count() > 1;
-        if self.entries.back() == Some(&entry) {
-            return latest().take(2).any(is_twin);
+        if from == 0 && self.entries.back() == Some(&entry) {
+            return latest().take_while(|it| it.offset + 1 >= entry.offset).any(is_twin);
         }
-        is_twin(&entry) && latest().take_while(|later| later.offset > entry.offset).all(is_twin)
+        (from == 0 || self.has_any(from..entry.offset))
+            && is_twin(&entry)
+            && latest().take_while(|later| later.offset > entry.offset).all(is_twin)
     }
 
     /// Removes the entries in `offsets`, and returns how many there were.

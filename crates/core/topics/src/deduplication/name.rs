@@ -1,5 +1,6 @@
 //! One producer name of one topic.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use smol_str::SmolStr;
@@ -39,8 +40,8 @@ pub struct Name {
     pub(super) naming: Naming,
     /// The producer that is attached under it. Boxed, since most of the names that pile up have none.
     pub(super) session: Option<Box<Session>>,
-    /// For how many milliseconds it has been absent at least. Housekeeping counts this, from when it first finds it so.
-    pub(super) away_millis: Option<u32>,
+    /// For how many milliseconds it has been absent at least, plus one. Housekeeping counts from when it first finds it so.
+    pub(super) away_millis: Option<NonZeroU32>,
     /// Whether it was spent when its last producer left this owner. A successor does not judge by its own view of the
     /// policies, which may lag, and so waits for the producers of all the names that it loads.
     pub(super) left_spent: bool,
@@ -51,6 +52,10 @@ pub struct Name {
     pub(super) is_settled: bool,
     /// Whether the sends that are not confirmed yet get no receipts, because one of theirs would have come too late.
     pub(super) is_unanswered: bool,
+    /// No receipt has been sent for at least this many of its newest entries.
+    pub(super) withheld: u16,
+    /// Whether its producer was sent away for what may have been a twin of its newest entry.
+    pub(super) is_twin_refused: bool,
     /// Whether another subject has a name with this text, so that an entry does not say whose it is.
     pub(super) has_namesake: bool,
     /// Its sends that are not confirmed yet. It is not forgotten before they are: a takeover could credit their
@@ -81,6 +86,8 @@ impl Name {
             is_closed_for_good: false,
             is_settled: false,
             is_unanswered: false,
+            withheld: 0,
+            is_twin_refused: false,
             has_namesake: false,
             unconfirmed: 0,
             numbers: Numbers::default(),
@@ -109,11 +116,12 @@ impl Name {
 
     /// For how long it has been absent at least.
     pub(super) fn away(&self) -> Option<Duration> {
-        self.away_millis.map(|millis| Duration::from_millis(millis.into()))
+        self.away_millis.map(|millis| Duration::from_millis((millis.get() - 1).into()))
     }
 
     pub(super) fn set_away(&mut self, away: Option<Duration>) {
-        self.away_millis = away.map(|away| away.as_millis().try_into().unwrap_or(u32::MAX));
+        self.away_millis =
+            away.map(|away| NonZeroU32::MIN.saturating_add(away.as_millis().try_into().unwrap_or(u32::MAX)));
     }
 
     /// Its count, unless its producer's client needs none. One that is left over tells the state ledger so.

@@ -50,6 +50,8 @@ pub enum Verdict {
     Resend(Offset),
     /// It is a copy of a send of this very attachment, whose receipt answers both.
     Copy,
+    /// It may be such a copy, or a new twin. Its producer must be sent away, and will resend only a twin.
+    Twin,
     /// Its receipt could be taken for that of a send that was dropped as a copy. Its connection must be closed.
     HangUp,
     /// Its sequence number has been used, and the topic's policy calls that a duplicate.
@@ -133,6 +135,7 @@ impl Names {
             name.set_away(None);
             name.left_spent = false;
             name.is_closed_for_good = false;
+            name.is_twin_refused = false;
             if !is_overdrawn {
                 name.history_owed = u32::MAX;
             }
@@ -175,12 +178,24 @@ impl Names {
     }
 
     /// The producer has repeated its attach, which may have overtaken some of its sends.
-    pub fn expect_stragglers(&mut self, id: NameId) {
+    pub fn expect_stragglers(&mut self, id: NameId, is_provoked: bool) {
         self.edit(id, |name| {
             let session = name.session.as_mut().expect("its producer is attached");
-            session.stragglers.get_or_insert_default().watch_anew();
+            session.stragglers.get_or_insert_default().watch_anew(is_provoked);
         });
         self.doubt_pongs(id);
+    }
+
+    /// A producer asks for this name on the connection on which it was sent away, and so has read its receipts. If that
+    /// was for a [`Verdict::Twin`], the same bytes can now only be a new message.
+    pub fn note_return(&mut self, text: &str, subject: &str) {
+        let Some(id) = self.find(text, subject) else { return };
+        self.edit(id, |name| {
+            if std::mem::take(&mut name.is_twin_refused) && name.is_absent() && !name.is_unanswered {
+                name.history.remove(name.history.start_of_newest(1)..Offset::MAX);
+            }
+        });
+        self.settle();
     }
 
     /// The producer itself asks to be detached. [`Self::release`] must follow.
@@ -250,7 +265,7 @@ impl Names {
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
         let is_used = is_by_number
             && stamp.sequence.is_some_and(|it| session.accepted.covers(it))
-            && !name.count().is_some_and(|count| count.excuses(metadata.sequence_id));
+            && !name.count().is_some_and(|count| count.excuses(metadata, body));
         let verdict = if session.stage == Stage::Paused {
             Verdict::Ignored
         } else {
@@ -258,14 +273,20 @@ impl Names {
             let from =
                 session.resends_from.filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT);
             // In doubt it is stored. A chunk is not, since its message could not be completed twice.
-            let may_be_new = |offset| {
-                let entry = Entry { offset, fingerprint: stamp.fingerprint };
-                metadata.chunk.is_none()
+            let original = from.and_then(|from| {
+                let offset = self.original(name, stamp, from)?;
+                let may_be_new = metadata.chunk.is_none()
                     && !is_used
-                    && name.history.may_have_new_twin(entry)
-                    && !self.has_strays_from(offset)
-            };
-            match from.and_then(|from| self.original(name, stamp, from)).filter(|&it| !may_be_new(it)) {
+                    && name.history.may_have_new_twin(Entry { offset, fingerprint: stamp.fingerprint }, from)
+                    && !self.has_strays_from(offset);
+                // There is no doubt about an entry whose receipt was never sent.
+                if may_be_new {
+                    self.original(name, stamp, from.max(name.history.start_of_newest(name.withheld.into())))
+                } else {
+                    Some(offset)
+                }
+            });
+            match original {
                 Some(offset) => Verdict::Resend(offset),
                 None if is_used => Verdict::UsedNumber,
                 None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
@@ -282,6 +303,7 @@ impl Names {
         match verdict {
             Verdict::New(stamp) => {
                 name.unconfirmed += 1;
+                name.withheld = 0;
                 session.resends_from.take_if(|_| !probe::planted(Bug::ResendsNeverEnd));
                 // Go's goroutines send out of order, but never give a number twice.
                 let accepted = session.accepted;
@@ -296,7 +318,7 @@ impl Names {
             Verdict::Resend(offset) => session.resends_from = Some(offset + 1),
             Verdict::Pause => session.stage = Stage::Paused,
             Verdict::UsedNumber => session.used_numbers = session.used_numbers.saturating_add(1),
-            Verdict::Copy | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
+            Verdict::Copy | Verdict::Twin | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
         }
         if name.count.is_some() {
             self.edit_count(id, |count, session, unconfirmed| match verdict {
@@ -350,6 +372,11 @@ impl Names {
     pub fn withholds_receipt(&mut self, id: NameId, is_late: bool) -> bool {
         let Some(name) = self.all.get_mut(&id) else { return false };
         name.is_unanswered |= is_late && name.session.as_ref().is_some_and(|session| session.repeats_numbers);
+        if name.is_unanswered {
+            name.withheld = name.withheld.saturating_add(1);
+        } else if !is_late && let (Some(count), Some(session)) = (&mut name.count, &name.session) {
+            count.note_timely_receipt(session);
+        }
         name.is_unanswered
     }
 
@@ -364,6 +391,9 @@ impl Names {
     ) {
         let has_deserters = self.has_deserters;
         self.edit(id, |name| {
+            while name.history.start_of_newest(name.withheld.into()) <= offset {
+                name.withheld -= 1;
+            }
             let Some(session) = name.session.as_mut().filter(|it| it.stage != Stage::Attaching) else {
                 return;
             };
@@ -447,11 +477,13 @@ impl Names {
             let stragglers = &mut name.session.as_mut()?.stragglers;
             let objection = stragglers.as_mut()?.watch(stamp.fingerprint, sequence_id);
             stragglers.take_if(|it| it.are_over());
+            name.is_twin_refused = matches!(objection, Some(Objection::Twin));
             objection
         });
         self.settle();
         objection.flatten().map(|objection| match objection {
             Objection::Copy => Verdict::Copy,
+            Objection::Twin => Verdict::Twin,
             Objection::Unclear => Verdict::HangUp,
         })
     }

@@ -14,6 +14,8 @@ const WATCHED_SENDS: usize = 512;
 pub enum Objection {
     /// It has the bytes of an earlier send.
     Copy,
+    /// It has the bytes of the send before it, and is more likely a twin than a copy.
+    Twin,
     /// Only a new connection can tell it from the copies.
     Unclear,
 }
@@ -26,12 +28,14 @@ pub struct Stragglers {
     count: usize,
     /// The highest sequence ID of the sends that were dropped since the last that was not.
     dropped: Option<u64>,
+    /// Whether the attach was repeated only because the broker asked an idle producer to. That seldom leaves stragglers.
+    is_provoked: bool,
 }
 
 impl Stragglers {
     /// The attach has been repeated. Copies that an earlier repetition caused may still come too.
-    pub fn watch_anew(&mut self) {
-        self.count = 0;
+    pub fn watch_anew(&mut self, is_provoked: bool) {
+        (self.count, self.is_provoked) = (0, is_provoked);
     }
 
     /// Looks at a send, and remembers it unless there is an objection.
@@ -40,6 +44,9 @@ impl Stragglers {
     /// connection interrupts other producers' attaches, whose copies would close the next one. The client misses a twin's
     /// receipt when one with a higher ID comes, and reconnects. It would misread any other, so that must not be sent.
     pub fn watch(&mut self, fingerprint: Fingerprint, sequence_id: u64) -> Option<Objection> {
+        if self.is_provoked && self.dropped.is_none() && self.latest.last() == Some(&fingerprint) {
+            return Some(Objection::Twin);
+        }
         if self.latest.contains(&fingerprint) {
             self.dropped = self.dropped.max(Some(sequence_id));
             return Some(Objection::Copy);

@@ -22,7 +22,7 @@ pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
     if cx.shared.connections.habits(address.client).overtakes_sends
         && let Some((ledger, producer)) = producer_at(shard, address, cx)
     {
-        shard.table[ledger].producers.names.expect_stragglers(producer.name);
+        shard.table[ledger].producers.names.expect_stragglers(producer.name, false);
     }
 }
 
@@ -41,7 +41,7 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
     if !(is_repeated && cx.shared.connections.habits(address.client).overtakes_sends) {
         return false;
     }
-    topic.producers.names.expect_stragglers(producer.name);
+    topic.producers.names.expect_stragglers(producer.name, matches!(producer.presence, Presence::AskedAt(_)));
     rivals::set_presence(shard, address, Presence::Certain, cx);
     // The answer follows the receipts of all that came before the request, so none of that is written again.
     let handle = shard.roster.get(address).expect("it is attached");
@@ -94,6 +94,7 @@ pub fn admit_producer(
     let grant = shard.table[ledger].producers.check_access(request.access)?;
     if request.reconnections > 0 && cx.shared.connections.may_have_stragglers(address) {
         // They may follow sends that were dropped, and look just like resends. Only a new connection is free of them.
+        shard.table[ledger].producers.names.note_return(&text, &subject);
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
     }

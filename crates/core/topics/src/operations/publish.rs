@@ -111,6 +111,10 @@ pub fn publish(
             shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));
         }
         Verdict::Copy => cx.shared.stats.duplicates += 1,
+        Verdict::Twin => {
+            probe::reached("publish: a twin follows an attach that the broker asked for");
+            detach::evict(shard, address, cx);
+        }
         // On a new connection the client writes each pending send once.
         Verdict::HangUp => detach::hang_up(shard, address.client, cx),
         Verdict::Ignored => {}
@@ -249,7 +253,8 @@ pub fn answer_new(
 ) {
     let Publish { address, send, ledger, name, .. } = *publish;
     // The lane's own clock stands still in a pause.
-    let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS;
+    let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS
+        && !cx.shared.connections.habits(address.client).knows_late_receipts;
     if !shard.table[ledger].producers.names.withholds_receipt(name, is_late) {
         answer(shard, &Resend { address, send, ledger, name, offset, is_early_chunk }, cx);
     } else if attach_producer::producer_at(shard, address, cx)
