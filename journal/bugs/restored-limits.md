@@ -14,7 +14,7 @@ begins, etcd notes the last version under the one before. A shard whose version 
 an ordinary cold start needs no operator. A revision alone would not do, since a restored etcd soon uses the lost ones again.
 
 A restore goes unnoticed only if it stops no shard, no running process sees it, and no shard had saved the lost change. A busy shard saves one within 80 ms, and
-an idle one within about a second.
+an idle one within about a second. If no broker ran since the lift, nothing outside etcd can know of it, so that much cannot be mended.
 
 **Cost.** Formats: the keys `live/limits-changed`, `live/restored`, `live/unconfirmed` and `starts`, and the record `LimitsSeen` in the state ledger. Each
 change of a limit makes every shard that has topics write one small commit. After a restore, disks fill until an operator confirms the limits; the alert

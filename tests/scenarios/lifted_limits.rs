@@ -110,3 +110,20 @@ fn a_broker_without_etcd_drops_nothing() {
     cluster.resume("broker");
     assert_eq!(next(&cluster), "kept");
 }
+
+/// No broker runs when the limit is lifted, so no shard can remember that.
+#[test]
+#[should_panic(expected = "the lifted limit has dropped a message")]
+fn known_issue_a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
+    let mut cluster = expiring();
+    cluster.kill("broker");
+    let backup = cluster.snapshot("meta-0");
+    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
+    restore(&mut cluster, &backup);
+    cluster.produce("topic", &["kept"]);
+    let is_dropped = || cluster.admin(&format!("GET {TOPIC}/stats"), "").body.contains(r#""msgBacklog":0"#);
+    eventually("the limit acts, or is suspended", || {
+        is_dropped() || cluster.metric("broker", "ledgerline_broker_limits_unconfirmed") > 0.0
+    });
+    assert!(!is_dropped(), "the lifted limit has dropped a message");
+}

@@ -66,6 +66,22 @@ fn a_restore_that_nobody_can_notice_gives_no_id_out_twice() {
     assert!(next_id(&cluster) > lost);
 }
 
+#[test]
+#[should_panic(expected = "the shortened history is served")]
+fn known_issue_a_restore_that_leaves_no_trace_on_any_running_disk_stops_the_shard() {
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    cluster.produce("topic", &["a"]);
+    cluster.kill_all();
+    let backups = ["meta-0", "storage-0", "storage-1", "storage-2"].map(|name| cluster.snapshot(name));
+    cluster.start_all();
+    cluster.produce("topic", &["lost"]);
+    cluster.kill_all();
+    backups.iter().for_each(|backup| cluster.roll_back(backup));
+    cluster.start_all();
+    cluster.produce("topic", &["b"]);
+    assert_ne!(cluster.consume("topic -n 2"), ["a", "b"], "the shortened history is served");
+}
+
 fn await_stopped_shards(cluster: &Cluster, shards: f64) {
     eventually("the broker stops what has lost history", || {
         cluster.metric("broker", "ledgerline_broker_shards_forked") == shards

@@ -101,6 +101,18 @@ fn an_acknowledged_entry_is_not_made_younger_by_a_takeover() {
 }
 
 #[test]
+#[should_panic(expected = "it outlives the limit")]
+fn known_issue_a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt() {
+    let mut rig = rig();
+    publish_at(&mut rig, 0);
+    rig.now.wall.0 += 47_000;
+    let retention = Retention { ttl_seconds: Some(6), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.crash();
+    assert!(rig.unacked().is_empty(), "it outlives the limit");
+}
+
+#[test]
 fn the_age_of_a_backlog_needs_no_read() {
     let mut rig = rig();
     rig.consume(A, subscribe(SubType::Shared), 0);

@@ -146,6 +146,61 @@ fn a_time_to_live_that_was_just_lifted_expires_nothing() {
     assert_eq!(rig.received(A), [0, 1]);
 }
 
+/// Message 0 has been sent, is not acked, and is past a time to live that may have been lifted.
+fn in_doubt(kind: SubType) -> Rig {
+    let mut rig = Rig::new();
+    let retention = Retention { ttl_seconds: Some(10), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.consume(A, subscribe(kind), 100);
+    rig.fill(1);
+    assert_eq!(rig.received(A), [0]);
+    rig.shared.policies.licence.revoke();
+    rig.wait(20_000);
+    rig
+}
+
+#[test]
+fn without_etcd_an_expired_message_that_has_been_sent_holds_up_no_other() {
+    for kind in [SubType::Exclusive, SubType::Failover, SubType::Shared, SubType::KeyShared] {
+        let mut rig = in_doubt(kind);
+        rig.fill(1);
+        assert_eq!(rig.received(A), [1], "{kind:?}");
+    }
+}
+
+#[test]
+fn without_etcd_an_expired_message_is_neither_dropped_nor_sent_nor_overtaken_where_order_counts() {
+    for (kind, meanwhile, after_the_lift) in [
+        (SubType::Exclusive, vec![], vec![0, 1]),
+        (SubType::KeyShared, vec![], vec![0, 1]),
+        (SubType::Shared, vec![1], vec![0]),
+    ] {
+        let mut rig = in_doubt(kind);
+        rig.tell(A, redeliver(&[]));
+        rig.flow(A, 100);
+        rig.fill(1);
+        rig.wait(200);
+        assert_eq!(rig.received(A), meanwhile, "{kind:?}");
+        rig.shared.policies.set_retention("public/default".into(), None);
+        rig.wait(200);
+        assert_eq!(rig.received(A), after_the_lift, "{kind:?}");
+    }
+}
+
+#[test]
+fn without_etcd_a_delayed_message_that_is_due_after_its_time_to_live_waits_alone() {
+    let mut rig = in_doubt(SubType::Shared);
+    for delay in [15_000, 1_000] {
+        let due = rig.now.wall.0 + delay;
+        rig.fill_with(1, |_, metadata| metadata.deliver_at = Some(due.cast_signed()));
+        rig.wait(delay + 1);
+    }
+    assert_eq!(rig.received(A), [2]);
+    rig.shared.policies.set_retention("public/default".into(), None);
+    rig.wait(200);
+    assert_eq!(rig.received(A), [1]);
+}
+
 #[test]
 fn a_backlog_limit_alone_moves_cursors_and_deletes_nothing() {
     let mut rig = retaining(Retention { backlog_bytes: Some(1), ..Retention::default() });
@@ -200,4 +255,15 @@ fn a_backlog_limit_hides_nothing_from_a_reader_that_the_retention_keeps() {
     rig.wait(60_000);
     rig.flow(B, 10);
     assert_eq!((rig.received(B), rig.stored()), (vec![4, 5], vec![4, 5]));
+}
+
+#[test]
+#[should_panic(expected = "it waits for etcd")]
+fn known_issue_an_ordered_subscription_that_lags_by_its_time_to_live_carries_on_without_etcd() {
+    let mut rig = in_doubt(SubType::Exclusive);
+    rig.tell(A, redeliver(&[]));
+    rig.flow(A, 100);
+    rig.fill(1);
+    rig.wait(200);
+    assert!(rig.received(A).contains(&1), "it waits for etcd");
 }

@@ -3,6 +3,8 @@
 //! Parked entries go before new ones, and an entry never overtakes a parked one of its key. Only
 //! offsets are parked, and only so many: beyond that a slow consumer holds up its subscription.
 
+use std::collections::BTreeSet;
+
 use ledger::WallTime;
 use ledger::log::Log;
 
@@ -12,7 +14,7 @@ use super::delay_index::Delayed;
 use super::round::Round;
 use super::send::key_slot_of;
 use crate::api::{Events, SubscriptionKind};
-use crate::entries::CachedEntry;
+use crate::entries::{CachedEntry, Offset};
 use crate::log::{Action, Confirmation};
 use crate::shared::VISITS_PER_STEP;
 
@@ -35,15 +37,17 @@ impl Subscription {
             self.sharing.may_unpark |= consumer.permits.activate(round.pending);
         }
         if self.durable && self.cursor.floor() < round.expired_end {
-            if !round.may_expire {
+            if round.may_expire {
+                self.ack_before(round.expired_end);
+                round.has_expired_any = true;
+            } else if !self.consumers.is_empty() {
                 probe::reached("dispatch: waits to learn whether a time to live still holds");
-                if !self.consumers.is_empty() {
-                    round.wake_after(LIMITS_POLL);
+                round.wake_after(LIMITS_POLL);
+                let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+                if parcels.any(|parcel| parcel.last < round.expired_end) {
+                    return;
                 }
-                return;
             }
-            self.ack_before(round.expired_end);
-            round.has_expired_any = true;
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;
         let is_early = round.cx.now.time < self.quiet_until;
@@ -74,6 +78,11 @@ impl Subscription {
         }
     }
 
+    /// Whether an unacked entry is past a time to live that may have been lifted. It is neither dropped nor sent.
+    pub(super) fn is_in_doubt(&self, offset: Offset, round: &Round<impl Log, impl Events>) -> bool {
+        offset < round.expired_end && self.durable && !round.may_expire
+    }
+
     /// An entry is dated when its confirmation arrives, which may be long after a successor has taken the shard and let
     /// the entry expire. So an owner that has not been sure of its shard for a whole time to live first passes a barrier.
     fn waits_for_renewal(&mut self, round: &mut Round<impl Log, impl Events>) -> bool {
@@ -92,11 +101,17 @@ impl Subscription {
     fn send_parked(&mut self, round: &mut Round<impl Log, impl Events>) -> bool {
         let mut from = 0;
         let mut passed_over = 0;
+        let mut in_doubt = BTreeSet::new();
         while self.sharing.may_unpark
             && passed_over * (self.consumers.len() + PARKED_ENTRY_STEPS) < PARKED_SEARCH_STEPS_MAX
             && let Some((offset, slot)) = self.sharing.next_parked(from)
         {
             from = offset + 1;
+            if self.is_in_doubt(offset, round) || (slot.is_some() && in_doubt.contains(&slot)) {
+                in_doubt.insert(slot);
+                round.steps += 1;
+                continue;
+            }
             let Some(taker) = self.pick_consumer(slot, round) else {
                 passed_over += 1;
                 round.steps += 1 + self.consumers.len() / VISITS_PER_STEP;
@@ -124,7 +139,7 @@ impl Subscription {
                 return false;
             }
         }
-        self.sharing.may_unpark = false;
+        self.sharing.may_unpark = !in_doubt.is_empty();
         true
     }
 
@@ -136,6 +151,7 @@ impl Subscription {
             self.fetcher.window.drop_before(wanted, &mut round.cx.shared.stats.read_bytes);
             if self.awaits_opening(round)
                 || offset >= round.chain.end()
+                || self.is_in_doubt(offset, round)
                 || self.is_clogged(round)
                 || round.is_spent()
             {

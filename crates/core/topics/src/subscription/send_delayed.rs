@@ -59,7 +59,10 @@ impl Subscription {
             delays.due.remove(&offset);
             delays.released.insert(offset);
             round.steps += self.steps_for(&entry);
-            if !self.pass_over(offset, &entry, round) {
+            if self.is_in_doubt(offset, round) {
+                self.sharing.park(offset, slot);
+                self.sharing.may_unpark = true;
+            } else if !self.pass_over(offset, &entry, round) {
                 self.send_or_park(anyone, offset, slot, &entry, round);
             }
         }
