@@ -106,6 +106,18 @@ fn a_misspelt_policy_is_refused_and_creates_nothing() {
 }
 
 #[test]
+fn the_names_of_older_libraries_are_not_taken_for_slips() {
+    let cluster = Cluster::up(SHAPE);
+    let subscription = "persistent/public/default/topic/subscription/billing";
+    let earliest = r#"{"ledgerId":-1,"entryId":-1,"partitionedIndex":-1}"#;
+    succeeds(&cluster, &format!("PUT {subscription}"), earliest);
+    let excluded = r#"{"ledgerId":-1,"entryId":-1,"isExcluded":false}"#;
+    for body in [earliest, excluded] {
+        succeeds(&cluster, &format!("POST {subscription}/resetcursor"), body);
+    }
+}
+
+#[test]
 fn fields_that_javas_library_adds_break_nothing() {
     let cluster = Cluster::up(SHAPE);
     let recorded = include_str!("../fixtures/java-admin-requests.txt").lines();

@@ -55,6 +55,8 @@ async fn list(api: Api, names: Names) -> Answer {
 struct Position {
     ledger_id: i64,
     entry_id: i64,
+    /// Older releases of Go's library have the other name.
+    #[serde(alias = "partitionedIndex")]
     partition_index: Option<i32>,
     batch_index: Option<i32>,
     /// Start after the message, and not at it.
