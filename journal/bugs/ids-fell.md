@@ -8,8 +8,13 @@ lost one.
 skip that did not fit. A restored etcd numbered generations from where its backup had left off.
 
 **Fix.** A generation with skips has another layout, in the top quarter of the numbers, with the skips above the tag. So every skip raises every ID, whatever
-tags were forgotten. New skips are numbered from 512, and all lower generations keep the IDs that they had. A topic whose tag would reach that quarter is
-refused, and so is a skip after the 240th.
+tags were forgotten. New skips are numbered from 512, and all lower generations keep the IDs that they had. A skip after the 240th is
+refused.
+
+A shard that has used up its tags makes *late* topics (`entries/late.rs`). Their ledger numbers are above all tags with the same skips, and are the sum of the
+topic's ordinal and a multiple of the generation's count. So a life uses up one number, where a tag reserves one for every generation. We first refused such
+topics, but any user of temporary topics, or one hostile tenant, would then have closed a shard to new topics for good. To skip whenever the tags wrap was no
+cure either: it multiplies the limit only by the 240 skips, and takes those from the operator.
 
 At each cold start of etcd the lowest free number rises by the seconds since the last one, which no restore takes back. The clock is only ever added: one that
 is behind, or absurdly far ahead, gives a random leap instead, and all clocks together can use up a sixteenth of the numbers. We did not let each broker number
@@ -18,10 +23,12 @@ generations by its own clock, since any one wrong clock would then move every sh
 Two things remain. That a restore which leaves no trace on any running disk serves the shortened history cannot be mended, since that cluster is byte for byte
 one that has lost nothing. And a copy of etcd that goes on without a cold start, as from a snapshot of its memory, makes no leap.
 
-**Cost.** A shard can make 98,304 topics in its life with 1,024 shards, and then refuses new ones; before, its IDs fell after 131,072. There is room for 240
-skips, where there was room for 32 without harm. Java's helper that packs an ID into 64 bits drops the skips, so such an ID is looked up among the topic's
+**Cost.** With 1,024 shards, a shard's topics are late after the first 98,272. It can make 2^40 of those, and have 16,384 at a time; with 65,536 shards the
+numbers are 1,535, 2^34 and 256. They need the record `LateOrdinal`. Their IDs, once packed by Java's helper, repeat every four million generation numbers. A
+namesake of a topic to which an earlier build gave a tag in the top quarter gets lower IDs, once. There is room for 240 skips, where there was room for 32 without harm. Java's helper that packs an ID into 64 bits drops the skips, so such an ID is looked up among the topic's
 ledgers, and one that is not found leads to an earlier place. Data of an earlier build with over 511 skips would be misread.
 
 **Test.** `ids_rise_after_a_loss_however_many_topics_the_lost_history_had`, `ids_rise_after_a_loss_however_many_came_before_it`,
-`a_topic_is_refused_rather_than_given_a_tag_that_has_wrapped_around`, `a_restore_that_nobody_can_notice_gives_no_id_out_twice`, and those in `entries/chain.rs`
+`a_topic_is_made_anew_under_higher_ids_long_after_its_shard_has_used_up_its_tags`,
+`a_topic_is_refused_rather_than_given_anothers_ids_but_only_until_one_is_deleted`, `a_restore_that_nobody_can_notice_gives_no_id_out_twice`, and those in `entries/chain.rs`
 and `starts.rs`.

@@ -340,12 +340,6 @@ def ids_fall(site):
     cluster = Cluster(site, "--shards", 1024 if CONTROL else 65536)
     last, port = (-1, -1), cluster.http_port_of(cluster.owner())
     for life in range(1, 2101):
-        try:
-            with cluster.connect(TOPIC) as connection:
-                connection.attach(TOPIC)
-        except wire.Refused as refusal:
-            if "2: 22," in str(refusal) and life > 1000:  # NotAllowedError
-                return True, f"the topic's life number {life} was refused"
         id = cluster.publish(["scan"])
         if (id[1], id[2]) <= last:
             return False, f"in the topic's life number {life}, the ID fell from {last} to {(id[1], id[2])}"

@@ -51,6 +51,15 @@ fn message_ids_and_key_slots() {
             format_args!("{:#x}", chain.ledger_number(generation)),
         );
     }
+    golden.heading("The same for the second late topic of shard 7, without a skip and after one");
+    for generation in [GenerationId(5), GenerationId(4).after_loss()] {
+        let mut chain = Chain::default();
+        chain.set_tag((1 << 32) + 1, ShardId(7), 1024);
+        golden.value(
+            format!("generation {generation}"),
+            format_args!("{:#x}", chain.ledger_number(generation)),
+        );
+    }
     golden.heading("The slot of a key, in a Key_Shared subscription");
     for key in ["", "a", "freight-42", "größe"] {
         golden.value(format!("{key:?}"), message::key_slot(key.as_bytes()));

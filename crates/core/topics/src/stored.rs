@@ -91,6 +91,8 @@ pub enum Record {
     Anchor(SavedStart),
     /// `Crossings` leaves out no message that begins at this offset or later. Older builds stored chunks without it.
     TrackedFrom(u64),
+    /// In place of `Ordinal`, for a topic that was made after its shard had used up its tags.
+    LateOrdinal(u64),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -121,13 +121,51 @@ fn ids_rise_after_a_loss_however_many_came_before_it() {
     }
 }
 
-#[test]
-fn a_topic_is_refused_rather_than_given_a_tag_that_has_wrapped_around() {
+/// A shard among so many has 96 tags, and room for 16 late topics at a time.
+fn short_of_tags() -> Rig {
     let mut rig = Rig::new();
-    rig.shared = topics::Shared::new(Default::default(), 1 << 26, [0; 32]);
-    let _ = ["first", "second"].map(|topic| publish_to(&mut rig, topic));
-    let answer = rig.ask(B, Producer { topic: "third".into(), ..producer("p") });
+    rig.shared = topics::Shared::new(Default::default(), 1 << 20, [0; 32]);
+    rig
+}
+
+#[test]
+fn a_topic_is_made_anew_under_higher_ids_long_after_its_shard_has_used_up_its_tags() {
+    let mut rig = short_of_tags();
+    let (mut last, mut others) = (0, Vec::new());
+    for life in 0..200 {
+        let ids = rig.fill(2);
+        assert!(ids[0].ledger > last && !others.contains(&ids[0].ledger), "life {life}: {ids:?}");
+        last = ids[0].ledger;
+        if life % 7 == 0 {
+            rig.crash();
+        }
+        if life >= 110 {
+            others.push(publish_to(&mut rig, "other").ledger);
+            assert_ne!(others.last(), Some(&last));
+        }
+        rig.consume(A, subscribe(SubType::Shared), 10);
+        let delivered: Vec<_> = rig.messages(A).into_iter().map(|(_, message)| message.message_id).collect();
+        assert_eq!(delivered, ids);
+        assert!(is_receipt(&rig.ask(A, ack(&ids))));
+        rig.disconnect(A);
+        run(&mut rig, Verb::Delete);
+        rig.heard(FILLER);
+    }
+    go_on_from(&mut rig, 0);
+    assert!(rig.fill(1)[0].ledger > last);
+}
+
+#[test]
+fn a_topic_is_refused_rather_than_given_anothers_ids_but_only_until_one_is_deleted() {
+    let mut rig = short_of_tags();
+    let mut ledgers: Vec<_> =
+        (0..111).map(|it| publish_to(&mut rig, &format!("topic-{it}")).ledger).collect();
+    ledgers.push(rig.fill(1)[0].ledger);
+    let answer = rig.ask(B, Producer { topic: "last".into(), ..producer("p") });
     assert_eq!(error_in(&answer), Some(pulsar_wire::ServerError::NotAllowed));
+    run(&mut rig, Verb::Delete);
+    ledgers.push(publish_to(&mut rig, "last").ledger);
+    assert!(ledgers.is_sorted_by(|first, second| first < second));
 }
 
 #[test]

@@ -14,6 +14,8 @@
 //! |---|---|
 //! | Without skips | 27 of the tag, which never begins with two ones, and 36 of the generation |
 //! | With skips | Two ones, 8 of the skips, 27 of the tag, and 26 of the generation's count |
+//!
+//! A shard that has used up its tags numbers its further topics in another way (`late.rs`).
 
 use std::ops::Range;
 
@@ -21,6 +23,7 @@ use ledger::protocol::Span;
 use ledger::{Extent, GenerationId, LedgerId, Position, ShardId, WallTime};
 
 use super::growth::reserve_sparingly;
+use super::late::{LATE_FROM, Late};
 use crate::api::MessageId;
 
 pub type Offset = u64;
@@ -28,10 +31,10 @@ pub type Offset = u64;
 /// Java's helper that packs an id into 64 bits keeps this many bits of the ledger number, so it drops just the tag.
 const GENERATION_BITS: u32 = 36;
 const TAGS: u64 = 1 << (63 - GENERATION_BITS);
-/// A higher tag would look like the beginning of an id with skips.
-const TAGS_USABLE: u64 = TAGS / 4 * 3;
+/// A higher tag would look like the beginning of a late topic's id, or of one with skips.
+const TAGS_USABLE: u64 = LATE_FROM >> GENERATION_BITS;
 /// The lowest ledger number of a generation with skips.
-const SKIPPED_FROM: u64 = TAGS_USABLE << GENERATION_BITS;
+const SKIPPED_FROM: u64 = (TAGS / 4 * 3) << GENERATION_BITS;
 const COUNT_BITS: u32 = 26;
 /// Earlier builds raised the tags by this much for each skip, up to so many times. Their ids keep their meaning.
 const EARLIER_SKIPS: (u64, u64) = (TAGS / 64, 32);
@@ -44,6 +47,7 @@ pub fn generation_of(ledger: i64) -> Option<GenerationId> {
             GenerationId::SKIPS.start + (rest >> COUNT_BITS) / TAGS,
             rest % (1 << COUNT_BITS),
         ),
+        None if number >= LATE_FROM => GenerationId::default(),
         None => GenerationId(number % (1 << GENERATION_BITS)),
     })
 }
@@ -63,8 +67,8 @@ fn ledger_number(tag: u64, generation: GenerationId) -> i64 {
 }
 
 /// From 1, so that an id without its tag is never taken for an earlier topic's.
-fn tag_of(ordinal: u32, shard: ShardId, shards: u32) -> u64 {
-    1 + u64::from(shard.0) + u64::from(ordinal.saturating_sub(1)) * u64::from(shards)
+fn tag_of(ordinal: u64, shard: ShardId, shards: u32) -> u64 {
+    1 + u64::from(shard.0) + ordinal.saturating_sub(1).min(u32::MAX.into()) * u64::from(shards)
 }
 
 /// Where a chain begins. Deleting its older ledgers takes a while, so any that still exist are ignored.
@@ -89,19 +93,22 @@ pub struct Chain {
     tag: u64,
     /// The tag of its shard's first topic.
     first_tag: u64,
+    /// What it has instead of a tag, if its shard had none left.
+    late: Option<Late>,
     start: Start,
     links: Vec<Link>,
 }
 
 impl Chain {
     /// Call it before any id is given out. Every owner comes to the same tag.
-    pub fn set_tag(&mut self, ordinal: u32, shard: ShardId, shards: u32) {
+    pub fn set_tag(&mut self, ordinal: u64, shard: ShardId, shards: u32) {
         self.first_tag = tag_of(1, shard, shards);
         self.tag = tag_of(ordinal, shard, shards);
+        self.late = Late::new(ordinal, shard, shards);
     }
 
     /// Whether a shard has a tag for the topic with this ordinal.
-    pub fn has_tag_for(ordinal: u32, shard: ShardId, shards: u32) -> bool {
+    pub fn has_tag_for(ordinal: u64, shard: ShardId, shards: u32) -> bool {
         tag_of(ordinal, shard, shards) < TAGS_USABLE
     }
 
@@ -109,7 +116,15 @@ impl Chain {
     pub fn generation_of(&self, ledger: i64) -> Option<GenerationId> {
         let low = GenerationId(u64::try_from(ledger).ok()? % (1 << GENERATION_BITS));
         let first_skipped = GenerationId::new(GenerationId::SKIPS.start, 0);
-        if low < first_skipped && ledger == self.ledger_number(low) {
+        if let Some(late) = self.late {
+            let is_packed = |&it: &GenerationId| self.ledger_number(it) % (1 << GENERATION_BITS) == ledger;
+            let mut generations = self.links.iter().map(|link| link.generation);
+            Some(if low.0.cast_signed() == ledger {
+                generations.find(is_packed).unwrap_or_default()
+            } else {
+                late.generation_from(ledger.cast_unsigned())
+            })
+        } else if low < first_skipped && ledger == self.ledger_number(low) {
             // An earlier build may have given out a tag that is no longer usable.
             Some(low)
         } else if low.0.cast_signed() == ledger {
@@ -137,7 +152,10 @@ impl Chain {
 
     /// A generation, as message ids name it.
     pub fn ledger_number(&self, generation: GenerationId) -> i64 {
-        ledger_number(self.tag, generation)
+        match self.late {
+            Some(late) => late.ledger_number(generation).cast_signed(),
+            None => ledger_number(self.tag, generation),
+        }
     }
 
     pub fn id_at(&self, position: Position) -> MessageId {
@@ -238,6 +256,10 @@ impl Chain {
     /// Like [`Self::find`], for a client that names a place rather than an entry. An id that may be a deleted
     /// namesake's comes before all of ours. Any other tag is ignored, since Java's helper drops it.
     pub fn offset_from(&self, ledger: i64, entry: i64) -> Offset {
+        if self.late.is_some() {
+            let entry = if self.names_another_topic(ledger) { -1 } else { entry };
+            return self.find(ledger, entry).unwrap_or_else(|next| next);
+        }
         let earlier_topics =
             |generation| ledger_number(self.first_tag, generation)..self.ledger_number(generation);
         if self.generation_of(ledger).is_some_and(|generation| earlier_topics(generation).contains(&ledger)) {
@@ -304,6 +326,48 @@ mod tests {
             chain.extend(GenerationId::new(skips, 5), Extent { entries: 9, bytes: 9 }, WallTime(0));
             assert_eq!((chain.id(7).ledger, chain.find(number, 7)), (number, Ok(7)));
         }
+    }
+
+    fn chain(ordinal: u64, shard: u32) -> Chain {
+        let mut chain = Chain::default();
+        chain.set_tag(ordinal, ShardId(shard), 1024);
+        chain
+    }
+
+    #[test]
+    fn a_late_topic_is_above_every_tag_and_below_the_next_skip() {
+        let first = Late::free_ordinal(1, [].into_iter(), 1024).unwrap();
+        let last = first + (1 << 40) - 1;
+        assert_eq!(Late::free_ordinal(last, [].into_iter(), 1024), Some(last));
+        assert_eq!(Late::free_ordinal(last + 1, [].into_iter(), 1024), None);
+        for skips in [0, 512, 766] {
+            let (oldest, newest) = (GenerationId::new(skips, 0), GenerationId::new(skips, (1 << 26) - 1));
+            let next = GenerationId::new((skips + 1).max(512), 0);
+            assert!(ledger_number(TAGS_USABLE - 1, newest) < chain(first, 0).ledger_number(oldest));
+            assert!(chain(last, 0).ledger_number(newest) < chain(first, 1).ledger_number(oldest));
+            assert!(chain(last, 1023).ledger_number(newest) < ledger_number(1, next));
+        }
+    }
+
+    #[test]
+    fn a_late_topic_finds_its_own_ids_and_starts_after_a_namesakes() {
+        let ordinal = Late::free_ordinal(1, [].into_iter(), 1024).unwrap() + 1;
+        let generations = [GenerationId(5), GenerationId(6), GenerationId(6).after_loss()];
+        let mut late = chain(ordinal, 7);
+        for generation in generations {
+            late.extend(generation, Extent { entries: 9, bytes: 9 }, WallTime(0));
+        }
+        for offset in 0..27 {
+            let id = late.id(offset);
+            assert!(!late.is_foreign(id.ledger) && late.find(id.ledger, id.entry) == Ok(offset));
+            assert_eq!(late.offset_from(id.ledger % (1 << 36), id.entry), offset);
+        }
+        for namesake in [chain(98_000, 7), chain(ordinal - 1, 7)] {
+            let ledger = namesake.ledger_number(generations[0]);
+            assert!(late.is_foreign(ledger) && late.offset_from(ledger, 3) == 0);
+        }
+        let ends = [MessageId::EARLIEST, MessageId::LATEST].map(|id| late.offset_from(id.ledger, id.entry));
+        assert_eq!(ends, [0, 27]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod chain;
 mod growth;
+mod late;
 mod timeline;
 mod window;
 
@@ -10,6 +11,7 @@ use message::Metadata;
 
 pub use self::chain::{Chain, Link, Offset, Start, generation_of};
 pub use self::growth::reserve_sparingly;
+pub use self::late::Late;
 pub use self::timeline::{Candidates, Timeline};
 pub use self::window::{CachedEntry, Summary, Window, body_of, metadata_of};
 

@@ -7,7 +7,6 @@ use records::TopicName;
 use crate::api::RefusalKind;
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal};
-use crate::entries::Chain;
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -24,15 +23,15 @@ pub fn topic_for(
     if let Some(ledger) = shard.table.find(name) {
         return Ok(ledger);
     }
-    if !Chain::has_tag_for(shard.table.next_ordinal(), shard.id, cx.shared.shards) {
+    let Some(ordinal) = shard.table.next_ordinal(shard.id, cx.shared.shards) else {
         let reason = format!(
-            "shard {} has made as many topics as message IDs can tell apart; choose another name",
+            "shard {} has as many topics as message IDs can tell apart; delete one, or choose another name",
             shard.id
         );
         return Err(RefusalKind::NotAllowed.because(reason));
-    }
+    };
     shard.topic_budget.check(name, &mut cx.shared.budgets)?;
-    let ledger = shard.table.create(name.clone());
+    let ledger = shard.table.create(name.clone(), ordinal);
     let topic = &mut shard.table[ledger];
     topic.changed_at = shard.changes.note();
     topic.charge = Some(shard.topic_budget.take(name, &mut cx.shared.budgets));

@@ -20,7 +20,7 @@ use crate::topic::{Table, Topic};
 #[derive(Default)]
 struct Remains {
     name: Option<TopicName>,
-    ordinal: Option<u32>,
+    ordinal: Option<u64>,
     exclusive_epoch: Option<u64>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
 }
@@ -61,7 +61,8 @@ pub fn gather<'a>(
                 Record::Created(name) => *topic = Remains { name: Some(name), ..Remains::default() },
                 // A later use of the ledger may be among what is lost, so its entries are kept.
                 Record::Deleted | Record::Vacant => *topic = Remains::default(),
-                Record::Ordinal(ordinal) => topic.ordinal = Some(ordinal),
+                Record::Ordinal(ordinal) => topic.ordinal = Some(ordinal.into()),
+                Record::LateOrdinal(ordinal) => topic.ordinal = Some(ordinal),
                 Record::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
                 Record::Subscribed(id, name) => drop(topic.subscriptions.insert(id, name)),
                 Record::Unsubscribed(id) => drop(topic.subscriptions.remove(&id)),
@@ -187,11 +188,15 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
 
 /// A topic whose ordinal is lost goes by its ledger id. If that is another topic's ordinal, the two would share ids.
 fn separate_ordinals(table: &mut Table) {
-    let recorded: BTreeSet<_> =
-        table.iter_mut().filter(|topic| topic.ordinal != topic.ledger.0).map(|topic| topic.ordinal).collect();
-    let mut highest = recorded.last().copied().unwrap_or(0).max(table.len() as u32);
-    for topic in
-        table.iter_mut().filter(|topic| topic.ordinal == topic.ledger.0 && recorded.contains(&topic.ordinal))
+    let recorded: BTreeSet<_> = table
+        .iter_mut()
+        .filter(|topic| topic.ordinal != u64::from(topic.ledger.0))
+        .map(|topic| topic.ordinal)
+        .collect();
+    let mut highest = recorded.last().copied().unwrap_or(0).max(table.len() as u64);
+    for topic in table
+        .iter_mut()
+        .filter(|topic| topic.ordinal == u64::from(topic.ledger.0) && recorded.contains(&topic.ordinal))
     {
         highest = highest.saturating_add(1);
         topic.ordinal = highest;

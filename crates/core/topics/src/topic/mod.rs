@@ -53,7 +53,7 @@ pub enum Life {
 pub struct Topic {
     pub ledger: LedgerId,
     /// Counts the topics that the shard has ever had, from 1. It is the ledger id until one of those is reused.
-    pub ordinal: u32,
+    pub ordinal: u64,
     pub name: TopicName,
     pub life: Life,
     pub entries: Entries,
@@ -84,7 +84,7 @@ impl Topic {
     pub fn vacant(ledger: LedgerId) -> Self {
         Self {
             ledger,
-            ordinal: ledger.0,
+            ordinal: ledger.0.into(),
             name: TopicName::parse("deleted").expect("the name is well formed"),
             life: Life::Deleted,
             entries: Entries::default(),

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
-use ledger::LedgerId;
 use ledger::meta::LimitsVersion;
+use ledger::{LedgerId, ShardId};
 use records::TopicName;
 
 use super::meter::Meter;
 use super::places::Places;
 use super::producers::Producers;
 use super::{Life, Topic};
-use crate::entries::Chain;
+use crate::entries::{Chain, Late};
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
 
@@ -76,17 +76,21 @@ impl Table {
 
     /// Adds a topic, under a deleted one's ledger id if one is free. Only a higher ordinal ever replaces
     /// another, so the highest that was given out is always still here.
-    pub fn create(&mut self, name: TopicName) -> LedgerId {
-        let ordinal = self.next_ordinal();
+    pub fn create(&mut self, name: TopicName, ordinal: u64) -> LedgerId {
         let ledger = self.free.pop_last().unwrap_or_else(|| self.add_vacant());
         self.reuse(ledger, name);
         self[ledger].ordinal = ordinal;
         ledger
     }
 
-    /// The ordinal that a new topic gets.
-    pub fn next_ordinal(&self) -> u32 {
-        self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0).saturating_add(1)
+    /// The ordinal that a new topic gets, unless message ids could not tell it from those that exist.
+    pub fn next_ordinal(&self, shard: ShardId, shards: u32) -> Option<u64> {
+        let next = self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0) + 1;
+        if Chain::has_tag_for(next, shard, shards) {
+            return Some(next);
+        }
+        let live = self.topics.iter().filter(|topic| topic.life == Life::Live);
+        Late::free_ordinal(next, live.map(|topic| topic.ordinal), shards)
     }
 
     /// Puts a new topic in the place of a deleted one.
