@@ -17,6 +17,10 @@ that the application has taken an entry, so the consumer could have just one una
 none for an application that acks in groups. Nor can the broker ignore the filter's acks, which look like the late acks of messages that the application has
 handled; and this consumer would discard the message again. The reader's seek could be refused, but it works for applications that call `HasNext`.
 
-**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time. Call `HasNext` after a reader's seek to a time.
+Two more ways were weighed. The filter is off while the start ID is "the latest", and a made-up message at the head of the queue could set it so. But the client would
+hand that message to its application. And a consumer's seek to an ID could be refused, which is the only way to keep it without a start ID. That would take seeking
+from every Go consumer, among them all that seek and then keep up.
 
-**Test.** The case `topics/go-consumer-after-seek` is expected to fail.
+**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time. Call `HasNext` at once after a reader's seek to a time.
+
+**Test.** The cases `topics/go-consumer-after-seek` and `topics/go-reader-seeks-back` are expected to fail.

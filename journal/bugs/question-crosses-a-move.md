@@ -18,4 +18,5 @@ already been sent to another broker. Passing that on was rejected: the Java and 
 the old connection after the first deliveries on the new one would make them skip those. An error is safer. What might mend it is to hold a seek's eviction
 until the seek is durable, so that the seeks which a takeover interrupts could be passed on too.
 
-**Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again.
+**Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again. The case `security/relayed-question` passes one on under TLS and tokens.
+`topics/question-on-a-broken-connection` is expected to fail.

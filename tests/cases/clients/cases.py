@@ -162,6 +162,12 @@ def rust_reader_at_earliest(site):
 
 
 @case
+def rust_reader_with_a_queue(site):
+    cluster = Cluster(site)
+    return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)
+
+
+@case
 def java_reader_of_chunks(site):
     cluster = Cluster(site)
     return java(cluster, "readerOfChunks", unload=cluster.unload)

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import signal
 import struct
 import subprocess
 import time
@@ -249,6 +250,31 @@ def judge_memory(cluster, what):
     return 0 < peak < 2048, " ".join([figure, *cluster.deaths()])
 
 
+def relayed_question(_):
+    """A tenant asks a deposed owner for the last ID, and that broker must ask its successor. Control: it is not deposed."""
+    with Cluster(brokers=2) as cluster:
+        token = cluster.token("freight", "freight/eu=produce,consume")
+        with cluster.connect(token, ORDERS) as reader:
+            reader.expect(SUCCESS, subscription(ORDERS, "billing"))
+            owner = cluster.ports.index(reader.socket.getpeername()[1])
+            process = cluster.running[cluster.brokers[owner]]
+            CONTROL or process.send_signal(signal.SIGSTOP)
+
+            def publish():
+                with contextlib.suppress(*REBUFFS), wire.Connection(cluster.ports[1 - owner], cluster.tls, token) as other:
+                    if CONTROL or other.lookup(ORDERS) != cluster.ports[owner]:
+                        with cluster.connect(token, ORDERS, cluster.ports[1 - owner]) as connection:
+                            return connection.publish([message(connection.attach(ORDERS)[2], 0, b"order")])[0].fields[3]
+
+            stored = wire.decode(wait_until(publish, 60, "a receipt from the next owner"))
+            reader.write(frame(LAST_ID, (1, 1), (2, 2)))
+            process.send_signal(signal.SIGCONT)
+            while (reply := reader.read(30)).kind == CLOSE_CONSUMER:
+                pass
+    last = wire.decode(reply.fields[1]) if reply.kind == LAST_ID + 1 else {}
+    return (last.get(1), last.get(2)) == (stored[1], stored[2]), f"{stored} was stored, and the answer was {last or reply}"
+
+
 SECONDS = 300
 CASES = by_name(
     crossed_id_skips,
@@ -260,4 +286,5 @@ CASES = by_name(
     schema_memory,
     oversized_message,
     key_updates,
+    relayed_question,
 )

@@ -20,7 +20,7 @@ from harness import NotSetUp
 LEDGERLINE = os.environ["LEDGERLINE"]
 HOST = "127.0.0.1"
 SHARDS = 16
-UNSUBSCRIBE, CLOSE_CONSUMER, SEEK, WATCH = 12, 16, 28, 64
+UNSUBSCRIBE, CLOSE_CONSUMER, SEEK, LAST_ID, WATCH = 12, 16, 28, 29, 64
 REBUFFS = (wire.Refused, OSError, http.client.HTTPException)
 
 

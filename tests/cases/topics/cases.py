@@ -170,6 +170,20 @@ def go_consumer_after_seek(site):
 
 
 @case
+def go_reader_seeks_back(site):
+    cluster = Cluster(site)
+    return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))
+
+
+@case
+def go_reader_restarts(site):
+    cluster = Cluster(site)
+    actions = {"publish": lambda: cluster.publish(numbers(3)), "more": lambda: cluster.publish(["new"])}
+    first = go(cluster, "reader-before-a-restart", **actions)
+    return go(cluster, "reader-after-a-restart", **actions) if first[0] else first
+
+
+@case
 def go_seek_again(site):
     cluster, backlogs = Cluster(site), []
     cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 5)
@@ -258,6 +272,24 @@ def question_crosses_move(site):
             CONTROL or cluster.restart(broker, signal.SIGTERM)
         list(asking)
     return not errors, f"it raised {dict(errors)}"
+
+
+@case
+def question_on_a_broken_connection(site):
+    """A reader asks a frozen broker whether there is a message, and that broker is killed. Control: it wakes up."""
+    cluster = Cluster(site)
+    reader, owner = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest), cluster.owner()
+    port = cluster.owner_port(TOPIC)
+    cluster.tell([owner], signal.SIGSTOP)
+    cluster.stopped.add(owner)
+    servers.wait_until(lambda: cluster.owner_port(TOPIC) != port, 20, "a takeover")
+    cluster.publish(["scan"])
+    threading.Timer(3, lambda: cluster.tell([owner], signal.SIGCONT) if CONTROL else cluster.end(owner)).start()
+    try:
+        answer = reader.has_message_available()
+    except pulsar.PulsarException as error:
+        answer = type(error).__name__
+    return answer is True, f"a message was waiting, and the answer was {answer}"
 
 
 class Relay:

@@ -136,21 +136,23 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
     )
 }
 
-/// Whether these are the names that Go's client or pulsar-rs draws for a reader.
+/// Whether Go's client or pulsar-rs has drawn enough of a reader's names that no other reader will have both.
 pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
     let is_gos = |drawn: &str| drawn.len() == 5 && drawn.bytes().all(|it| it.is_ascii_lowercase());
     (is_gos(consumer) && subscription.strip_prefix("reader-").is_some_and(is_gos))
-        || is_drawn_by_pulsar_rs(subscription)
+        || is_drawn_by_pulsar_rs(subscription, "sub_")
+        || is_drawn_by_pulsar_rs(consumer, "consumer_")
 }
 
-/// It draws eight letters or digits. Any that look like a word, perhaps with a number, are more likely somebody's choice.
-fn is_drawn_by_pulsar_rs(subscription: &str) -> bool {
-    subscription.strip_prefix("sub_").is_some_and(|drawn| {
+/// It draws eight letters or digits. Any that look like a word or two, perhaps with a number, are more likely somebody's choice.
+fn is_drawn_by_pulsar_rs(name: &str, prefix: &str) -> bool {
+    name.strip_prefix(prefix).is_some_and(|drawn| {
         let stem = drawn.trim_end_matches(|it: char| it.is_ascii_digit());
-        let has = |kind: fn(&u8) -> bool| stem.as_bytes().iter().skip(1).any(kind);
-        drawn.len() == 8
-            && drawn.bytes().all(|it| it.is_ascii_alphanumeric())
-            && (has(u8::is_ascii_digit) || has(u8::is_ascii_uppercase))
+        let breaks = stem.bytes().skip(1).filter(|it| !it.is_ascii_lowercase()).count();
+        let vowels = stem.bytes().filter(|it| b"aeiouAEIOU".contains(it)).count();
+        let is_in_capitals = stem.bytes().all(|it| it.is_ascii_uppercase());
+        let is_wordlike = breaks == 0 || (vowels >= 2 && (breaks == 1 || is_in_capitals));
+        drawn.len() == 8 && drawn.bytes().all(|it| it.is_ascii_alphanumeric()) && !is_wordlike
     })
 }
 

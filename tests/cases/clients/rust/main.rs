@@ -79,6 +79,24 @@ async fn reader(client: &Client, start: InitialPosition) -> (bool, String) {
     (distinct == 3000 && first == 1, format!("it read {distinct} of 3000 messages, and the first {first} times"))
 }
 
+/// The reader has taken 10 of 100 messages when its topic is unloaded. Control: it has taken all.
+async fn reader_with_a_queue(client: &Client) -> (bool, String) {
+    let options = ConsumerOptions::default().with_initial_position(InitialPosition::Earliest);
+    let mut reader = client.reader().with_topic(TOPIC).with_options(options).into_reader::<String>().await.unwrap();
+    cause("publish");
+    let mut read = Vec::new();
+    while let Some((number, _)) = next(&mut reader).await {
+        read.push(number);
+        if read.len() == if is_control() { 100 } else { 10 } {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            cause("unload");
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+    }
+    let distinct = read.iter().collect::<BTreeSet<_>>().len();
+    (distinct == 100 && read.len() == 100, format!("it read {distinct} of 100 messages, and {} twice", read.len() - distinct))
+}
+
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let arguments: Vec<String> = std::env::args().collect();
@@ -87,6 +105,7 @@ async fn main() {
         "acks-one" => acks_one(&client).await,
         "nacks-one" => nacks_one(&client).await,
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
+        "reader-with-a-queue" => reader_with_a_queue(&client).await,
         _ => reader(&client, InitialPosition::Earliest).await,
     };
     println!("{} {figure}", if is_correct { "ok" } else { "BROKEN" });

@@ -3,8 +3,8 @@
 use budget::Limit;
 use message::Body;
 use pulsar_wire::{
-    AccessMode, Ack, AckId, Command, Flow, Frame, GetLastMessageId, KeyValue, MessageId, Producer, Redeliver,
-    Seek, SendMessage, ServerError, SubType, Subscribe,
+    AccessMode, Ack, AckId, CloseConsumer, Command, Flow, Frame, GetLastMessageId, KeyValue, MessageId,
+    Producer, Redeliver, Seek, SendMessage, ServerError, SubType, Subscribe,
 };
 
 use super::rig::*;
@@ -168,8 +168,12 @@ fn subscriptions_are_limited_by_memory_however_they_are_made() {
     assert!(used(&rig).fixed_bytes < MIB * 5 / 4);
     let labels = vec![KeyValue { key: "note".into(), value: "n".repeat(1010) }];
     // The last reader may have been refused only for its attachment, so this one's must take no less.
-    let labelled =
-        Subscribe { subscription_properties: labels, consumer_name: "c".repeat(400), ..numbered(0, 1000) };
+    let plain = Subscribe { consumer_name: "c".repeat(400), ..numbered(0, 1000) };
+    let labelled = Subscribe { subscription_properties: labels, ..plain.clone() };
+    // It is owed its return, so nothing but its properties can be refused.
+    rig.ask(A, CloseConsumer::default());
+    rig.consume(A, plain, 0);
+    rig.ask(A, CloseConsumer::default());
     assert_refused(&rig.ask(A, labelled), ServerError::ServiceNotReady, Limit::Memory);
     assert_neighbour_is_served(&mut rig);
 

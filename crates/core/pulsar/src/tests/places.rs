@@ -134,6 +134,10 @@ fn pulsar_rs_goes_on_after_its_acks() {
         ("sub_x7KqPa2m", Latest, 2),
         ("sub_payments", Latest, 2),
         ("sub_payments", Earliest, 0),
+        ("sub_myReader", Earliest, 0),
+        ("sub_euWest01", Earliest, 0),
+        ("sub_s3upload", Earliest, 0),
+        ("sub_INVOICES", Earliest, 0),
     ] {
         let request = Subscribe {
             subscription: name.into(),
@@ -147,6 +151,19 @@ fn pulsar_rs_goes_on_after_its_acks() {
         take(&mut rig, A, &ids[..2]);
         rig.crash();
         assert!(read(&mut rig, B, request).into_iter().eq(first..4), "{name} at {position:?}");
+    }
+}
+
+#[test]
+fn pulsar_rs_is_known_by_the_name_that_it_draws_for_its_consumer() {
+    for (name, first) in [("consumer_cNbPKrbf", 2), ("consumer_invoices", 0)] {
+        let request = Subscribe { consumer_name: name.into(), ..reader(MessageId::EARLIEST) };
+        let mut rig = rig_for(PULSAR_RS);
+        read(&mut rig, A, request.clone());
+        let ids = rig.fill(4);
+        take(&mut rig, A, &ids[..2]);
+        rig.crash();
+        assert!(read(&mut rig, B, request).into_iter().eq(first..4), "{name}");
     }
 }
 
@@ -213,6 +230,51 @@ fn gos_reader_is_asked_twice_where_it_goes_on() {
         }
         assert_eq!(read(&mut rig, B, request(3, ids[0])), [0]);
     }
+}
+
+#[test]
+fn a_go_application_that_restarts_is_not_taken_for_a_reader_that_has_read_on() {
+    // Go counts requests from one in every run, so a new run's may well be higher.
+    let named = |request_id, start| Subscribe { subscription: "audit".into(), ..nth(request_id, start) };
+    for (start, first) in [(MessageId::LATEST, 4), (MessageId::EARLIEST, 0)] {
+        let mut rig = rig_for(GO);
+        rig.fill(1);
+        rig.wait(1_000);
+        read(&mut rig, A, named(1, start));
+        rig.ask(A, Seek { publish_time: Some(rig.now.wall.0), ..Seek::default() });
+        let ids = rig.fill(3);
+        assert_eq!(read(&mut rig, A, named(3, start)), [1]);
+        take(&mut rig, A, &ids[..1]);
+        rig.crash();
+        // It is let in and sent away once, as if it might be returning.
+        rig.consume(B, named(4, start), 100);
+        rig.heard(B);
+        rig.consume(B, named(5, start), 100);
+        rig.fill(1);
+        assert_eq!(rig.received(B), [first]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was given the last run's place")]
+fn known_issue_a_go_application_that_restarts_before_its_first_message_starts_where_it_asks() {
+    let mut rig = rig_for(GO);
+    read(&mut rig, A, nth(1, MessageId::LATEST));
+    rig.disconnect(A);
+    rig.fill(1);
+    rig.consume(B, nth(2, MessageId::LATEST), 100);
+    rig.heard(B);
+    assert!(read(&mut rig, B, nth(3, MessageId::LATEST)).is_empty(), "it was given the last run's place");
+}
+
+#[test]
+fn gos_reader_gets_past_a_first_entry_that_it_cannot_decrypt() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(3);
+    assert_eq!(read(&mut rig, A, nth(1, MessageId::EARLIEST)), [0]);
+    rig.tell(A, redeliver(&ids[..1]));
+    rig.wait(100);
+    assert_eq!(rig.received(A), [0, 1, 2]);
 }
 
 #[test]

@@ -150,6 +150,9 @@ fn apply_ack(
     }
     if !durable {
         readers::note_ack(shard, key, handle, cx);
+        if !ack.is_unreadable {
+            readers::note_first_message(shard, key, handle, cx);
+        }
     }
     if is_any_dropped {
         probe::reached("ack: refused for want of memory");
@@ -175,6 +178,8 @@ pub fn redeliver(
     let Some(key) = cx.shared.attachments.subscription_of(handle) else { return };
     let (subscription, chain) = shard.table.subscription(key);
     let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
+    // A reader gives back only what it cannot decrypt, and will never ack that.
+    subscription.consumer(handle).opening.take_if(|it| matches!(it, Opening::OneAtATime { .. }));
     subscription.redeliver(handle, (!request.ids.is_empty()).then(|| offsets.collect()), request.epoch);
     shard.agenda.wake(key.ledger);
 }

@@ -193,6 +193,28 @@ pub fn note_ack(
     edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
 }
 
+/// Once its application has taken a message, a reader that opens slowly never asks for its old start again. So whoever
+/// does is an application that has restarted, and must get the start that it names.
+pub fn note_first_message(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let (subscription, chain) = shard.table.subscription(key);
+    let Consumer { place, opening, .. } = *subscription.consumer(handle);
+    if let (Some(reader), Some(Opening::OneAtATime { proof, sent: Some(sent), .. })) = (place, opening)
+        && (proof..subscription.cursor.floor()).contains(&sent)
+        && sent >= chain.start().offset
+        && let taken = chain.id_before(sent + 1)
+        && let Some(place) = shard.table[key.ledger].places.edit(reader)
+    {
+        place.asked = Some(StartAt::Id(taken));
+        place.origin = sent;
+        shard.writer.touch(key.ledger, cx.now);
+    }
+}
+
 /// Call it before the consumers that `leaves` picks are removed.
 pub fn note_departure(
     shard: &mut Shard,

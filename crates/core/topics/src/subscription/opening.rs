@@ -54,7 +54,7 @@ impl Subscription {
         let Some(consumer) = self.consumers.get_mut(self.current) else { return false };
         let is_taken = |offset| self.cursor.is_acked(offset) || self.cursor.ack_set(offset).is_some();
         match consumer.opening {
-            // An entry that the reader has given back must be sent again before it can be acked.
+            // After a rewind, the entry must be sent again before it can be acked.
             Some(Opening::OneAtATime { sent: Some(sent), .. }) if !is_taken(sent) => {
                 return self.next > sent;
             }
