@@ -1,7 +1,7 @@
 # A stall between two chunks lost their message
 
 **Symptom.** A consumer had been sent a message's first chunk when the broker's next read stalled for over a minute, while the connection stayed.
-The client dropped its part. It then got the other chunks, and those for Java and C++ ack such strays, the last chunk among them.
+The client dropped its part. It dropped the other chunks too, and went on to the next message. A reader, or a cumulative ack, so lost it for good.
 
 **Cause.** A message's chunks are sent in a row, but each is read only when its turn comes, since a message may be as large as 1 GiB.
 
@@ -14,4 +14,4 @@ ack of that kind is now ignored until all of the message has been sent.
 A client that always needs longer for a message than it keeps a part still drops it, as it would with any broker.
 
 **Tests.** `a_message_begins_again_if_its_client_may_have_dropped_the_first_chunks`, `a_message_gets_through_however_slow_every_read_is` and
-`a_java_readers_ack_of_chunks_that_it_has_dropped_counts_for_nothing`.
+`a_java_readers_ack_of_chunks_that_it_has_dropped_counts_for_nothing`. The case `clients/python-stall-in-mid-message` shows it with a stock client.

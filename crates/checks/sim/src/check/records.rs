@@ -106,15 +106,17 @@ impl Checker {
         if retention.bytes.or(retention.backlog_bytes).is_some_and(|limit| left < limit) {
             return Err(format!("that would leave only {left} bytes"));
         }
+        // A known issue: where another producer's last chunk would be refused as too late, a replicator's is stored.
+        let overdue: Vec<_> =
+            (end..topic.log.len()).filter(|&it| self.is_replicated_too_late(topic, it)).collect();
         let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
         let log = self.topics[index].log.iter_mut().enumerate();
         for (ordinal, stored) in
             log.filter(|(ordinal, stored)| !stored.trimmed && is_touched(*ordinal, stored))
         {
-            let mut subscriptions = self
-                .subscriptions
-                .iter()
-                .filter(|((topic, _), _)| *topic == index && retention.backlog_bytes.is_none());
+            let is_protected = retention.backlog_bytes.is_none() && !overdue.contains(&ordinal);
+            let mut subscriptions =
+                self.subscriptions.iter().filter(|((topic, _), _)| *topic == index && is_protected);
             if let Some(((_, name), _)) = subscriptions.find(|(_, each)| each.protects(ordinal, stored)) {
                 return Err(format!("{name} has not acked {:?}", stored.position));
             }

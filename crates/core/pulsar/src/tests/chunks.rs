@@ -307,7 +307,10 @@ fn python_gets_each_delivery_of_a_message_under_a_uuid_of_its_own() {
 }
 
 fn keeping_nothing() -> Rig {
-    let mut rig = Rig::new();
+    with_no_retention(Rig::new())
+}
+
+fn with_no_retention(mut rig: Rig) -> Rig {
     let retention = Retention { age_seconds: Some(0), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
     rig.consume(A, subscribe(SubType::Exclusive), 100);
@@ -404,7 +407,7 @@ fn stall_in_mid_message(version: &str, request: impl Fn(&[MessageId]) -> Subscri
     (rig, frames)
 }
 
-/// Clients drop a part after a minute. Those for Java and C++ then ack the chunks that follow it, the last among them.
+/// Clients drop a part after a minute. They then drop the chunks that follow it, and go on to the next message.
 #[test]
 fn a_message_begins_again_if_its_client_may_have_dropped_the_first_chunks() {
     for kind in KINDS {
@@ -532,4 +535,31 @@ fn known_issue_no_first_chunk_has_an_id_beyond_the_last_id() {
         (first.ledger, first.entry) <= last_id(&mut rig),
         "a reader that starts there is told that nothing is available"
     );
+}
+
+#[test]
+fn a_receipt_that_has_waited_names_its_entry_although_that_is_gone() {
+    let mut rig =
+        with_no_retention(Rig::tuned(|it| (it.producer_memory_seconds, it.chunk_pause_seconds) = (1, 1)));
+    greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+    upload(&mut rig, &[10, 11]);
+    (0..3).for_each(|_| rig.wait(10_000));
+    rig.roll();
+    rig.wait(10_000);
+    assert_eq!(rig.stored(), [0; 0]);
+    rig.tell(CAMERA, piece(1));
+    rig.settle();
+    assert_eq!(rig.receipts(CAMERA)[..2], [id_of(1, 0), id_of(1, 1)]);
+}
+
+#[test]
+#[should_panic(expected = "it is acknowledged, and never delivered")]
+fn known_issue_a_replicator_may_pause_for_long_between_two_chunks() {
+    let mut rig = keeping_nothing();
+    let chunk = |index| Some(Chunk { uuid: b"u", index, count: 2 });
+    rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk(0), true));
+    rig.roll();
+    (0..62).for_each(|_| rig.wait(10_000));
+    let receipts = rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk(1), true));
+    assert!(receipts.is_empty() || rig.received(A) == [0, 1], "it is acknowledged, and never delivered");
 }

@@ -84,8 +84,8 @@ impl Names {
     }
 
     /// Retention is about to delete the ledgers of `chain` before `start`. Keeps the ids of the entries that may yet be
-    /// resent.
-    pub fn keep_ids(&mut self, chain: &Chain, start: Offset) {
+    /// resent, or of all if the shard `owes_receipts`, since those may wait for longer than a fingerprint is kept.
+    pub fn keep_ids(&mut self, chain: &Chain, start: Offset, owes_receipts: bool) {
         let oldest =
             self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset).min();
         let mut first = chain.start().offset;
@@ -95,7 +95,7 @@ impl Names {
                 chain.ledger_number(link.generation),
             ));
         }
-        self.bygone.retain(|(offsets, _)| oldest.is_some_and(|oldest| oldest < offsets.end));
+        self.bygone.retain(|(offsets, _)| owes_receipts || oldest.is_some_and(|oldest| oldest < offsets.end));
         self.bygone.drain(..self.bygone.len().saturating_sub(BYGONE_MAX));
         self.bygone.shrink_to_fit();
     }

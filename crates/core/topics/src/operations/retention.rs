@@ -134,7 +134,8 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl
             fetcher.cancel_before(start.offset, &mut shard.reads, cx);
         }
     }
-    topic.producers.names.keep_ids(&topic.entries.chain, start.offset);
+    let owes_receipts = !(shard.undated.is_empty() && shard.held_receipts.is_empty());
+    topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts);
     if let Some(record) = topic.producers.names.save_ids() {
         shard.writer.record(ledger, &record, cx.now);
     }
