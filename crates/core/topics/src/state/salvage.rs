@@ -129,21 +129,31 @@ fn beginnings_of_commits<'a>(
     entries: impl Iterator<Item = &'a Payload>,
 ) -> Result<Vec<Beginning>, Unreadable> {
     let mut commits = Vec::new();
-    let mut is_unbroken = false;
+    // While the last commit is unbroken: how many entries it has, and where its latest says that the snapshot begins.
+    let mut unbroken: Option<(u64, Option<u64>)> = None;
     for entry in entries.map(Header::unwrap) {
         match entry {
             Ok((header, part)) => {
                 if header.first {
                     commits.push(Beginning { bytes: Vec::new(), is_whole: false });
-                    is_unbroken = true;
+                    unbroken = Some((1, header.snapshot_distance));
+                } else {
+                    // A generation that is gone altogether leaves no lost entry behind, only a leap in the distances.
+                    let follows = |&(count, distance): &(u64, Option<u64>)| {
+                        header.snapshot_distance == distance.map(|distance| distance + 1)
+                            || (header.last && header.snapshot_distance == Some(count))
+                    };
+                    unbroken =
+                        unbroken.filter(follows).map(|(count, _)| (count + 1, header.snapshot_distance));
                 }
-                if let Some(commit) = commits.last_mut().filter(|_| is_unbroken) {
+                if let Some(commit) = commits.last_mut().filter(|_| unbroken.is_some()) {
                     commit.bytes.extend_from_slice(part);
                     commit.is_whole = header.last;
                 }
+                unbroken.take_if(|_| header.last);
             }
             Err(StateError::Unreadable(cause)) => return Err(cause),
-            Err(StateError::Lost | StateError::NoSnapshot | StateError::Mismatch(_)) => is_unbroken = false,
+            Err(StateError::Lost | StateError::NoSnapshot | StateError::Mismatch(_)) => unbroken = None,
         }
     }
     Ok(commits)
@@ -224,6 +234,24 @@ fn fill_up_to(table: &mut Table, last: LedgerId, namer: LostTopicNamer) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_parts_of_two_commits_are_not_joined_across_a_generation_that_is_gone() {
+        let (namer, name) =
+            (LostTopicNamer { shard: ShardId(0), shards: 1 }, TopicName::parse("freight").unwrap());
+        let mut commit = Vec::new();
+        Record::Created(name.clone()).write(LedgerId(1), &mut commit);
+        let (head, tail) = commit.split_at(5);
+        let entry = |distance, first, last, part| {
+            Header { snapshot_distance: Some(distance), first, last }.wrap(part)
+        };
+        for (is_whole, distance) in [(false, 5), (true, 1)] {
+            let begun = [entry(4, true, false, head), entry(distance, false, is_whole, tail)];
+            let entries =
+                begun.into_iter().chain([entry(9, false, true, &[u8::MAX; 12])]).collect::<Vec<_>>();
+            assert!(gather(entries.iter(), namer).unwrap().find(&name).is_some());
+        }
+    }
 
     #[test]
     fn a_topic_whose_ordinal_is_lost_does_not_take_anothers() {
