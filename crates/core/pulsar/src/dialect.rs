@@ -112,7 +112,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         drops_chunks_below_its_ack: may_be_java,
         hides_its_epoch: may_be_java,
         needs_quiet_before_eviction: may_be_java,
-        trips_over_old_chunks: dialect == Dialect::Cpp || is_old,
+        trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before_0_21(connect),
         ..dialect.habits()
     }
 }
@@ -154,6 +154,11 @@ fn is_drawn_by_pulsar_rs(name: &str, prefix: &str) -> bool {
         let is_wordlike = breaks == 0 || (vowels >= 2 && (breaks == 1 || is_in_capitals));
         drawn.len() == 8 && drawn.bytes().all(|it| it.is_ascii_alphanumeric()) && !is_wordlike
     })
+}
+
+fn is_go_before_0_21(connect: &Connect) -> bool {
+    let version = [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix));
+    version.is_some_and(|version| release(version.trim_start_matches('v')).lt([0, 21]))
 }
 
 fn release(version: &str) -> impl Iterator<Item = u32> {

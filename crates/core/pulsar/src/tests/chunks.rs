@@ -425,6 +425,30 @@ fn a_message_begins_again_if_its_client_may_have_dropped_the_first_chunks() {
     assert!(uuids[0] != uuids[1] && uuids[1] == uuids[3], "{uuids:?}");
 }
 
+/// It may still have them. Go's client then drops the message, at once or when the first part's timer runs out.
+#[test]
+fn a_message_begins_again_under_a_new_uuid() {
+    for version in ["Pulsar-Go-v0.17.0", "Pulsar-Go-v0.21.0", "Another client"] {
+        let (mut rig, mut frames) = stall_in_mid_message(version, |_| subscribe(SubType::Exclusive));
+        rig.wait(50_000);
+        frames.extend(rig.frames(A));
+        let uuid = |frame: &Frame| Some(frame.body.as_ref()?.metadata().ok()?.chunk?.uuid.to_vec());
+        let uuids: Vec<_> = frames.iter().filter_map(uuid).collect();
+        assert!(uuids[0] != uuids[1] && uuids[1] == uuids[3], "{version}: {uuids:?}");
+    }
+}
+
+#[test]
+fn older_releases_for_go_get_each_delivery_under_a_uuid_of_its_own() {
+    for (version, trips) in
+        [("Pulsar Go v0.15.1", true), ("Pulsar-Go-v0.17.0", true), ("Pulsar-Go-v0.21.0", false)]
+    {
+        let (_, frames) = stall_in_mid_message(version, |_| subscribe(SubType::Exclusive));
+        let metadata = frames[frames.len() - 1].body.as_ref().unwrap().metadata().unwrap();
+        assert_eq!(metadata.chunk.unwrap().uuid != b"camera-1", trips, "{version}");
+    }
+}
+
 #[test]
 fn a_message_gets_through_however_slow_every_read_is() {
     let (mut rig, _) = stall_in_mid_message(JAVA, |_| subscribe(SubType::Shared));

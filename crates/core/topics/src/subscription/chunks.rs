@@ -84,18 +84,18 @@ impl Parcel {
         self.stage = Stage::Sending { next: first, is_scattered };
     }
 
-    /// Begins again, if the client may have dropped what it has been sent.
-    pub fn restart_if_stale(&mut self, now: Time) {
+    /// Begins again, if the client may have dropped what it has been sent. Returns whether it does.
+    pub fn restart_if_stale(&mut self, now: Time) -> bool {
         let is_stale = |(first, latest)| now - first >= PART_LIFETIME && now - latest >= STALL;
         if self.restarts == RESTARTS_MAX || !self.sent.is_some_and(is_stale) {
-            return;
+            return false;
         }
         self.restarts += 1;
         self.sent = None;
-        self.uuid.iter_mut().for_each(|uuid| uuid.push('+'));
         self.places.clear();
         self.piece.index = self.piece.count - 1;
         self.search_before(self.last, self.piece.index.into());
+        true
     }
 
     pub fn search_before(&mut self, end: Offset, reach: u64) {

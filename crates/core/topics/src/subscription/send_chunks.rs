@@ -31,6 +31,11 @@ enum Halt {
     Later,
 }
 
+/// One that no earlier delivery of the message at `last` has had.
+fn new_uuid(last: Offset, round: &Round<impl Log, impl Events>) -> String {
+    format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages)
+}
+
 impl Subscription {
     /// Acks an entry instead of sending it, if it is a chunk that others follow.
     #[inline]
@@ -75,10 +80,7 @@ impl Subscription {
         let is_own = |trail: &Trail| trail.next == piece && trail.places.iter().all(|&place| place < last);
         let trail = trails.iter().position(is_own).and_then(|index| trails.remove(index));
         let stage = Stage::Sending { next: last, is_scattered: false };
-        let uuid = self.consumers[taker]
-            .habits
-            .trips_over_old_chunks
-            .then(|| format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages));
+        let uuid = self.consumers[taker].habits.trips_over_old_chunks.then(|| new_uuid(last, round));
         let mut parcel = Parcel {
             last,
             piece,
@@ -188,7 +190,12 @@ impl Subscription {
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<(), Halt> {
         let (start, now) = (round.chain.start().offset, round.cx.now.time);
-        parcel.restart_if_stale(now);
+        // The client may still have the first chunks. Only Java's is known to forget them cleanly when they come again.
+        if parcel.restart_if_stale(now)
+            && (parcel.uuid.is_some() || !self.consumers[taker].habits.drops_chunks_below_its_ack)
+        {
+            parcel.uuid = Some(new_uuid(parcel.last, round));
+        }
         match &mut parcel.stage {
             _ if round.is_spent() => Err(Halt::Later),
             Stage::Searching { stretch, .. } if stretch.end <= start => Err(Halt::Broken),
