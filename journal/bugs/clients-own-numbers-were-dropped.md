@@ -34,7 +34,8 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
   1,000, so it could still be lost. Gaps are now never given up where batches cannot be read, and otherwise only behind 1,024 later ones.
 - It merged gaps too soon where batches had sparse IDs, so an application that repeated its last thousand messages had half of them doubled.
 - It judged a batch by its first ID, as Pulsar does for these clients. One that began with a repeat lost its new messages. If it can be read, it is now
-  stored whole, with the repeats, as a batch of Java's would be.
+  stored whole, with the repeats, as a batch of Java's would be. That in turn doubled the last batch of a Go application that restarted and repeated it, since a
+  new producer's count begins behind that batch's first ID. The count now remembers where the earlier producer really ended, though not through a later takeover.
 - It took any answered ping to show that Python had had a receipt, even one whose send had timed out. A receipt that is a second late now shows nothing.
 
 **What remains.** Each of these has two runs that look alike to a broker, of which one must go wrong.

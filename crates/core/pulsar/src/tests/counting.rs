@@ -254,6 +254,18 @@ fn a_batch_of_go_s_that_begins_with_a_repeat_is_stored_for_its_new_messages() {
     assert_eq!(rig.send_frames(A, [batch(0..5, 0, 2), batch(0..6, 0, 3)]), [false, true]);
 }
 
+/// A new producer is told only the first number of that batch.
+#[test]
+fn the_last_batch_is_dropped_when_go_s_application_restarts_and_repeats_it() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch(0..5, 0, 1), batch(5..10, 0, 1)]);
+    rig.wait(100);
+    rig.crash();
+    rig.produce(A, producer("p"));
+    assert_eq!(rig.send_frames(A, [batch(0..5, 0, 2), batch(5..10, 0, 2)]), [false; 2]);
+    assert_eq!(rig.send_frames(A, [batch(5..11, 0, 3)]), [true]);
+}
+
 /// Python's first sends time out, and it ignores their receipts, which take `millis`. So it counts again after a failure.
 fn recount_after_timeouts(millis: u64) -> Vec<bool> {
     let mut rig = attached(PYTHON);

@@ -47,6 +47,8 @@ pub struct Count {
     timely_receipt: Option<u64>,
     /// How many more entries must be confirmed before `confirmed` is as far with the recount as `accepted`.
     recount_ends_in: Option<u32>,
+    /// Where the numbers of the name's earlier producers end, with those inside their batches. It is not saved.
+    earlier_end: u64,
 }
 
 impl Gaps {
@@ -119,6 +121,7 @@ impl Count {
             flushed_by: None,
             timely_receipt: None,
             recount_ends_in: None,
+            earlier_end: 0,
         }
     }
 
@@ -139,7 +142,8 @@ impl Count {
         } else {
             return known.is_none().then(|| Self::midway(counting, end));
         };
-        Some(Self::new(counting, gaps))
+        let earlier_end = before.map_or(0, |count| count.earlier_end.max(count.confirmed.open_end()));
+        Some(Self { earlier_end, ..Self::new(counting, gaps) })
     }
 
     /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then.
@@ -150,9 +154,10 @@ impl Count {
 
     /// Whether a send may be new, whatever Pulsar's rule says. These clients do not declare a batch's highest number.
     pub fn excuses(&self, metadata: &Metadata, body: &Body) -> bool {
+        let end = self.accepted.open_end().max(self.earlier_end);
         self.counting == Counting::FromZero
             || self.accepted.find(metadata.sequence_id).is_some()
-            || body.batched_sequence_ids(metadata).any(|number| number >= self.accepted.open_end())
+            || body.batched_sequence_ids(metadata).any(|number| number >= end)
     }
 
     /// Whether the name's producer gives its resends a new publish time.
@@ -167,7 +172,7 @@ impl Count {
 
     /// The producer may send. All that was accepted before is confirmed.
     pub fn welcome(&mut self) {
-        *self = Self::new(self.counting, self.confirmed.clone());
+        *self = Self { earlier_end: self.earlier_end, ..Self::new(self.counting, self.confirmed.clone()) };
     }
 
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
