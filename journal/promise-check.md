@@ -1,7 +1,7 @@
-# What the promise check found at `e6206ed`
+# What the promise check found
 
-These were the first runs of [the promise check](../tools/promises), and the numbers are those of [its list](../tools/promises/LIST.md), which then ended at D63.
-This page describes that commit alone, its line numbers and documents too. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has the later runs.
+These were the first runs, at `e6206ed`, of [the promise check](../tools/promises), and the numbers are those of [its list](../tools/promises/LIST.md), which then ended at D63.
+Up to [its last section](#after-the-fixes) this page describes `e6206ed` alone, its line numbers and documents too. [The evidence](../docs/evidence.md#runs-of-the-promise-check) lists every run.
 
 There were 43 runs: all eight scenarios with the seeds 2, 4, 5, 6 and 10, `known-restarts` with 11, and `last-copy-pauses` with 6 and 7.
 They had 1,219 faults, 3,397,451 acknowledged messages and 14,334,976 deliveries. Some faults and actors were added along the way, so the
@@ -113,3 +113,36 @@ All eight scenarios with the seed 828661 had 245 faults and 637,310 acknowledged
 **11. A Go consumer subscribed twice on one connection, and never got one message** (`at-least-once` and `subscription-order`, in `known-network`; a client's bug that
 breaks B8 and D8). It was Exclusive, with cumulative acks. As it reconnected, its second subscribe came 4 ms after the first had succeeded. The broker sent entry 11,
 but the application was given 12 without it. Its cumulative ack then passed 11, so the subscription lost that message for good. The topic still had it.
+
+## After the fixes
+
+All eight scenarios ran at `a6fe9ed` with the seed 987778, and at `c95db22` with 683921 and 251376, on a busy machine. Findings 2, 4, 5, 8, 9 and 11 did not come again.
+**Outside finding 1, no acknowledged message was lost or stored twice, no durably acked one came again, and no node crashed.** The rest are [open bugs](../README.md#known-issues),
+of which findings 12 and 13 were not listed at `c95db22`.
+
+| Finding | Promises | Seeds |
+|---|---|---|
+| A late receipt gave messages the wrong ID, and acknowledged one before it was synced, as in finding 1. All were stored. | B1, B2 | 987778, 251376 |
+| Topics stalled under each of the five faults of finding 6. | B11 | All three |
+| A seek failed as its topic changed owner, or Python's question failed while it had no broker. | D24 | All three |
+| Lookups were redirected until clients gave up. | D24 | 987778, 251376 |
+| Java never read new partitions, after one's subscribe had timed out. | B12, D36 | 987778 |
+| A pattern consumer never read new topics, after one's subscribe had timed out. | B12, D1, D22, D35, D36 | 683921, 251376 |
+| Python's `has_message_available` said no when it had heard no answer, and so did Go's `HasNext` once. | D17 | All three |
+| Go's reader skipped messages after a seek back to a time. | D16 | All three |
+| Go's Key_Shared consumer got two messages of one key in the wrong order: finding 12. | D18 | 683921 |
+| A Go consumer ignored all that it was sent: finding 13. | B12, D1, D26, D35, D36 | 251376 |
+
+**12. A Go consumer subscribed twice on one connection, and got a key's messages out of order** (`key-order`, in `known-network`, once). This is the race of finding 11. Its second
+subscribe came 36 ms after the first, in the middle of deliveries. Both attaches were sent entries 20 and 37 in order, but the application was given 37, 20 and 37. Nothing was lost.
+[The wait that mends finding 11](bugs/early-permits-brought-dropped-messages.md) applies only to Exclusive and Failover subscriptions.
+
+**13. A Go consumer ignored its new attach for good, and held messages back from the others** (`nack` and `recovers`, in `known-restarts`, once). This is the client's bug from the table
+above. It subscribed again on the same connection 1 ms after a broker's close, was sent 3,391 entries in 200 s, and acked none. Among them were 42 messages that the Shared
+subscription's other consumers had given back. They came again once it had closed, so nothing was lost. No mend has been tried.
+
+**The check's rule for chunks was wrong at `a6fe9ed`.** `wire-order` demanded every entry in the topic's order, under its own ID. But a chunked message
+[now comes in a row](bugs/chunks-delivered-one-by-one.md), and Java's ordered consumers may get its earlier chunks under an ID that stands in for theirs. That failed B4, D18
+and D19 in three scenarios, although the applications got every message whole and in order. The rule now judges a message at its last chunk.
+To compare the two rules, two of those records were spoiled in 15 ways. The new rule's first form missed five, four of which the old one caught:
+stray or repeated first chunks, and chunks under a wrong ID. It now catches all 15, and finds nothing in the five records that were kept.
