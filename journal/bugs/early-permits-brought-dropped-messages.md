@@ -14,7 +14,7 @@ Go's second subscribe can also cross a delivery, or its answer a permit. It foll
 reconnecting is sent nothing for 100 ms.
 
 **What is left.** A permit of Python's that crosses the answer on the wire looks like one that follows it. Go's client can still drop a message if its second subscribe takes
-longer than that to come.
+longer than that to come. A Key_Shared consumer does not wait at all, and one has been given two messages of a key in the wrong order. To let it wait too has not been tried.
 
 **Cost.** Those consumers of Go get their first message 100 ms later after a reconnection.
 

@@ -121,6 +121,33 @@ fn a_go_consumer_that_returns_is_sent_nothing_until_a_second_subscribe_would_hav
     assert_eq!(rig.received(A), [0]);
 }
 
+/// Whether a consumer of Go that returns is sent a message before a second subscribe that comes this late.
+fn is_sent_before_a_second_subscribe(kind: SubType, milliseconds: u64) -> bool {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    rig.consume(A, subscribe(kind), 10);
+    assert_eq!(rig.received(A), [0]);
+    rig.crash();
+    rig.consume(A, subscribe(kind), 10);
+    rig.wait(milliseconds);
+    !rig.received(A).is_empty()
+}
+
+#[test]
+#[should_panic(expected = "a delivery crosses the second subscribe")]
+fn known_issue_gos_second_subscribe_crosses_no_delivery_on_key_shared() {
+    let crosses = is_sent_before_a_second_subscribe(SubType::KeyShared, 36);
+    assert!(!crosses, "a delivery crosses the second subscribe");
+}
+
+#[test]
+#[should_panic(expected = "a delivery crosses the second subscribe")]
+fn known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow() {
+    let crosses = is_sent_before_a_second_subscribe(SubType::Exclusive, 150);
+    assert!(!crosses, "a delivery crosses the second subscribe");
+}
+
 #[test]
 fn an_unload_leaves_java_in_quiet_before_it_evicts() {
     let mut rig = Rig::new();
