@@ -1,6 +1,6 @@
 //! `ledgerline standalone` keeps the promises with its one copy.
 
-use crate::harness::{Client, Cluster, Load, assert_mentions, eventually, ledgerline};
+use crate::harness::{Client, Cluster, Load, RawClient, assert_mentions, eventually, ledgerline, strace};
 
 #[test]
 fn it_keeps_every_message_through_a_kill_and_a_stop() {
@@ -55,4 +55,14 @@ fn it_serves_although_its_log_is_on_a_full_disk() {
     cluster.await_ready("standalone");
     cluster.produce("scans", &["first"]);
     cluster.stop("standalone");
+}
+
+#[test]
+fn once_it_is_ready_it_serves_its_first_client_although_its_disk_is_slow() {
+    let mut cluster = Cluster::init_standalone();
+    let slow_syncs = strace::prefix(&cluster.dir.join("trace"), "fsync,fdatasync:delay_exit=60000");
+    cluster.manifest.nodes[0].command.splice(0..0, slow_syncs);
+    cluster.start("standalone");
+    RawClient::connect(cluster.node("standalone").ports[0])
+        .attach_producer("persistent://public/default/scans");
 }

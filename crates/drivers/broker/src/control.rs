@@ -11,7 +11,7 @@ use lane::traffic::Traffic;
 use lane::{Input, LaneConfig};
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
 use metadata::catalogue::Service;
-use metadata::{Client, Membership};
+use metadata::{Client, Location, Membership};
 use pulsar::{KeySource, Server};
 use tokio::sync::mpsc;
 use transport::browser::Hosts;
@@ -89,6 +89,9 @@ async fn start(
     failures: mpsc::Sender<Error>,
 ) -> Result<(Client, Service, Membership), Error> {
     let client = config.etcd.connect(None).await?;
+    if matches!(config.etcd, Location::Embedded(_)) {
+        await_roll_call(&client).await;
+    }
     let thread = threads::spawn("catalogue")?;
     let catalogue =
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
@@ -139,6 +142,19 @@ async fn start(
         console.observe(&changes);
     });
     Ok((client, catalogue, membership))
+}
+
+/// Standalone begins a roll call at every start, and no shard can be claimed until its storage node has answered.
+/// A broker that was ready before that would refuse its first client, and Go's does not ask again. If the roll call
+/// is stuck, the broker starts all the same, because it is the lanes that raise the alert.
+async fn await_roll_call(client: &Client) {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let until_over = async {
+        while metadata::roll_call::read(client).await.is_ok_and(|roll| !roll.call.is_over) {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    _ = tokio::time::timeout(PATIENCE, until_over).await;
 }
 
 fn bind(key: &'static str, address: SocketAddr) -> Result<TcpListener, Error> {
