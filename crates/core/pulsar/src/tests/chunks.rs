@@ -507,6 +507,32 @@ fn a_namespace_without_memory_keeps_few_unfinished_messages() {
     assert!(matches!(rig.ask(CAMERA, chunk_of(1, 1))[0], Command::SendError(_)));
 }
 
+/// The message is the oldest of many unfinished ones at the checkpoint, or becomes so during the replay.
+#[test]
+fn a_successor_without_memory_gives_up_no_message_that_was_finished() {
+    for is_saved in [true, false] {
+        let mut rig = keeping_nothing();
+        rig.disconnect(A);
+        upload(&mut rig, &[10, 11]);
+        rig.wait(100);
+        rig.roll();
+        for sequence in 100..140_u64 {
+            let uuid = sequence.to_le_bytes();
+            let chunk = Some(Chunk { uuid: &uuid, index: 0, count: 2 });
+            rig.ask(CAMERA, send_with(&Metadata { chunk, ..metadata("camera", sequence) }, sequence));
+        }
+        rig.wait(if is_saved { 100 } else { 0 });
+        rig.ask(CAMERA, piece(12));
+        rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 1_000);
+        rig.wait(100);
+        rig.crash_to(|_| {});
+        rig = with_no_retention(rig);
+        rig.disconnect(A);
+        rig.wait(10_000);
+        assert_eq!(rig.unacked(), [10, 11, 12], "{is_saved}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the message is made of two")]
 fn known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks() {

@@ -230,7 +230,8 @@ pub fn published(
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
     let chunk = chunk.as_ref().map(metadata_of);
     if let Some(chunk) = &chunk {
-        topic.note_chunk(offset, chunk, &mut cx.shared.budgets);
+        topic.note_chunk(offset, chunk);
+        topic.settle_uploads(&mut cx.shared.budgets);
     }
     shard.writer.touch(topic.ledger, cx.now);
     shard.agenda.wake(topic.ledger);

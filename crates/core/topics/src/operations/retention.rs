@@ -121,7 +121,7 @@ fn tidy_uploads(
     if uploads.tidy(topic.entries.chain.start().offset, unwanted_end, &cx.shared.tuning, cx.now.time) {
         shard.writer.touch(ledger, cx.now);
     }
-    uploads.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()));
+    topic.settle_uploads(&mut cx.shared.budgets);
 }
 
 fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {

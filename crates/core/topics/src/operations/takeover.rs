@@ -70,7 +70,7 @@ impl Phase {
             let metadata = metadata_of(&body);
             topic.entries.replay(offset, &metadata);
             topic.producers.names.replay(offset, &metadata, &body);
-            topic.note_chunk(offset, &metadata, &mut cx.shared.budgets);
+            topic.note_chunk(offset, &metadata);
         }
         shard.writer.touch(topic.ledger, cx.now);
         replay_from(shard, ledger, next, cx);
@@ -122,9 +122,6 @@ impl Phase {
             }
             if topic.places.len() > 0 {
                 topic.places.charge_to(&cx.shared.budgets.fixed.account(topic.name.namespace()));
-            }
-            if let Some(uploads) = &mut topic.producers.uploads {
-                uploads.settle(|| cx.shared.budgets.fixed.account(topic.name.namespace()));
             }
             if topic.entries.restore_lost_times() {
                 shard.writer.touch(topic.ledger, cx.now);
@@ -185,12 +182,13 @@ fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Con
     }
 }
 
-/// After a takeover, charges the names that were loaded to their namespaces.
+/// After a takeover, charges the names and the uploads that were loaded to their namespaces.
 fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     forget_lost_entries(shard, cx);
     for topic in shard.table.iter_mut().filter(|topic| topic.life == Life::Live) {
         topic.attendances().for_each(|each| each.await_saved(cx.now.time + RETURN_AFTER_TAKEOVER));
         topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
+        topic.settle_uploads(&mut cx.shared.budgets);
         if probe::planted(probe::Bug::ForgetDeduplication) {
             topic.producers.names.forget_entries();
         }

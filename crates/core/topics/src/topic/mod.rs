@@ -127,10 +127,16 @@ impl Topic {
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
-    pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata, budgets: &mut Budgets) {
+    pub fn note_chunk(&mut self, offset: Offset, metadata: &Metadata) {
         if let Some(piece) = Piece::of(metadata).filter(|_| self.life == Life::Live) {
-            let uploads = self.producers.uploads.get_or_insert_default();
-            uploads.confirm(piece, offset, &self.entries.chain);
+            self.producers.uploads.get_or_insert_default().confirm(piece, offset, &self.entries.chain);
+        }
+    }
+
+    /// Charges its unfinished chunked messages, and may give some up. So a takeover must first have replayed all its
+    /// entries, of which any may finish one.
+    pub fn settle_uploads(&mut self, budgets: &mut Budgets) {
+        if let Some(uploads) = &mut self.producers.uploads {
             uploads.settle(|| budgets.fixed.account(self.name.namespace()));
         }
     }
