@@ -8,7 +8,7 @@ which had yet to sign.
 
 **Fix.** Standalone's broker opens its ports once the roll call is over, or after five seconds if that is stuck. Then none of ten starts refused.
 
-**Cost.** Standalone is ready a few syncs later. A cluster's broker is still ready during a roll call, as [the known issues](../../docs/known-issues.md) say, and so is
-a standalone whose roll call takes over five seconds.
+**Cost.** Standalone is ready a few syncs later. A cluster's broker is still ready during a roll call, and so is a standalone whose roll call takes over five seconds.
+[Their first clients wait](first-client-was-refused.md).
 
 **Test.** `once_it_is_ready_it_serves_its_first_client_although_its_disk_is_slow`.

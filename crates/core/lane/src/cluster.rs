@@ -35,6 +35,12 @@ impl Cluster {
         ShardId::of_topic(topic.as_str(), self.shards)
     }
 
+    /// Whether this lane could serve the shard but for a roll call, its links to storage, or its broker's joining.
+    pub fn may_soon_serve(&self, shard: ShardId) -> bool {
+        self.directory.member(self.directory.me()).is_none()
+            || self.directory.claimant().is_some_and(|me| shard.lane(me.record.lanes) == self.lane)
+    }
+
     /// Whether this lane is the one of its broker that would serve the shard, and could write it. A broker that
     /// could not leaves it to others.
     pub fn could_serve(&self, shard: ShardId) -> bool {

@@ -9,7 +9,9 @@ use ledger::{
 };
 use message::Body;
 use pulsar::{Clients, Input, Server};
-use pulsar_wire::{CloseConsumer, Command, Connect, Lookup, PartitionedMetadata, Producer, Subscribe};
+use pulsar_wire::{
+    CloseConsumer, CloseProducer, Command, Connect, Lookup, PartitionedMetadata, Producer, Subscribe,
+};
 use records::Change;
 use records::catalogue::{Answer, Question};
 
@@ -123,6 +125,53 @@ fn a_shard_that_is_lost_and_claimed_again_in_one_batch_is_flushed_once() {
     let claim = port.claims[0];
     batch(server, port, [Input::Cluster(lane::Input::Meta(claim, MetaReply::Unknown)), attach()]);
     assert_eq!(port.claims.len(), 2);
+}
+
+fn change(change: Change) -> Input {
+    Input::Cluster(lane::Input::Change(change))
+}
+
+fn roll_call(is_over: bool) -> Input {
+    change(Change::RollCall(ledger::roll_call::RollCall { is_over, ..Default::default() }))
+}
+
+/// A lane in a roll call, which has been asked for the first producer on its shard.
+fn server_with_an_early_client(port: &mut Port) -> Server {
+    let (mut server, client) = (server(port), ClientId(1));
+    let connect = Input::Client(client, Connect::default().into());
+    batch(&mut server, port, [roll_call(false), Input::ClientOpened(client), connect]);
+    port.sent.clear();
+    let attach = Producer { topic: "t".into(), request_id: 5, ..Default::default() };
+    batch(&mut server, port, [Input::Client(client, attach.into())]);
+    server.lane.check_invariants();
+    assert!(port.sent.is_empty() && port.claims.is_empty(), "{:?}", port.sent);
+    server
+}
+
+#[test]
+fn the_first_attach_to_a_shard_waits_for_a_roll_call_and_then_has_the_shard_claimed() {
+    let port = &mut Port::default();
+    let server = &mut server_with_an_early_client(port);
+    batch(server, port, [roll_call(true)]);
+    assert!(port.sent.is_empty(), "{:?}", port.sent);
+    let claim = port.claims[0];
+    batch(server, port, [Input::Cluster(lane::Input::Meta(claim, MetaReply::Unknown))]);
+    assert!(matches!(&port.sent[..], [Command::Error(it)] if it.request_id == 5), "{:?}", port.sent);
+}
+
+#[test]
+fn an_attach_that_waits_for_a_roll_call_ends_with_its_close_its_time_or_the_store() {
+    let close = Input::Client(ClientId(1), CloseProducer::default().into());
+    for (input, seconds) in [(Some(close), 0), (None, 21), (Some(change(Change::Following(false))), 0)] {
+        let port = &mut Port::default();
+        let server = &mut server_with_an_early_client(port);
+        batch(server, port, input);
+        for tick in 0..4 * seconds {
+            server.flush(Now { time: ledger::Time(tick * 250_000), ..Now::default() }, port);
+        }
+        server.lane.check_invariants();
+        assert!(matches!(&port.sent[0], Command::Error(it) if it.request_id == 5), "{:?}", port.sent);
+    }
 }
 
 /// An answer from memory would call a new topic plain, even where its namespace makes topics partitioned.

@@ -77,7 +77,11 @@ impl Lane {
         if let Some(waiting) = self.attaching(out).accept(shard, attach, until) {
             self.shards.shared.note_attach(&waiting.attach);
             self.shards.claim_if_unused(shard, &mut self.cluster);
-            self.attaching(out).begin(shard, waiting);
+            if self.shards.awaits_first_claim(shard, &self.cluster) {
+                self.shards.hold_until_claimed(shard, waiting);
+            } else {
+                self.attaching(out).begin(shard, waiting);
+            }
         }
     }
 

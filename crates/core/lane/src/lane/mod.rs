@@ -158,6 +158,9 @@ impl Lane {
             self.shards.on_health_changed(&self.cluster.env);
         }
         self.limits.review(&mut self.shards, &self.cluster);
+        if self.cluster.has_news {
+            self.shards.review_unclaimed(&mut self.cluster, out);
+        }
         self.shards.table.touch_due(now);
         loop {
             errands::run(&mut self.shards, &self.cluster, &mut self.relays, out);
