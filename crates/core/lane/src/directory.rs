@@ -14,6 +14,8 @@ use rustc_hash::FxBuildHasher;
 
 /// How many successors listen to the witnesses. Later ones act when the owner's lease runs out.
 const WATCHERS: usize = 3;
+/// How many brokers a client is sent to in search of one that knows an owner. Stock clients follow 20 redirects.
+const SEARCHED: usize = 8;
 
 /// A broker that has a record in the metadata store.
 #[derive(Debug)]
@@ -34,6 +36,8 @@ pub struct KnownShard {
     pub record: Versioned<ShardRecord>,
     /// When this revision was first seen.
     pub since: Time,
+    /// Whether this lane has sent a claim to replace it, which may have applied.
+    pub is_claimed: bool,
 }
 
 #[derive(Debug)]
@@ -104,8 +108,14 @@ impl Directory {
         if let Some(known) = self.shards.get_mut(shard.0 as usize)
             && known.as_ref().is_none_or(|known| known.record.revision < record.revision)
         {
-            *known = Some(KnownShard { record, since: now });
+            *known = Some(KnownShard { record, since: now, is_claimed: false });
             self.review(shard);
+        }
+    }
+
+    pub fn note_claim(&mut self, shard: ShardId) {
+        if let Some(known) = &mut self.shards[shard.0 as usize] {
+            known.is_claimed = true;
         }
     }
 
@@ -254,6 +264,16 @@ impl Directory {
 
     pub fn first_successor(&self, shard: ShardId) -> Option<&Member> {
         self.successors(shard, 0).max_by_key(|&(precedence, _)| precedence).map(|(_, member)| member)
+    }
+
+    /// The broker after this one in the shard's order, unless this is among the last. The owner keeps its place here,
+    /// because brokers may disagree on who that is.
+    pub fn next_to_ask(&self, shard: ShardId) -> Option<&Member> {
+        let mine = self.member(&self.me)?.precedence(shard);
+        let members = || self.available().map(|(_, member)| member);
+        let asked = members().filter(|member| member.precedence(shard) >= mine).count();
+        let later = members().filter(|member| member.precedence(shard) < mine);
+        later.max_by_key(|member| member.precedence(shard)).filter(|_| asked < SEARCHED)
     }
 
     /// The first successor that runs another build than this broker does.

@@ -34,5 +34,5 @@ pub use self::client_table::ClientTable;
 pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};
-pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Response};
+pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Referral, Response};
 pub use self::shards::{Counters, End, Fatal, Timeline};

@@ -2,6 +2,10 @@
 //!
 //! A client that is sent to a frozen broker waits there for half a minute, and one that is refused backs off. So
 //! while a shard is between owners, a lookup waits until there is a good answer.
+//!
+//! A lane that is cut off from the metadata store can only name a better place to ask, and such redirects must never
+//! form a circle. The client first follows the records, each of which is newer than the last. If that leads to an owner
+//! that does not serve, it searches down the order of succession, which all brokers agree on. The last one holds it.
 
 use budget::Charge;
 use ledger::{ShardId, Time};
@@ -10,7 +14,7 @@ use topics::ClientId;
 
 use crate::cluster::Cluster;
 use crate::directory::Member;
-use crate::port::{Destination, Protocol, Response};
+use crate::port::{Destination, Protocol, Referral, Response};
 use crate::shards::Shards;
 
 /// Far more than a waiting lookup takes, because each also costs time whenever a shard's record changes.
@@ -21,6 +25,8 @@ const LOOKUP_BYTES: usize = 512;
 pub struct Lookup {
     pub client: ClientId,
     pub request_id: u64,
+    /// Whether it follows a [`Referral::Search`].
+    pub is_search: bool,
     /// When the lane gives up on it.
     pub until: Time,
 }
@@ -39,7 +45,7 @@ impl Lookups {
         out: &mut impl Protocol,
     ) {
         let shard = cluster.shard_of(topic);
-        if let Some(found) = destination(shard, shards, cluster) {
+        if let Some(found) = destination(lookup, shard, shards, cluster) {
             lookup.answer(Ok(found), out);
             return;
         }
@@ -51,7 +57,7 @@ impl Lookups {
 
     pub fn retry(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
         for (lookup, shard, charge) in std::mem::take(&mut self.0) {
-            match destination(shard, shards, cluster) {
+            match destination(lookup, shard, shards, cluster) {
                 Some(found) => lookup.answer(Ok(found), out),
                 None if lookup.until <= cluster.env.now.time => {
                     lookup.answer(Err("the topic has no owner yet; try again".into()), out);
@@ -68,10 +74,27 @@ impl Lookup {
     }
 }
 
-fn destination(shard: ShardId, shards: &Shards, cluster: &Cluster) -> Option<Destination> {
-    let address = broker_for(shard, shards, cluster)?.record.address_for(shard);
-    let is_authoritative = serves(shard, shards) || cluster.directory.is_following();
-    Some(Destination { address, is_authoritative })
+fn destination(lookup: Lookup, shard: ShardId, shards: &Shards, cluster: &Cluster) -> Option<Destination> {
+    let directory = &cluster.directory;
+    let known = directory.shard(shard);
+    let (broker, referral) = if serves(shard, shards) || directory.is_following() {
+        (broker_for(shard, shards, cluster), Referral::Final)
+    } else if lookup.is_search {
+        (directory.next_to_ask(shard), Referral::Search)
+    } else if is_recorded_here(shard, cluster) || known.is_some_and(|known| known.is_claimed) {
+        // Other brokers' records may lead here.
+        (broker_for(shard, shards, cluster), Referral::Search)
+    } else {
+        (broker_for(shard, shards, cluster), Referral::Recorded)
+    };
+    Some(Destination { address: broker?.record.address_for(shard), referral })
+}
+
+/// Whether the newest record that this lane has seen makes it the shard's owner.
+fn is_recorded_here(shard: ShardId, cluster: &Cluster) -> bool {
+    let directory = &cluster.directory;
+    directory.shard(shard).is_some_and(|known| known.record.value.owner == *directory.me())
+        && directory.member(directory.me()).is_some_and(|me| shard.lane(me.record.lanes) == cluster.lane)
 }
 
 fn serves(shard: ShardId, shards: &Shards) -> bool {
@@ -81,19 +104,17 @@ fn serves(shard: ShardId, shards: &Shards) -> bool {
 /// The broker that serves the shard, or would. `None` while there is no good answer.
 pub fn broker_for<'a>(shard: ShardId, shards: &Shards, cluster: &'a Cluster) -> Option<&'a Member> {
     let Cluster { env, directory, .. } = cluster;
-    let me = directory.member(directory.me());
     if serves(shard, shards) {
-        return me;
+        return directory.member(directory.me());
     }
     let Some(known) = directory.shard(shard) else {
         return directory.first_successor(shard).filter(|_| directory.is_following());
     };
-    let owner = &known.record.value.owner;
-    if owner == directory.me() && me.is_some_and(|me| shard.lane(me.record.lanes) == cluster.lane) {
+    if is_recorded_here(shard, cluster) {
         // A lane that is cut off from the metadata store may have been deposed, and cannot learn by whom.
         return directory.first_successor(shard).filter(|_| !directory.is_following());
     }
     let is_suspected =
         |member: &Member| member.suspected_at.is_some_and(|at| env.now.time - at < env.timeouts.suspicion());
-    directory.member(owner).filter(|member| !is_suspected(member))
+    directory.member(&known.record.value.owner).filter(|member| !is_suspected(member))
 }

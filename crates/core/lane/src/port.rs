@@ -98,6 +98,17 @@ pub enum Response<'a> {
 pub struct Destination {
     /// Its `host:port`.
     pub address: String,
-    /// False if the answering lane's view is stale, so that this is only a better place to ask.
-    pub is_authoritative: bool,
+    /// What the client is to do there.
+    pub referral: Referral,
+}
+
+/// Whether a [`Destination`] serves the topic, or is only a better place to ask, because the answering lane's view is stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Referral {
+    /// The client attaches there.
+    Final,
+    /// It was the owner when this lane last heard. The client asks again there.
+    Recorded,
+    /// It may know more. The client asks again there, and says that it is searching.
+    Search,
 }

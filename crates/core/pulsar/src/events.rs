@@ -1,7 +1,7 @@
 //! Turning what the topics and the lane have to say into the command that a Pulsar client expects.
 
 use bytes::Bytes;
-use lane::{ClientTable, Destination, Peers, Protocol, Response};
+use lane::{ClientTable, Destination, Peers, Protocol, Referral, Response};
 use pulsar_wire::{
     AckResponse, ActiveConsumerChange, CloseConsumer, CloseProducer, Command, ConsumerStatsResponse,
     GetLastMessageIdResponse, GetOrCreateSchemaResponse, GetSchemaResponse, GetTopicsOfNamespaceResponse,
@@ -171,8 +171,12 @@ fn urls(address: Option<&str>, uses_tls: bool) -> Urls {
 
 fn lookup_response(request_id: u64, found: &Destination, uses_tls: bool) -> Command {
     let (broker_url, broker_url_tls) = urls(Some(&found.address), uses_tls);
-    let authoritative = found.is_authoritative;
-    let outcome = if authoritative { LookupOutcome::Connect } else { LookupOutcome::Redirect }.into();
+    // A client repeats `authoritative` in the lookup that follows a redirect, and does nothing else with it.
+    let (outcome, authoritative) = match found.referral {
+        Referral::Final => (LookupOutcome::Connect.into(), true),
+        Referral::Recorded => (LookupOutcome::Redirect.into(), false),
+        Referral::Search => (LookupOutcome::Redirect.into(), true),
+    };
     LookupResponse { request_id, outcome, broker_url, broker_url_tls, authoritative, ..Default::default() }
         .into()
 }

@@ -29,8 +29,8 @@ pub enum Parsed {
     Request(Address, Request),
     /// It asks to attach one.
     Attach(Box<Attach>),
-    /// The request with this id asks where a topic is served.
-    Lookup(u64, TopicName),
+    /// A client asks where a topic is served.
+    Lookup { request_id: u64, topic: TopicName, is_search: bool },
     /// The request with this id is for the catalogue.
     Question(u64, Box<Question>),
     /// It asks to be told of topics as they come and go.
@@ -89,7 +89,8 @@ fn parse_rare(client: ClientId, command: Command) -> Result<Parsed, Box<Command>
         Command::Producer(it) => attach_producer(client, *it)?,
         Command::Subscribe(it) => attach_consumer(client, *it)?,
         Command::Lookup(it) => {
-            Parsed::Lookup(it.request_id, topic(&it.topic, it.request_id, Expected::Lookup)?)
+            let topic = topic(&it.topic, it.request_id, Expected::Lookup)?;
+            Parsed::Lookup { request_id: it.request_id, topic, is_search: it.authoritative }
         }
         Command::PartitionedMetadata(it) => {
             let topic = topic(&it.topic, it.request_id, Expected::Partitions)?.path().into();

@@ -166,7 +166,9 @@ impl Server {
         match parsed {
             Parsed::Request(address, request) => self.lane.request(address, request, wire),
             Parsed::Attach(attach) => self.lane.attach(*attach, wire),
-            Parsed::Lookup(request_id, topic) => self.lane.look_up(client, request_id, &topic, wire),
+            Parsed::Lookup { request_id, topic, is_search } => {
+                self.lane.look_up(client, request_id, &topic, is_search, wire);
+            }
             Parsed::Question(request_id, question) => self.lane.ask(client, request_id, *question, wire),
             Parsed::Watch { request_id, watcher_id, selection } => {
                 self.lane.watch(client, request_id, watcher_id, selection, wire);

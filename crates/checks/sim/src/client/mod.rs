@@ -279,16 +279,12 @@ impl Client {
         }
     }
 
-    fn look_up(&mut self, env: &mut Env, index: usize, at: Option<Address>) {
-        let socket = self.links.socket_to(env, at.unwrap_or_else(|| self.dice.pick(&self.service_url)));
+    fn look_up(&mut self, env: &mut Env, index: usize, redirect: Option<(Address, bool)>) {
+        let (at, authoritative) = redirect.unwrap_or_else(|| (self.dice.pick(&self.service_url), false));
+        let socket = self.links.socket_to(env, at);
         let handler = &mut self.handlers[index];
         let request_id = self.links.request_id(handler.id);
-        let lookup = Lookup {
-            topic: handler.topic.clone(),
-            request_id,
-            authoritative: at.is_some(),
-            ..Lookup::default()
-        };
+        let lookup = Lookup { topic: handler.topic.clone(), request_id, authoritative, ..Lookup::default() };
         self.links.send(env, socket, lookup.into());
         handler.phase =
             Phase::LookingUp { socket, request_id, until: env.now() + self.temper.operation_timeout };
@@ -297,7 +293,9 @@ impl Client {
     fn on_lookup(&mut self, env: &mut Env, index: usize, response: &LookupResponse) {
         match (response.outcome(), response.broker_url.as_deref().map(Address::parse)) {
             (LookupOutcome::Connect, Some(owner)) => self.attach(env, index, owner),
-            (LookupOutcome::Redirect, Some(next)) => self.look_up(env, index, Some(next)),
+            (LookupOutcome::Redirect, Some(next)) => {
+                self.look_up(env, index, Some((next, response.authoritative)))
+            }
             _ => self.back_off(env, index),
         }
     }

@@ -94,9 +94,17 @@ impl Lane {
         self.shards.on_request(address, request, &self.cluster.env, out);
     }
 
-    /// Finds the lane that serves a topic. The answer is a [`Response::Lookup`](crate::Response::Lookup).
-    pub fn look_up(&mut self, client: ClientId, request_id: u64, topic: &TopicName, out: &mut impl Protocol) {
-        let lookup = Lookup { client, request_id, until: self.hold_until() };
+    /// Finds the lane that serves a topic. The answer is a [`Response::Lookup`](crate::Response::Lookup). The lookup
+    /// `is_search` if it follows a [`Referral::Search`](crate::Referral::Search).
+    pub fn look_up(
+        &mut self,
+        client: ClientId,
+        request_id: u64,
+        topic: &TopicName,
+        is_search: bool,
+        out: &mut impl Protocol,
+    ) {
+        let lookup = Lookup { client, request_id, is_search, until: self.hold_until() };
         self.lookups.begin(lookup, topic, &mut self.shards, &self.cluster, out);
     }
 

@@ -1,0 +1,198 @@
+//! Where several lanes send one client, when their views of the metadata store are stale and differ.
+
+use std::time::Duration;
+
+use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use ledger::meta::{MetaId, MetaRequest, Move};
+use ledger::protocol::{Reply, Request, Status, Welcome};
+use ledger::roll_call::RollCall;
+use ledger::{
+    BrokerRecord, ClusterId, ClusterSettings, DiskId, Epoch, GenerationId, Incarnation, Now, OpenGeneration,
+    Owner, Replication, Revision, Seat, ShardId, ShardRecord, Standing, StorageRecord, StorageState, SwapId,
+    Tenure, Versioned,
+};
+use message::Body;
+use pulsar::{Clients, Input, Server};
+use pulsar_wire::{Command, Connect, Lookup, LookupOutcome};
+use records::Change;
+use records::catalogue::Question;
+
+const BROKERS: [&str; 4] = ["a", "b", "c", "d"];
+const CLIENT: ClientId = ClientId(1);
+const RUN: Incarnation = Incarnation(1);
+
+#[derive(Default)]
+struct Port {
+    link: Option<LinkId>,
+    has_claimed: bool,
+    sent: Vec<Command>,
+}
+
+impl Clients for Port {
+    fn send(&mut self, _: ClientId, command: &Command, _: Option<&Body>) {
+        self.sent.push(command.clone());
+    }
+
+    fn is_congested(&mut self, _: ClientId) -> bool {
+        false
+    }
+
+    fn close(&mut self, _: ClientId) {}
+}
+
+impl Peers for Port {
+    fn connect(&mut self, link: LinkId, _: &str) {
+        self.link = Some(link);
+    }
+
+    fn request(&mut self, _: LinkId, _: Request) {}
+
+    fn disconnect(&mut self, _: LinkId) {}
+
+    fn meta(&mut self, _: MetaId, request: MetaRequest) {
+        self.has_claimed |= matches!(request, MetaRequest::Swap(_));
+    }
+
+    fn catalogue(&mut self, _: MetaId, _: Question) {}
+}
+
+struct Broker {
+    name: &'static str,
+    server: Server,
+    port: Port,
+    now: Now,
+}
+
+impl Broker {
+    /// A broker without storage, which has last heard that `owner` has the only shard.
+    fn new(name: &'static str, owner: &str) -> Self {
+        let replication = Replication::new(1, 1, 1).unwrap();
+        let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication };
+        let me = Owner { name: name.into(), incarnation: RUN };
+        let config =
+            LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0, secret: [0; 32] };
+        let now = Now::default();
+        let mut broker = Self { name, server: Server::new(config, None, now), port: Port::default(), now };
+        for name in BROKERS {
+            let (host, build) = (name.into(), "".into());
+            let record = BrokerRecord {
+                incarnation: RUN,
+                host,
+                port: 1,
+                lanes: 1,
+                http_port: 0,
+                leaving: false,
+                build,
+            };
+            broker.hear(Change::Broker(name.into(), Some(record)));
+        }
+        let value = ShardRecord {
+            epoch: Epoch(1),
+            owner: Owner { name: owner.into(), incarnation: RUN },
+            open: Some(OpenGeneration { id: GenerationId(1), tenure: Tenure(1), seats: [None].into() }),
+            written_by: SwapId::default(),
+            fork: None,
+            given_up_below: GenerationId::default(),
+        };
+        broker.hear(Change::Shard(ShardId(0), Versioned { value, revision: Revision(1) }));
+        broker.feed(Input::ClientOpened(CLIENT));
+        broker.feed(Input::Client(CLIENT, Connect::default().into()));
+        broker
+    }
+
+    fn feed(&mut self, input: Input) {
+        self.server.handle(self.now, input, &mut self.port);
+        self.server.flush(self.now, &mut self.port);
+    }
+
+    fn hear(&mut self, change: Change) {
+        self.feed(Input::Cluster(lane::Input::Change(change)));
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        for _ in 0..4 * seconds {
+            self.now.time = self.now.time + Duration::from_millis(250);
+            self.server.flush(self.now, &mut self.port);
+        }
+    }
+
+    /// The balancer moves the shard here, and the store is lost before it has answered the claim.
+    fn claim_in_vain(&mut self) {
+        let (disk, state) = (DiskId(1), StorageState::Active);
+        let standing = Standing { is_member: true, ..Default::default() };
+        let record = StorageRecord {
+            address: "s".into(),
+            http_port: 0,
+            disk,
+            incarnation: RUN,
+            rack: None,
+            state,
+            standing,
+        };
+        self.hear(Change::Storage("s".into(), Some(record)));
+        let seat = Seat { node: "s".into(), disk, incarnation: RUN };
+        let welcome = Reply::Welcome(Welcome { seat, status: Status::default() });
+        self.feed(Input::Cluster(lane::Input::Storage(self.port.link.unwrap(), welcome)));
+        self.hear(Change::RollCall(RollCall { is_over: true, ..Default::default() }));
+        self.hear(Change::Following(true));
+        self.hear(Change::Moves(vec![Move { shard: ShardId(0), epoch: Epoch(1), to: self.name.into() }]));
+        self.wait(1);
+        assert!(self.port.has_claimed);
+        self.hear(Change::Following(false));
+    }
+}
+
+/// Follows redirects as a stock client does. Returns where it is told to attach, or `None` if its lookup is held.
+fn look_up(brokers: &mut [Broker], first: &str) -> Option<String> {
+    let (mut at, mut authoritative) = (first.to_owned(), false);
+    for _ in 0..20 {
+        let broker = brokers.iter_mut().find(|broker| broker.name == at).unwrap();
+        broker.port.sent.clear();
+        let lookup = Lookup { topic: "t".into(), authoritative, ..Default::default() };
+        broker.feed(Input::Client(CLIENT, lookup.into()));
+        let Command::LookupResponse(answer) = broker.port.sent.pop()? else { panic!("it is no answer") };
+        at = answer.broker_url().trim_start_matches("pulsar://").trim_end_matches(":1").to_owned();
+        authoritative = answer.authoritative;
+        if answer.outcome() == LookupOutcome::Connect {
+            return Some(at);
+        }
+    }
+    panic!("the redirects go in a circle");
+}
+
+fn pairs() -> impl Iterator<Item = (&'static str, &'static str)> {
+    BROKERS.into_iter().flat_map(|one| BROKERS.map(|other| (one, other))).filter(|(one, other)| one != other)
+}
+
+#[test]
+fn a_lookup_finds_the_only_broker_that_knows_of_a_takeover() {
+    for (old, informed) in pairs() {
+        let new = BROKERS.into_iter().find(|name| ![old, informed].contains(name)).unwrap();
+        let mut brokers = BROKERS.map(|name| Broker::new(name, if name == informed { new } else { old }));
+        brokers.iter_mut().find(|broker| broker.name == informed).unwrap().hear(Change::Following(true));
+        for first in BROKERS {
+            assert_eq!(look_up(&mut brokers, first).as_deref(), Some(new));
+        }
+    }
+}
+
+#[test]
+fn a_lookup_is_held_if_no_broker_knows_who_serves() {
+    for (old, new) in pairs() {
+        let mut brokers = BROKERS.map(|name| Broker::new(name, if name == new { new } else { old }));
+        for first in BROKERS {
+            assert_eq!(look_up(&mut brokers, first), None);
+        }
+    }
+}
+
+#[test]
+fn a_claimer_that_never_heard_of_its_success_makes_no_circle_with_the_old_owner() {
+    for (old, new) in pairs() {
+        let mut brokers = BROKERS.map(|name| Broker::new(name, if name == new { old } else { new }));
+        brokers.iter_mut().find(|broker| broker.name == new).unwrap().claim_in_vain();
+        for first in BROKERS {
+            assert_eq!(look_up(&mut brokers, first), None);
+        }
+    }
+}
