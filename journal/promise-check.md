@@ -100,7 +100,7 @@ Neither cause is known, and no stored message was lost in either.
 
 **9. Go's `Subscribe` on a partitioned topic never returned** (`recovers`, in `known-restarts`; breaks B12). Two consumers subscribed to three partitions while
 two shards were stuck. One partition succeeded, and its broker was then killed while another partition's subscribe was held there. The third was refused
-with `ServiceNotReady` for one consumer, and succeeded and was closed for the other. Neither sent anything again in 200 s, of which the last 100 had no fault.
+with `ServiceNotReady` for one consumer, and succeeded and was closed for the other. Neither sent anything again in 200 s, of which the last 100 had no fault. [The cause has since been found](bugs/go-subscribe-never-returned.md).
 
 **10. A Go reader subscribed twice on one connection after a partition** (`wire-order` and `reader-gap-free`, in `mixed`; breaks B4). Its second subscribe came
 56 ms after the first had succeeded, in the middle of deliveries. The application was then given entry 51 where 35 was due. The broker began again at 36, and
@@ -135,11 +135,11 @@ of which findings 12 and 13 were not listed at `c95db22`.
 
 **12. A Go consumer subscribed twice on one connection, and got a key's messages out of order** (`key-order`, in `known-network`, once). This is the race of finding 11. Its second
 subscribe came 36 ms after the first, in the middle of deliveries. Both attaches were sent entries 20 and 37 in order, but the application was given 37, 20 and 37. Nothing was lost.
-[The wait that mends finding 11](bugs/early-permits-brought-dropped-messages.md) applies only to Exclusive and Failover subscriptions.
+[The wait that mends finding 11](bugs/early-permits-brought-dropped-messages.md) applied only to Exclusive and Failover subscriptions. [It has since been mended](bugs/go-subscribed-twice.md).
 
 **13. A Go consumer ignored its new attach for good, and held messages back from the others** (`nack` and `recovers`, in `known-restarts`, once). This is the client's bug from the table
 above. It subscribed again on the same connection 1 ms after a broker's close, was sent 3,391 entries in 200 s, and acked none. Among them were 42 messages that the Shared
-subscription's other consumers had given back. They came again once it had closed, so nothing was lost. No mend has been tried.
+subscription's other consumers had given back. They came again once it had closed, so nothing was lost. [It has since been mended](bugs/go-forgot-its-new-attach.md).
 
 **The check's rule for chunks was wrong at `a6fe9ed`.** `wire-order` demanded every entry in the topic's order, under its own ID. But a chunked message
 [now comes in a row](bugs/chunks-delivered-one-by-one.md), and Java's ordered consumers may get its earlier chunks under an ID that stands in for theirs. That failed B4, D18

@@ -298,12 +298,14 @@ class Relay:
     def __init__(self, port):
         self.to_broker, self.to_client = threading.Event(), threading.Event()
         self.to_broker.set(), self.to_client.set()
-        self.last_command = None
+        self.last_command, self.clients = None, []
+        self.before = lambda command: None
         threading.Thread(target=self.serve, args=(socket.create_server(("127.0.0.2", port)), port), daemon=True).start()
 
     def serve(self, listener, port):
         while True:
             client, broker = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+            self.clients.append(client)
             for ends in ((client, broker, self.to_broker), (broker, client, self.to_client)):
                 threading.Thread(target=self.copy, args=ends, daemon=True).start()
 
@@ -313,6 +315,7 @@ class Relay:
                 rest = source.recv(int.from_bytes(size, "big"), socket.MSG_WAITALL)
                 if gate is self.to_broker:
                     self.last_command = rest[5]
+                    self.before(rest[5])
                     if rest[5] == wire.SUBSCRIBE:
                         gate.wait()
                 else:
@@ -320,6 +323,67 @@ class Relay:
                 sink.sendall(size + rest)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
+
+    def cut(self):
+        for client in self.clients:
+            with contextlib.suppress(OSError):
+                client.shutdown(socket.SHUT_RDWR)
+
+
+@case
+def go_subscribes_twice(site):
+    """A connection breaks, and so does the next, under its subscribe. The network is then slow. Control: only the first breaks."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays = {port: Relay(port) for port in cluster.ports}
+    cluster.publish(["0"])
+    relay, subscribes = relays[cluster.owner_port(TOPIC)], []
+
+    def delay(command):
+        if command == wire.SUBSCRIBE:
+            subscribes.append(command)
+            if len(subscribes) == 1 and not CONTROL:
+                relay.cut()
+                raise OSError
+        if command in (wire.LOOKUP, wire.SUBSCRIBE) and len(subscribes) > 1:
+            time.sleep(0.5)
+
+    def publish():
+        for number in range(1, 300):
+            cluster.publish([str(number)])
+            time.sleep(0.02)
+
+    def cut():
+        relay.before = delay
+        for other in relays.values():
+            if other is not relay:
+                other.before = lambda command: len(subscribes) > 1 and time.sleep(0.5)
+        threading.Thread(target=publish, daemon=True).start()
+        relay.cut()
+
+    cluster.url = f"pulsar://127.0.0.2:{next(port for port in relays if relays[port] is not relay)}"
+    return go(cluster, "subscribes-twice", cut=cut)
+
+
+@case
+def go_subscribe_never_returns(site):
+    """Go has subscribed to some partitions and waits for others, when both connections break. Control: only the second does."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays = {port: Relay(port) for port in cluster.ports}
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 16)
+    for index in range(16):
+        cluster.publish(["old"], f"{TOPIC}-partition-{index}")
+    ports = sorted({cluster.owner_port(f"{TOPIC}-partition-{index}") for index in range(16)})
+    quick, slow = relays[ports[0]], relays[ports[-1]]
+    slow.to_broker.clear()
+
+    def cut():
+        time.sleep(2)
+        CONTROL or quick.cut()
+        time.sleep(2)
+        slow.cut()
+        slow.to_broker.set()
+
+    return go(cluster, "subscribe-never-returns", cut=cut)
 
 
 @case

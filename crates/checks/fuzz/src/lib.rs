@@ -19,6 +19,8 @@ mod lane;
 #[cfg(test)]
 mod moves;
 mod node;
+#[cfg(test)]
+mod returns;
 mod rig;
 #[cfg(test)]
 mod sizes;

@@ -18,6 +18,7 @@ use topics::{
 
 use crate::expected::Expected;
 use crate::port::Clients;
+use crate::returning::Returning;
 use crate::sessions::Session;
 use crate::subscribing::Subscribing;
 
@@ -33,6 +34,10 @@ impl<C: Clients> Wire<'_, C> {
         let Attachment::Consumer(id) = to.attachment else { return None };
         let subscribing = self.1.get_mut(to.client)?.subscribing.as_deref_mut()?;
         subscribing.on_answer(id, request_id).then_some(subscribing)
+    }
+
+    fn returning(&mut self, client: ClientId) -> Option<&mut Returning> {
+        self.1.get_mut(client)?.returning.as_deref_mut()
     }
 
     /// The command that refuses a request, after any that the client must have first.
@@ -94,6 +99,10 @@ impl<C: Clients> Events for Wire<'_, C> {
             }
             Event::Done(request_id) | Event::Closed(request_id) => {
                 self.note_answer(to, request_id);
+                if let (Attachment::Consumer(_), Some(returning)) = (to.attachment, self.returning(to.client))
+                {
+                    returning.on_answer(id);
+                }
                 Success { request_id }.into()
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
@@ -101,7 +110,13 @@ impl<C: Clients> Events for Wire<'_, C> {
             Event::Stats(request_id, stats) => stats_response(request_id, stats).into(),
             Event::Active(is_active) => ActiveConsumerChange { consumer_id: id, is_active }.into(),
             Event::EndOfTopic => ReachedEndOfTopic { consumer_id: id }.into(),
-            Event::Evicted(next) => close(to.attachment, urls(next, self.0.uses_tls())),
+            Event::Evicted(next) => {
+                if let (Attachment::Consumer(_), Some(returning)) = (to.attachment, self.returning(to.client))
+                {
+                    returning.on_eviction(id);
+                }
+                close(to.attachment, urls(next, self.0.uses_tls()))
+            }
         };
         self.0.send(to.client, &command, body);
     }
@@ -122,9 +137,12 @@ impl<C: Clients> Events for Wire<'_, C> {
 impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     fn respond(&mut self, client: ClientId, response: Response<'_>) {
         let command = match response {
-            Response::Lookup(request_id, Ok(found)) => lookup_response(request_id, &found, self.0.uses_tls()),
-            Response::Lookup(request_id, Err(message)) => {
-                Expected::Lookup.failure(request_id, TRY_AGAIN, message)
+            Response::Lookup(request_id, found) => {
+                let must_ask_again = self.returning(client).is_some_and(|it| it.on_lookup_answer(request_id));
+                match found {
+                    Ok(found) => lookup_response(request_id, &found, must_ask_again, self.0.uses_tls()),
+                    Err(message) => Expected::Lookup.failure(request_id, TRY_AGAIN, message),
+                }
             }
             Response::Catalogue(request_id, question, answer) => {
                 catalogue_response(request_id, question, answer)
@@ -169,10 +187,11 @@ fn urls(address: Option<&str>, uses_tls: bool) -> Urls {
     (address.map(url), address.filter(|_| uses_tls).map(|address| format!("pulsar+ssl://{address}")))
 }
 
-fn lookup_response(request_id: u64, found: &Destination, uses_tls: bool) -> Command {
+fn lookup_response(request_id: u64, found: &Destination, must_ask_again: bool, uses_tls: bool) -> Command {
     let (broker_url, broker_url_tls) = urls(Some(&found.address), uses_tls);
     // A client repeats `authoritative` in the lookup that follows a redirect, and does nothing else with it.
     let (outcome, authoritative) = match found.referral {
+        Referral::Final if must_ask_again => (LookupOutcome::Redirect.into(), true),
         Referral::Final => (LookupOutcome::Connect.into(), true),
         Referral::Recorded => (LookupOutcome::Redirect.into(), false),
         Referral::Search => (LookupOutcome::Redirect.into(), true),

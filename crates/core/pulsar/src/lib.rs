@@ -13,6 +13,7 @@ mod events;
 mod expected;
 mod port;
 mod requests;
+mod returning;
 mod server;
 mod sessions;
 mod subscribing;

@@ -10,7 +10,7 @@ use pulsar_wire::{
     ServerError, Success,
 };
 use topics::admin::{Outcome, RequestId};
-use topics::{Habits, RefusalKind, Request};
+use topics::{Attachment, Event, Events, Habits, RefusalKind, Request};
 
 use crate::authorisation::Judgement;
 use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again};
@@ -162,11 +162,29 @@ impl Server {
         }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
+        let may_be_forgotten = session.returning.as_mut().is_some_and(|returning| match &parsed {
+            Parsed::Lookup { request_id, topic, is_search } => {
+                returning.on_lookup(*request_id, topic, *is_search);
+                false
+            }
+            Parsed::Attach(attach) => {
+                matches!(attach.address.attachment, Attachment::Consumer(id) if returning.on_subscribe(id, &attach.topic))
+            }
+            _ => false,
+        });
         let wire = &mut Wire(out, &mut self.sessions);
         match parsed {
             Parsed::Request(address, request) => self.lane.request(address, request, wire),
+            Parsed::Attach(attach) if may_be_forgotten => {
+                let refusal =
+                    RefusalKind::TryAgain.because("this consumer has only just been closed; try again");
+                wire.emit(attach.address, Event::Refused(attach.request_id, refusal));
+            }
             Parsed::Attach(attach) => self.lane.attach(*attach, wire),
             Parsed::Lookup { request_id, topic, is_search } => {
+                if is_search {
+                    self.lane.expect_attach(client, &topic);
+                }
                 self.lane.look_up(client, request_id, &topic, is_search, wire);
             }
             Parsed::Question(request_id, question) => self.lane.ask(client, request_id, *question, wire),
@@ -210,6 +228,7 @@ impl Server {
             .map_or(self.message_bytes_max, |size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
         let (dialect, size_max) = (Dialect::of(connect), session.size_max as u32);
         session.subscribing = ignores_try_again(connect).then(Box::default);
+        session.returning = (dialect == Dialect::Go).then(Box::default);
         self.lane.client_identified(
             client,
             &connect.client_version,

@@ -9,6 +9,7 @@ use pulsar_wire::Command;
 use security::TokenKeys;
 
 use crate::authorisation::{Authorisation, Judgement};
+use crate::returning::Returning;
 use crate::subscribing::Subscribing;
 
 /// How often the sessions' tokens are checked for expiry, and against the keys that are trusted now.
@@ -27,6 +28,8 @@ pub struct Session {
     pub size_max: usize,
     /// Present if its client needs more than a refusal to subscribe again.
     pub subscribing: Option<Box<Subscribing>>,
+    /// Present if its client can forget a consumer that subscribes again too soon.
+    pub returning: Option<Box<Returning>>,
     /// Why its producers are refused, if they are.
     pub bar_to_publishing: Option<&'static str>,
     /// Present once it has shown a valid token.
@@ -61,6 +64,7 @@ impl Session {
             heard_at: now,
             commands: 0,
             subscribing: None,
+            returning: None,
             bar_to_publishing: None,
             size_max: 0,
             authorisation: None,

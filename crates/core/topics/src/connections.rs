@@ -4,9 +4,12 @@
 //! before it. Pongs carry no number, and are matched with pings by counting. So every ping must be sent from here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::time::Duration;
 
 use ledger::Time;
-use rustc_hash::FxHashMap;
+use records::TopicName;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smol_str::SmolStr;
 
 use crate::api::{Address, Attachment, ClientId, Events, Habits};
@@ -14,6 +17,10 @@ use crate::api::{Address, Attachment, ClientId, Events, Habits};
 const VERSION_CHARS_MAX: usize = 128;
 /// Once a connection has lost this many producers, any that reconnects is taken for one of them.
 const DETACHED_MAX: usize = 4096;
+/// A connection's lookups are remembered for so many topics.
+const LOOKED_UP_MAX: usize = 1024;
+/// The attach may come on another connection, or never. So a lookup is given up after this time and a round trip.
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Counts the pings on one connection, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +43,16 @@ struct Connection {
     detached: BTreeSet<Attachment>,
     /// Since when it has owed the answer to a ping that a rival's attach waits for.
     probed_at: Option<Time>,
+    /// If it may attach a consumer twice in a row, its lookups by the hash of their topic.
+    looked_up: BTreeMap<u64, Lookups>,
+}
+
+/// The lookups of one topic that have led a client to this lane, and that no attach has followed yet.
+#[derive(Debug)]
+struct Lookups {
+    count: u32,
+    due: Time,
+    ping: Option<PingNumber>,
 }
 
 /// A lane's connections.
@@ -104,6 +121,60 @@ impl Connections {
         detached.is_some_and(|it| it.len() == DETACHED_MAX || it.contains(&producer.attachment))
     }
 
+    /// The client is being told to attach to this topic here.
+    pub fn on_lookup(&mut self, client: ClientId, topic: &TopicName, now: Time) {
+        let Some(connection) = self.0.get_mut(&client).filter(|it| it.habits.attaches_twice) else { return };
+        if connection.looked_up.len() == LOOKED_UP_MAX {
+            connection.looked_up.pop_first();
+        }
+        let fresh = || Lookups { count: 0, due: now + LOOKUP_PATIENCE, ping: None };
+        let lookups = connection.looked_up.entry(key_of(topic)).or_insert_with(fresh);
+        if lookups.due <= now {
+            *lookups = fresh();
+        }
+        lookups.count = lookups.count.saturating_add(1);
+    }
+
+    /// The client asks to attach to this topic.
+    pub fn on_attach(&mut self, client: ClientId, topic: &TopicName) {
+        if let Some(connection) = self.0.get_mut(&client)
+            && let Some(lookups) = connection.looked_up.get_mut(&key_of(topic))
+        {
+            lookups.count -= 1;
+            if lookups.count == 0 {
+                connection.looked_up.remove(&key_of(topic));
+            }
+        }
+    }
+
+    /// Whether an attach to this topic may be on its way. One that is overdue arrives before the answer to a ping, if
+    /// it is only the network that holds it up.
+    pub(crate) fn awaits_attach(
+        &mut self,
+        client: ClientId,
+        topic: &TopicName,
+        now: Time,
+        events: &mut impl Events,
+    ) -> bool {
+        let Some(connection) = self.0.get_mut(&client).filter(|it| !it.looked_up.is_empty()) else {
+            return false;
+        };
+        let Some(lookups) = connection.looked_up.get_mut(&key_of(topic)) else { return false };
+        match lookups.ping {
+            Some(ping) if ping <= connection.pings_answered => {
+                connection.looked_up.remove(&key_of(topic));
+                return false;
+            }
+            None if lookups.due <= now => {
+                events.ping(client);
+                connection.pings_sent.0 += 1;
+                lookups.ping = Some(connection.pings_sent);
+            }
+            Some(_) | None => {}
+        }
+        true
+    }
+
     /// Pings a client whose connection is open.
     pub fn ping(&mut self, client: ClientId, events: &mut impl Events) -> PingNumber {
         events.ping(client);
@@ -148,4 +219,8 @@ impl Connections {
     pub(crate) fn habits(&self, client: ClientId) -> Habits {
         self.0.get(&client).map(|connection| connection.habits).unwrap_or_default()
     }
+}
+
+fn key_of(topic: &TopicName) -> u64 {
+    FxBuildHasher.hash_one(topic.as_str())
 }

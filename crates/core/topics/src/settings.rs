@@ -14,7 +14,7 @@ pub const MEMORY_POLL: Duration = Duration::from_millis(500);
 pub const CLOCK_POLL: Duration = Duration::from_secs(10);
 /// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A client that attaches a consumer twice in a row needs only a lookup in between, which takes far less than this.
+/// A client that attaches a consumer twice in a row needs only a lookup in between, which usually takes far less than this.
 pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
 /// A client that is still sorting messages into its queue when it is sent on can lose their order. So before an eviction
 /// that is planned, it is sent nothing for this long.

@@ -74,6 +74,7 @@ impl Lane {
     pub fn attach(&mut self, attach: Attach, out: &mut impl Protocol) {
         let shard = self.cluster.shard_of(&attach.topic);
         let until = self.hold_until();
+        self.shards.shared.connections.on_attach(attach.address.client, &attach.topic);
         if let Some(waiting) = self.attaching(out).accept(shard, attach, until) {
             self.shards.shared.note_attach(&waiting.attach);
             self.shards.claim_if_unused(shard, &mut self.cluster);
@@ -106,6 +107,13 @@ impl Lane {
     ) {
         let lookup = Lookup { client, request_id, is_search, until: self.hold_until() };
         self.lookups.begin(lookup, topic, &mut self.shards, &self.cluster, out);
+    }
+
+    /// Notes that a client will go by the answer to its lookup, and ask no further. Call it before [`Self::look_up`].
+    pub fn expect_attach(&mut self, client: ClientId, topic: &TopicName) {
+        if self.shards.table.get(self.cluster.shard_of(topic)).is_some() {
+            self.shards.shared.connections.on_lookup(client, topic, self.cluster.env.now.time);
+        }
     }
 
     /// Asks the catalogue. The answer is a [`Response::Catalogue`](crate::Response::Catalogue).

@@ -135,15 +135,14 @@ fn is_sent_before_a_second_subscribe(kind: SubType, milliseconds: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "a delivery crosses the second subscribe")]
-fn known_issue_gos_second_subscribe_crosses_no_delivery_on_key_shared() {
+fn gos_second_subscribe_crosses_no_delivery_on_key_shared() {
     let crosses = is_sent_before_a_second_subscribe(SubType::KeyShared, 36);
     assert!(!crosses, "a delivery crosses the second subscribe");
 }
 
 #[test]
 #[should_panic(expected = "a delivery crosses the second subscribe")]
-fn known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow() {
+fn known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced() {
     let crosses = is_sent_before_a_second_subscribe(SubType::Exclusive, 150);
     assert!(!crosses, "a delivery crosses the second subscribe");
 }

@@ -11,10 +11,9 @@ use crate::api::{
     StartAt, SubscriptionKind,
 };
 use crate::entries::{Chain, Offset};
-use crate::settings::SECOND_ATTACH;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
-use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, Subscription};
+use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, SecondAttach, Subscription};
 use crate::topic::Obstacle;
 
 /// Stops delivering to a consumer whose client has repeated its attach, and so has dropped what it was sent before.
@@ -130,11 +129,9 @@ pub fn welcome_consumer(
     };
     let subscription = shard.table.subscription(key).0;
     subscription.welcome(handle);
-    if subscription.awaits_return()
-        && !subscription.is_shared()
-        && subscription.consumer(handle).habits.attaches_twice
-    {
-        subscription.quiet_until = subscription.quiet_until.max(cx.now.time + SECOND_ATTACH);
+    if subscription.kind != SubscriptionKind::Shared && subscription.consumer(handle).habits.attaches_twice {
+        let second_attach = SecondAttach::new(cx.now.time, subscription.awaits_return());
+        subscription.consumer(handle).second_attach = Some(second_attach.into());
     }
     cx.events.emit(address, Event::Done(request_id));
     if subscription.kind == SubscriptionKind::Failover {

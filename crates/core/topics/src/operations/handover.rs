@@ -57,6 +57,8 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
                 if !shared.errands.withhold_eviction(consumer.address) {
+                    // With an address, a second attach would come without the warning of a lookup.
+                    let hint = hint.filter(|_| consumer.second_attach.is_none());
                     shared.announce_eviction(consumer.address, hint, events);
                 }
             }

@@ -13,6 +13,7 @@ use super::chunks::Parcel;
 use super::key_ranges::KeyRanges;
 use super::opening::Opening;
 use super::permits::Permits;
+use super::second_attach::SecondAttach;
 use crate::api::{Address, ConsumerOptions, Habits, Handle};
 use crate::entries::Offset;
 use crate::shared::Identity;
@@ -31,6 +32,8 @@ pub struct Consumer {
     pub epoch: Option<u64>,
     /// Present until it has shown that its client is at that epoch, if that is in doubt.
     pub epoch_doubt: Option<Box<EpochDoubt>>,
+    /// Present if it keeps an order, and its client may attach it again unasked.
+    pub second_attach: Option<Box<SecondAttach>>,
     /// Whether it is evicted when its subscription's quiet ends.
     pub is_leaving: bool,
     pub permits: Permits,
@@ -92,6 +95,7 @@ impl Consumer {
             priority: request.priority,
             epoch: request.epoch,
             epoch_doubt: None,
+            second_attach: None,
             is_leaving: false,
             permits: Permits::default(),
             unacked: 0,

@@ -35,6 +35,9 @@ impl Subscription {
     pub fn dispatch(&mut self, round: &mut Round<impl Log, impl Events>) {
         for consumer in &mut self.consumers {
             self.sharing.may_unpark |= consumer.permits.activate(round.pending);
+            if let Some(second_attach) = &mut consumer.second_attach {
+                self.sharing.may_unpark |= second_attach.review(consumer.address.client, round);
+            }
         }
         if self.durable && self.cursor.floor() < round.expired_end {
             if round.may_expire {

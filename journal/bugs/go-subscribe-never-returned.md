@@ -1,0 +1,14 @@
+# Go's `Subscribe` never returned
+
+**How it showed.** In [the promise check](../promise-check.md), as finding 9, two calls of `Subscribe` on a partitioned topic never returned, and their consumers sent nothing more.
+
+**Cause.** The client subscribes to all partitions at once, and starts their dispatchers only when all have succeeded. A partition that loses its connection before then begins to reconnect, and waits for
+its dispatcher to empty its queue. If another partition then fails, `Subscribe` closes the first, which waits for that reconnection. So the dispatcher is never started, and both wait for ever.
+
+**No fix is possible.** It takes only that one partition is answered, and that the connections then break before another is. A broker cannot prevent either: partitions have different owners, and a network can
+fail between two answers of one owner. From then on the client writes one lookup, and nothing else. Any answer but a failure leads to the wait. To fail it is no way out, since the same lookup is the first step of
+every new producer and consumer, for which a failure is final.
+
+Nothing is lost or held back, because such a consumer has granted no permits. Call `Subscribe` under a deadline of your own, and call it again.
+
+**Test.** `topics/go-subscribe-never-returns` forces it, and is expected to fail.

@@ -1,0 +1,25 @@
+# Go's second subscribe crossed a delivery
+
+**How it showed.** A Go consumer subscribed twice in a row as it reconnected, and then got later messages before earlier ones. On Key_Shared that broke a key's
+order. On an Exclusive subscription the next cumulative ack lost the earlier ones. [A wait of 100 ms](early-permits-brought-dropped-messages.md) had helped only Exclusive
+and Failover consumers, and only if the second subscribe came that soon.
+
+**Cause.** If a connection breaks under a subscribe, the client notes one more reconnection, and carries it out after it has reconnected. It looks the topic up, empties its
+queue, and subscribes. Whatever arrives after the queue was emptied is kept, so it overtakes what was dropped. Nothing that a broker does after the subscribe can mend that.
+
+**Fix.** The lookup comes before the harm, so the owner now takes it as a warning. Any broker redirects a first lookup of Go's to the owner, even to itself, and so the last lookup comes on the
+consumer's own connection. The client reads that in order, so all earlier deliveries are in the queue before it is emptied. From that lookup until the attach that follows it, the consumer is sent
+nothing. A lookup that no attach follows is given up after a second and a ping's round trip, so a slow network does not end the wait. This holds for two minutes after each attach, for readers too, and on every
+kind of subscription but Shared. Those consumers are no longer told their next owner's address, since they would then skip the lookup. The wait of 100 ms stays, for Key_Shared too, and now holds up only the consumer itself.
+
+**Rejected.** A broker could force the second subscribe, by closing the consumer before it answers the first. But it cannot tell a new consumer from one that returns, and a new one that
+is closed so early [can hang](go-subscribe-never-returned.md). To send one entry at a time until it is acked proves nothing, because the client picks at random between an ack and the reconnection.
+
+**What is left.** With `MaxConnectionsPerBroker` above one, or an `http` service URL, the lookup may come by another way, and nothing says whose it is. Such a client has only the 100 ms.
+`known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced` shows that.
+
+**Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. A Key_Shared consumer of Go that may be returning gets its first message 100 ms later.
+With several connections to a broker, a producer's lookup can pause a new consumer of the same client and topic for a second.
+
+**Test.** `nothing_is_delivered_between_gos_lookup_and_its_second_subscribe_however_long_that_takes`, `gos_second_subscribe_crosses_no_delivery_on_key_shared`,
+`deliveries_go_on_if_gos_lookup_was_a_producers_or_nothing_follows_it`, `topics/go-subscribes-twice`.
