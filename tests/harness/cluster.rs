@@ -22,6 +22,10 @@ const SMALL_STORAGE: &str = "--set storage:journal_bytes=4194304 --set storage:m
 /// The least that a broker with one thread accepts, so that a test soon reaches its budgets.
 pub const LEAST_MEMORY: &str = "memory_bytes=268435456";
 
+/// For tests that count deliveries, or keep a client attached. The balancer moves a shard if a test is slow enough, and
+/// the new owner rightly delivers again what is unacked, and counts from zero. The tests under load leave it on.
+pub const TWO_BROKERS_UNBALANCED: &str = "--meta 1 --storage 3 --brokers 2 --set broker:balance=false";
+
 pub struct Cluster {
     pub dir: PathBuf,
     pub manifest: Manifest,
@@ -90,6 +94,18 @@ impl Cluster {
 
     pub fn start_all(&mut self) {
         Role::START_ORDER.iter().for_each(|role| self.start(role.name()));
+        self.await_links(self.nodes("storage").len());
+    }
+
+    /// A broker is ready with links to an ack quorum. A generation that it opened then would lack a seat, and soon roll.
+    fn await_links(&self, storage_nodes: usize) {
+        for broker in self.nodes("broker") {
+            // Each lane has a port, and one more is for HTTP.
+            let links = storage_nodes * (broker.ports.len() - 1);
+            eventually(&format!("{} is linked to every storage node", broker.name), || {
+                self.metric(&broker.name, "ledgerline_broker_storage_links") >= links as f64
+            });
+        }
     }
 
     /// Starts every node, but stops the `spare` storage nodes again before any broker can give them a seat. They have
@@ -99,6 +115,7 @@ impl Cluster {
         self.start("storage");
         spare.iter().for_each(|node| self.kill(node));
         self.start("broker");
+        self.await_links(self.nodes("storage").len() - spare.len());
     }
 
     /// Starts nodes and waits until they are ready.
@@ -156,8 +173,10 @@ impl Cluster {
         self.start(nodes);
     }
 
+    /// Returns once the nodes stand still.
     pub fn pause(&self, nodes: &str) {
         self.signal(nodes, Signal::STOP);
+        eventually(&format!("{nodes} stands still"), || self.processes(nodes).all(Process::is_stopped));
     }
 
     pub fn resume(&self, nodes: &str) {
@@ -169,8 +188,11 @@ impl Cluster {
     }
 
     fn signal(&self, nodes: &str, signal: Signal) {
-        let processes = self.nodes(nodes).into_iter().filter_map(|node| self.running.get(&node.name));
-        processes.for_each(|process| process.signal(signal));
+        self.processes(nodes).for_each(|process| process.signal(signal));
+    }
+
+    fn processes(&self, nodes: &str) -> impl Iterator<Item = &Process> {
+        self.nodes(nodes).into_iter().filter_map(|node| self.running.get(&node.name))
     }
 
     /// Runs a node's command with more flags, beside the cluster. It must refuse to run; returns why.
@@ -250,6 +272,14 @@ impl Cluster {
 
     pub fn log(&self, name: &str) -> String {
         fs::read_to_string(self.log_file(name)).unwrap_or_default()
+    }
+
+    /// Waits until a node has logged a line with all of `parts`. Another thread writes it, perhaps after its effect.
+    #[track_caller]
+    pub fn await_log(&self, name: &str, parts: &[&str]) {
+        eventually(&format!("{name} speaks of {parts:?}"), || {
+            self.log(name).lines().any(|line| parts.iter().all(|part| line.contains(part)))
+        });
     }
 
     fn log_file(&self, name: &str) -> PathBuf {

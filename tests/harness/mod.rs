@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 pub use browser::Browser;
 pub use client::Client;
-pub use cluster::{Cluster, LEAST_MEMORY};
+pub use cluster::{Cluster, LEAST_MEMORY, TWO_BROKERS_UNBALANCED};
 pub use disk::Snapshot;
 pub use http::{Answer, exchange, http};
 pub use load::Load;

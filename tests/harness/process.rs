@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process_group};
@@ -35,6 +35,14 @@ impl Process {
         kill_process_group(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    /// Whether no thread of the group can go on. A signal to stop takes hold only once one of its threads has had a core.
+    pub fn is_stopped(&self) -> bool {
+        let threads = members_of(self.id()).flat_map(|process| fs::read_dir(process.join("task"))).flatten();
+        threads
+            .flatten()
+            .all(|thread| !matches!(stat_of(&thread.path()).first().map(String::as_str), Some("R" | "S")))
+    }
+
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().unwrap()
     }
@@ -47,20 +55,25 @@ impl Drop for Process {
         let _ = self.watchdog.wait();
         let _ = self.child.wait();
         // A node's own children, such as etcd, hold its ports and files a moment longer.
-        while group_is_alive(self.child.id()) {
+        while members_of(self.id()).next().is_some() {
             std::thread::sleep(std::time::Duration::from_millis(5));
         }
     }
 }
 
-/// Zombies do not count: in a container, nothing may ever reap them.
-fn group_is_alive(group: u32) -> bool {
+/// The directories in `/proc` of a group's processes. Zombies do not count: in a container, nothing may ever reap them.
+fn members_of(group: u32) -> impl Iterator<Item = PathBuf> {
     let group = group.to_string();
-    fs::read_dir("/proc").unwrap().flatten().any(|process| {
-        let stat = fs::read_to_string(process.path().join("stat")).unwrap_or_default();
-        let fields: Vec<_> = stat.rsplit(") ").next().unwrap_or_default().split(' ').collect();
-        let field = |index: usize| fields.get(index).copied();
+    fs::read_dir("/proc").unwrap().flatten().map(|process| process.path()).filter(move |process| {
+        let fields = stat_of(process);
+        let field = |index: usize| fields.get(index).map(String::as_str);
         let (state, member_of, threads) = (field(0), field(2), field(17));
         member_of == Some(&group) && (state != Some("Z") || threads != Some("1"))
     })
+}
+
+/// The fields that follow the name in the `stat` of a process or a thread.
+fn stat_of(dir: &Path) -> Vec<String> {
+    let stat = fs::read_to_string(dir.join("stat")).unwrap_or_default();
+    stat.rsplit(") ").next().unwrap_or_default().split(' ').map(String::from).collect()
 }

@@ -153,7 +153,7 @@ class Features:
             message = consumer.receive(PATIENCE_MS)
             counts[int(message.data())].append(message.redelivery_count())
             assert len(counts[int(message.data())]) <= 4, counts
-        # The balancer may move a shard meanwhile. Its new owner delivers at once, and counts from 0 again.
+        # A shard may be taken over meanwhile. Its new owner delivers at once, and counts from 0 again.
         moves = max(history.count(0) for history in counts.values()) - 1
         if moves == 0:
             assert counts == {0: [0, 1], 1: [0, 1], 2: [0, 1]}, counts

@@ -1,8 +1,8 @@
 //! The admin API, under the official Java admin client and under our own commands.
 
-use crate::harness::{Client, Cluster, assert_mentions, ledgerline, succeed};
+use crate::harness::{Client, Cluster, TWO_BROKERS_UNBALANCED, assert_mentions, ledgerline, succeed};
 
-const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
+const SHAPE: &str = TWO_BROKERS_UNBALANCED;
 
 #[test]
 fn the_java_admin_client() {

@@ -5,9 +5,9 @@ use pulsar_wire::{
 };
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, RawClient, assert_mentions, eventually};
+use crate::harness::{Client, Cluster, RawClient, TWO_BROKERS_UNBALANCED, assert_mentions, eventually};
 
-const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
+const SHAPE: &str = TWO_BROKERS_UNBALANCED;
 
 #[track_caller]
 fn operate(cluster: &Cluster, command: &str) -> String {

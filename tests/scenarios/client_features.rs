@@ -1,9 +1,9 @@
 //! What the official Java client can do. The scenarios are the methods of the classes in `java/src`,
 //! and the first four classes were checked against Pulsar 4.2.4.
 
-use crate::harness::{Client, Cluster, LEAST_MEMORY, ledgerline, succeed};
+use crate::harness::{Client, Cluster, LEAST_MEMORY, TWO_BROKERS_UNBALANCED, ledgerline, succeed};
 
-const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
+const SHAPE: &str = TWO_BROKERS_UNBALANCED;
 
 fn run(class: &str) {
     let cluster = Cluster::up(SHAPE);

@@ -2,11 +2,13 @@
 
 use message::Metadata;
 
-use crate::harness::{Client, Cluster, GO, JAVA, PYTHON, Program, RUST, RawClient, eventually};
+use crate::harness::{
+    Client, Cluster, GO, JAVA, PYTHON, Program, RUST, RawClient, TWO_BROKERS_UNBALANCED, eventually,
+};
 
 #[test]
 fn java_applications_may_choose_any_sequence_ids() {
-    let cluster = Cluster::up("--meta 1 --storage 3 --brokers 2");
+    let cluster = Cluster::up(TWO_BROKERS_UNBALANCED);
     Client::java(&cluster, "Numbers").call_all();
 }
 

@@ -13,7 +13,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, RawClient, eventually, http};
 
-const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --shards 4";
+/// A move would evict the raw clients, which do not come back.
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --shards 4 --set broker:balance=false";
 
 /// N is a namespace's topics.
 #[track_caller]

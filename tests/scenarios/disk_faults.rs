@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::process::Stdio;
 
-use crate::harness::{Cluster, Load, Snapshot, assert_mentions, eventually};
+use crate::harness::{Cluster, Load, Snapshot, eventually};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
 
@@ -22,7 +22,7 @@ fn recovery_waits_for_the_only_intact_copy(mut cluster: Cluster, mut load: Load,
         cluster.start(nodes);
     }
     eventually("a shard is stuck", || cluster.metric("broker", "ledgerline_broker_shards_stuck") > 0.0);
-    assert_mentions(&cluster.log("broker-0"), &["is stuck", "storage-1"]);
+    cluster.await_log("broker-0", &["is stuck", "storage-1"]);
 
     cluster.start("storage-1");
     load.finish(&mut cluster);

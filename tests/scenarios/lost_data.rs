@@ -7,12 +7,6 @@ use crate::harness::{Cluster, assert_mentions, eventually};
 
 const ONE_SHARD: &str = "--meta 1 --brokers 1 --shards 1";
 
-fn await_alert(cluster: &Cluster, parts: &[&str]) {
-    eventually(&format!("the broker speaks of {parts:?}"), || {
-        cluster.log("broker-0").lines().any(|line| parts.iter().all(|part| line.contains(part)))
-    });
-}
-
 /// Waits until the command lists `what`, and shows that listing alone changes nothing.
 fn accept(cluster: &Cluster, what: &str) {
     eventually(&format!("the loss of {what} is listed"), || {
@@ -44,7 +38,7 @@ fn an_open_generation_that_lost_two_disks_waits_for_an_operator() {
         cluster.start(node);
     }
     cluster.start("broker");
-    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+    cluster.await_log("broker-0", &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
     accept(&cluster, "Shard 0 has stopped");
     cluster.produce("topic", &["b"]);
     assert_eq!(cluster.consume("topic -n 2"), ["a", "b"]);
@@ -88,7 +82,7 @@ fn a_reader_stops_at_lost_entries_until_they_are_given_up() {
     let cluster = with_the_first_generation_gone(SnapshotIn::Last);
     let mut reader =
         cluster.client("consume").args(["topic", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
-    await_alert(&cluster, &["public/default/topic cannot be read", "storage-0", "accept-loss"]);
+    cluster.await_log("broker-0", &["public/default/topic cannot be read", "storage-0", "accept-loss"]);
     assert!(reader.try_wait().unwrap().is_none());
     accept(&cluster, "1 entries of the topic");
     assert_eq!(reader.wait_with_output().unwrap().stdout, b"b\n");
@@ -98,7 +92,7 @@ fn a_reader_stops_at_lost_entries_until_they_are_given_up() {
 #[test]
 fn a_lost_state_ledger_leaves_the_messages_readable_under_another_name() {
     let mut cluster = with_the_first_generation_gone(SnapshotIn::First);
-    await_alert(&cluster, &["the state ledger of shard 0 cannot be read", "accept-loss"]);
+    cluster.await_log("broker-0", &["the state ledger of shard 0 cannot be read", "accept-loss"]);
     accept(&cluster, "entries of its state ledger");
     accept(&cluster, "reappear as public/default/lost-0-");
     cluster.produce("topic", &["c"]);
@@ -123,7 +117,7 @@ fn an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has()
     // Another restart must not make it forget.
     cluster.restart("storage-0");
     cluster.launch("broker");
-    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+    cluster.await_log("broker-0", &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
     accept(&cluster, "Shard 0 has stopped");
     assert_eq!(cluster.consume("topic -n 1"), ["first"]);
     eventually("it has caught up", || cluster.metric("storage-0", "ledgerline_storage_caught_up") == 1.0);
@@ -147,7 +141,7 @@ fn a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old() {
     cluster.wipe("storage-1");
     cluster.start("storage");
     cluster.launch("broker");
-    await_alert(&cluster, &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
+    cluster.await_log("broker-0", &["may have been lost", "storage-0", "storage-1", "accept-loss"]);
 }
 
 #[test]
@@ -165,7 +159,7 @@ fn a_read_whose_holders_are_all_down_raises_an_alert_until_one_returns() {
     cluster.produce("topic", &["c"]);
 
     let reader = cluster.client("consume").args(["topic", "-n", "1"]).stdout(Stdio::piped()).spawn().unwrap();
-    await_alert(&cluster, &["shard 0 is stuck", "cannot be read", "storage-0", "storage-2"]);
+    cluster.await_log("broker-0", &["shard 0 is stuck", "cannot be read", "storage-0", "storage-2"]);
     eventually("the metric shows it", || cluster.metric("broker", "ledgerline_broker_shards_stuck") == 1.0);
     cluster.produce("topic", &["d"]);
     first.iter().for_each(|node| cluster.start(node));

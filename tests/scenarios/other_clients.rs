@@ -2,20 +2,20 @@
 
 use transport::call;
 
-use crate::harness::{Client, Cluster, GO, PATIENCE, PYTHON, Program, RUST};
+use crate::harness::{Client, Cluster, GO, PATIENCE, PYTHON, Program, RUST, TWO_BROKERS_UNBALANCED};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
 /// Builds the program first, so that no cluster waits for a compiler.
-fn up(program: &Program, class: &str) -> (Cluster, Client) {
+fn up(shape: &str, program: &Program, class: &str) -> (Cluster, Client) {
     Program::force(program);
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::up(shape);
     let client = Client::new(program, &cluster, class);
     (cluster, client)
 }
 
 fn features(program: &Program) {
-    let (cluster, mut client) = up(program, "Features");
+    let (cluster, mut client) = up(TWO_BROKERS_UNBALANCED, program, "Features");
     // Only the admin API makes partitions, and these clients have none.
     let path = "/admin/v2/persistent/public/default/three-partitions/partitions";
     let url = cluster.node("broker-0").ready_url.replace("/ready", path);
@@ -25,7 +25,7 @@ fn features(program: &Program) {
 }
 
 fn survives_the_death_of_each_broker(program: &Program) {
-    let (mut cluster, mut client) = up(program, "Stream");
+    let (mut cluster, mut client) = up(SHAPE, program, "Stream");
     client.call("advance");
     cluster.kill("broker-1");
     client.call("advance");
@@ -70,7 +70,7 @@ fn go_survives_the_death_of_each_broker() {
 /// With the settings that `docs/compatibility.md` recommends.
 #[test]
 fn go_leaves_a_frozen_broker() {
-    let (cluster, mut client) = up(&GO, "ImpatientStream");
+    let (cluster, mut client) = up(SHAPE, &GO, "ImpatientStream");
     client.call("advance");
     cluster.pause("broker-1");
     client.call("advance");

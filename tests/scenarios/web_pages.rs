@@ -50,6 +50,7 @@ fn every_node_refuses_a_foreign_host_or_origin_and_serves_its_own_names() {
             let cross_site = ["Host: 127.0.0.1", "Origin: http://attacker.example"];
             assert_eq!(http(port, &format!("GET {path}"), &cross_site, "").status, 403, "{node} {path}");
         }
+        cluster.await_log(node, &["host name attacker.example"]);
         assert_eq!(cluster.log(node).matches("host name attacker.example").count(), 1, "{node}");
         for host in
             "10.1.2.3:9 localhost:18080 [::1] pulsar host.docker.internal pulsar.prod.svc.cluster.local"
