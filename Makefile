@@ -84,7 +84,7 @@ audit: build
 	tools/audit/audit run tools/audit/workloads/$(WORKLOAD).json --out target/audit \
 		--init '$(CURDIR)/target/release/ledgerline cluster init'
 
-## Break a real cluster under three stock clients, and judge every promise: make promises SEED=7 SCENARIOS='storm mixed'.
+## Break a real cluster under four stock clients, and judge every promise: make promises SEED=7 SCENARIOS='storm mixed'.
 MINUTES ?= 2
 promises: $(if $(BINARY),,build)
 	tools/promises/check $(or $(BINARY),target/release/ledgerline) $(if $(SEED),--seed $(SEED)) --minutes $(MINUTES) --jobs $(JOBS) $(SCENARIOS)

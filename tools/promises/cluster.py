@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -14,7 +15,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+PROXY, PROXY_SETTINGS = "127.0.0.2", Path(__file__).resolve().parents[2] / "deploy/haproxy.cfg"
 DISK_BYTES, RESERVE_BYTES = 2 << 30, 32 << 20
 USUAL_SYNC_MILLIS = 2  # The disks are in memory. Without this, a fault would seldom find a write under way.
 
@@ -31,10 +32,10 @@ def wait_until(condition, seconds, every=0.2):
     return value
 
 
-def http(url):
+def http(opener, url):
     """The status and the text of the answer. The status is 0 if there was none."""
     try:
-        with HTTP.open(url, timeout=3) as answer:
+        with opener.open(url, timeout=3) as answer:
             return answer.status, answer.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()
@@ -60,13 +61,18 @@ class Diary:
 class Cluster:
     """A node that exits unasked is noted, and started again as under the systemd unit."""
 
-    def __init__(self, binary, record, shape, settings):
+    def __init__(self, binary, record, shape, settings, front):
         self.binary, self.record, self.folder = binary, record, record / "cluster"
         self.diary = Diary(record / "events.jsonl")
         self.folder.mkdir()
         shell("mount", "-t", "tmpfs", "none", self.folder)
         flags = [word for key, value in shape.items() for word in (f"--{key}", value)]
         flags += [word for setting in settings for word in ("--set", setting)]
+        self.authority = self.tls = self.token = self.operator = None
+        flags += self.secure() if front == "tls" else []
+        flags += ["--base-port", 7100 - 10 * (shape["meta"] + shape["storage"])] if front == "proxy" else []
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls))
+        self.opener.addheaders += [("Authorization", f"Bearer {self.token}")] if self.token else []
         shell(binary, "cluster", "init", "--dir", self.folder, *flags, stdout=subprocess.DEVNULL)
         manifest = json.loads((self.folder / "cluster.json").read_text())
         self.url, self.nodes = manifest["service_url"], {node["name"]: node for node in manifest["nodes"]}
@@ -83,9 +89,32 @@ class Cluster:
             "add table inet check",
             "add chain inet check stamp { type filter hook output priority 0; }",
             "add chain inet check cut { type filter hook input priority 0; }",
-            *(f"add rule inet check stamp ct state new meta skgid {group} ct mark set {group}" for group in self.group.values()),
+            *(f"add rule inet check stamp ct state new ip daddr != {PROXY} meta skgid {group} ct mark set {group}" for group in self.group.values()),
         )
+        if front == "proxy":
+            self.start_proxy()
         threading.Thread(target=self.supervise, daemon=True).start()
+
+    def secure(self):
+        vault = self.folder / "vault"
+        shell(self.binary, "security", "init", "--dir", vault, stdout=subprocess.DEVNULL)
+        rights = ["--subject", "check", "--allow", "*=produce,consume,admin", "--valid-for", "1day"]
+        self.token = subprocess.check_output([self.binary, "security", "token", "--dir", vault, *rights], text=True).strip()
+        self.authority = str(vault / "client/authority.pem")
+        self.tls = ssl.create_default_context(cafile=self.authority)
+        self.operator = dict(os.environ, LEDGERLINE_CREDENTIALS=str(vault / "hosts/127.0.0.1"))
+        return ["--credentials", vault]
+
+    def start_proxy(self):
+        """It has the shipped settings. Faults treat it as a client, and never come between it and the real ones."""
+        (self.folder / "hosts").write_text(f"127.0.0.1 localhost broker1 broker2 broker3 {os.uname().nodename}\n{PROXY} proxy\n")
+        shell("mount", "--bind", self.folder / "hosts", "/etc/hosts")
+        (self.folder / "haproxy.cfg").write_text(re.sub(r"(?m)^ *default-server check-ssl.*", "", PROXY_SETTINGS.read_text()))
+        for config in (self.folder / name / "config.toml" for name in self.brokers):
+            config.write_text(re.sub(r"(?m)^advertise = .*", 'advertise = "proxy"', config.read_text()))
+        self.url = self.url.replace("127.0.0.1", "proxy")
+        with open(self.record / "logs" / "proxy.log", "w") as log:
+            subprocess.Popen(["haproxy", "-db", "-n", "2000", "-f", self.folder / "haproxy.cfg"], stdout=log, stderr=log, group=self.group["clients"])
 
     # Processes
 
@@ -142,7 +171,7 @@ class Cluster:
                         self.start(name)
 
     def page(self, name, path):
-        return http(self.nodes[name]["ready_url"].replace("/ready", path))
+        return http(self.opener, self.nodes[name]["ready_url"].replace("/ready", path))
 
     def wait_for(self, path, names, seconds):
         """What the nodes say that do not answer 200 in time."""
@@ -156,7 +185,7 @@ class Cluster:
     def command(self, *words, seconds=60):
         """Runs an operator's command. Returns whether it succeeded in time, and what it printed."""
         try:
-            done = subprocess.run([self.binary, *words, "--dir", self.folder], timeout=seconds, text=True, capture_output=True)
+            done = subprocess.run([self.binary, *words, "--dir", self.folder], timeout=seconds, env=self.operator, text=True, capture_output=True)
             return done.returncode == 0, (done.stdout + done.stderr).strip()[-1500:]
         except subprocess.TimeoutExpired:
             return False, f"no end after {seconds} s"

@@ -13,6 +13,8 @@ class Plan:
         self.seconds, self.turns = seconds, {}
         draw = self.random.choice
         self.shape = dict(meta=3, storage=draw([5, 5, 6]), brokers=3, threads=draw([1, 2]), shards=draw([8, 16, 64, 1024]))
+        if scenario in ("moves", "self-test") or "question" in scenario:
+            self.shape["shards"] = 1024  # A deposed owner can give a stale answer only in a shard that nobody is writing to.
         self.settings = ["storage:journal_bytes=33554432", "storage:reserve_bytes=33554432", "storage:repair_after_seconds=5"]
         self.settings += draw([[], ["broker:roll_bytes=2000000"], ["broker:roll_age_seconds=30"], ["broker:roll_bytes=100000"]])
         self.probes()
@@ -20,6 +22,11 @@ class Plan:
         self.special()
         if scenario.startswith(("known", "self-test")):
             self.known()
+        self.front = scenario if scenario in ("tls", "proxy") else None
+        self.rust()
+        self.chunks()
+        if scenario == "moves":
+            self.seeking_readers()
 
     def turn(self, what, choices):
         """Takes the choices in turn, so that each comes up."""
@@ -157,13 +164,37 @@ class Plan:
             self.producer(topic, 5, language, sequence="constant", timeout=1, client="stock")
         topic = self.topic("plain", "often-unloaded")
         self.producer(topic, 300, "go", sequence="constant", timeout=0, client="alone", size=[10, 20], burst=[2, 6], every=[0.005, 0.015])
+        self.seeking_readers()
+
+    def seeking_readers(self):
         topic = self.topic("plain", "reader-seek")
         self.producer(topic, 0.5, "java", burst=[1, 1], every=[1, 5], timeout=0)
         for language in LANGUAGES:
             self.add("reader", topic, language, seek=[0.5, 2], inclusive=True)
 
+    def rust(self):
+        """pulsar-rs has topics of its own, and reads the other clients' batches there too."""
+        for number in range(3):
+            topic = self.topic("plain", f"rust-{number}")
+            self.producer(topic, 15, "rust", client="stock", session=[None, [2, 20]][number % 2], away=[0, 2])
+            self.producer(topic, 15, LANGUAGES[number], batch=True, timeout=0)
+            usual = dict(language="rust", client="stock", receipts=False)
+            self.subscription(topic, "Exclusive", hole=[None, 20, None][number], ack="cumulative" if number == 2 else "individual", **usual)
+            self.subscription(topic, ["Failover", "Shared", "Key_Shared"][number], 2, nack=0.02 * (number == 1), **usual)
+            self.add("reader", topic, "rust", client="stock", session=[None, [10, 40]][number % 2], away=[0, 3])
+
+    def chunks(self):
+        """Interleaved chunked messages, for every client that can join them."""
+        topic = self.topic("large", "chunks")
+        for language in "java", "go":
+            self.producer(topic, 1, language, size=[500, 6000], chunk_bytes=1000, burst=[1, 3], every=[0.2, 1], window=4, timeout=0)
+        for language in LANGUAGES:
+            self.subscription(topic, "Exclusive", 1, language, queue=200)
+            self.add("reader", topic, language, session=[10, 40], away=[0, 3])
+        self.subscription(topic, "Failover", 1, "java", queue=200, ack="cumulative")
+
     def to_json(self):
-        return dict(shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors)
+        return dict(front=self.front, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors)
 
 
 def members(topics, topic, partitions=PARTITIONS[1]):
