@@ -25,8 +25,10 @@ class Plan:
         self.front = scenario if scenario in ("tls", "proxy") else None
         self.rust()
         self.chunks()
+        self.rewinds()
         if scenario == "moves":
             self.seeking_readers()
+            self.seeks_into_entries()
 
     def turn(self, what, choices):
         """Takes the choices in turn, so that each comes up."""
@@ -192,6 +194,26 @@ class Plan:
             self.subscription(topic, "Exclusive", 1, language, queue=200)
             self.add("reader", topic, language, session=[10, 40], away=[0, 3])
         self.subscription(topic, "Failover", 1, "java", queue=200, ack="cumulative")
+        self.subscription(topic, "Shared", 3, queue=200, nack=0.05)
+        self.subscription(topic, "Key_Shared", 2, "java", queue=200)
+
+    def rewinds(self):
+        """Ordered consumers that give messages back, and queues of one, on a topic with batches."""
+        topic = self.topic("plain", "rewinds")
+        for language in LANGUAGES:
+            self.producer(topic, 4, language, batch=language != "go", timeout=0)
+        for language in LANGUAGES:
+            self.subscription(topic, self.random.choice(["Exclusive", "Failover"]), 1, language, nack=0.02)
+            self.subscription(topic, "Exclusive", 1, language, queue=1, receipts=False)
+            self.add("reader", topic, language, queue=1, ask=[0.5, 2], session=[20, 60], away=[0, 3])
+
+    def seeks_into_entries(self):
+        """Readers seek to messages that are a part of one entry, or are made of several."""
+        batches, chunks = self.topic("plain", "seek-batches"), self.topic("large", "seek-chunks")
+        self.producer(batches, 2, "java", batch=True, burst=[2, 6], every=[1, 3], timeout=0)
+        self.producer(chunks, 1, "java", size=[500, 4000], chunk_bytes=1000, burst=[1, 1], every=[0.5, 2], window=4, timeout=0)
+        for topic, language in itertools.product((batches, chunks), LANGUAGES):
+            self.add("reader", topic, language, seek=[0.5, 2], inclusive=True)
 
     def to_json(self):
         return dict(front=self.front, shape=self.shape, settings=self.settings, topics=self.topics, actors=self.actors)

@@ -168,6 +168,14 @@ def rust_reader_with_a_queue(site):
 
 
 @case
+def rust_consumer_outlives_an_outage(site):
+    cluster = Cluster(site)
+    brokers = cluster.named("broker")
+    kill, start = lambda: [*map(cluster.end, brokers)], lambda: [*map(cluster.start, brokers), *map(cluster.await_ready, brokers)]
+    return rust(cluster, "outage", kill=kill, start=start, publish=lambda: cluster.publish(numbers(1)))
+
+
+@case
 def java_reader_of_chunks(site):
     cluster = Cluster(site)
     return java(cluster, "readerOfChunks", unload=cluster.unload)

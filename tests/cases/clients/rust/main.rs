@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use pulsar::consumer::{InitialPosition, Message};
-use pulsar::{Consumer, ConsumerOptions, Pulsar, SubType, TokioExecutor};
+use pulsar::{ConnectionRetryOptions, Consumer, ConsumerOptions, Pulsar, SubType, TokioExecutor};
 
 const TOPIC: &str = "persistent://public/default/scans";
 type Client = Pulsar<TokioExecutor>;
@@ -97,6 +97,21 @@ async fn reader_with_a_queue(client: &Client) -> (bool, String) {
     (distinct == 100 && read.len() == 100, format!("it read {distinct} of 100 messages, and {} twice", read.len() - distinct))
 }
 
+/// It has the advised settings, and the brokers are away for up to 20 s. Control: they stay.
+async fn outage(url: &str) -> (bool, String) {
+    let retries = ConnectionRetryOptions { max_retries: 3, ..Default::default() };
+    let client = Pulsar::builder(url, TokioExecutor).with_connection_retry_options(retries).build().await.unwrap();
+    let mut consumer = subscribe(&client).await;
+    if !is_control() {
+        cause("kill");
+        let _ = tokio::time::timeout(Duration::from_secs(20), consumer.next()).await;
+        cause("start");
+    }
+    cause("publish");
+    let has_come = matches!(tokio::time::timeout(Duration::from_secs(30), consumer.next()).await, Ok(Some(Ok(_))));
+    (has_come, format!("the consumer got {} after the outage", if has_come { "a message" } else { "nothing" }))
+}
+
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let arguments: Vec<String> = std::env::args().collect();
@@ -105,6 +120,7 @@ async fn main() {
         "acks-one" => acks_one(&client).await,
         "nacks-one" => nacks_one(&client).await,
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
+        "outage" => outage(&arguments[2]).await,
         "reader-with-a-queue" => reader_with_a_queue(&client).await,
         _ => reader(&client, InitialPosition::Earliest).await,
     };

@@ -1,0 +1,12 @@
+# pulsar-rs ends a consumer's stream when one reconnection fails
+
+**How it showed.** In the promise check, consumers and readers of pulsar-rs 6.9.1 found their streams ended when a broker was killed: 21 times in two minutes of faults.
+Those that subscribed again got every message, so nothing is lost. But a fault is meant to cost a stock client only time (D25).
+
+**Cause.** The client knows one host. When a consumer's connection breaks, it looks the topic up there, and if it cannot connect within its retries, it ends the
+task that feeds the stream. Its default retries last about 40 s, and [the advised ones](../../docs/compatibility.md#settings-that-make-failover-fast) under a second.
+
+**Why no broker can mend it.** The decision is made while no broker has a connection to the client, and the protocol has no command that gives a client
+more hosts or more retries. A name or a load balancer that reaches any live broker makes it rare, but an outage of all brokers still ends every stream.
+
+**Test.** `clients/rust-consumer-outlives-an-outage` is expected to fail.
