@@ -21,10 +21,10 @@ messages but has no name. To keep the gaps only in memory either loses a send at
 To tell C++ 0 instead of -1 stops the recount, but an application that resumes after its last ID would skip its first message.
 
 **Cost.** The state ledger has a new record, `Counted`, written only under the rule. A producer's gaps take 32 to 64 KB if its IDs are sparse or
-its batches compressed. Go's batches are parsed twice more. A new Python producer is pinged after each of its first receipts.
+its batches encrypted. Go's batches are parsed twice more. A new Python producer is pinged after each of its first receipts.
 The broker cannot see who chose an ID, so three kinds of repeat are now stored where Pulsar drops them:
 
-- In Go, one that begins inside a compressed or encrypted batch, until the producer repeats the first ID of one.
+- One that [is in an encrypted batch](a-batch-hid-its-numbers.md), or whose original was.
 - In Go, one that lies over 1,024 gaps back, if the producer has sent out of order or its batches cannot be read.
 - In Python, one above the answer to a reconnection that came before the broker knew of a receipt being read, until the next pong.
 
@@ -35,7 +35,7 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
 - It merged gaps too soon where batches had sparse IDs, so an application that repeated its last thousand messages had half of them doubled.
 - It judged a batch by its first ID, as Pulsar does for these clients. One that began with a repeat lost its new messages. If it can be read, it is now
   stored whole, with the repeats, as a batch of Java's would be. That in turn doubled the last batch of a Go application that restarted and repeated it, since a
-  new producer's count begins behind that batch's first ID. The count now remembers where the earlier producer really ended, though not through a later takeover.
+  new producer's count begins behind that batch's first ID. [The count now remembers where the earlier producer really ended](a-batch-hid-its-numbers.md).
 - It took any answered ping to show that Python had had a receipt, even one whose send had timed out. A receipt that is a second late now shows nothing.
 
 **What remains.** Each of these has two runs that look alike to a broker, of which one must go wrong.
@@ -44,7 +44,5 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
   An application that leaves out IDs sends the same frames, and memory for its gaps has to end somewhere. To merge them instead would double its repeats.
 - A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. Its first new
   ID is then the first that it resent, which is also what an application's own repeat would have. The client does not say its timeout, or what it has ignored.
-- A compressed or encrypted batch of Go's hides its IDs. A repeat that begins inside one looks like an overtaken send, and is stored. One that begins with
-  a used ID is dropped whole. The broker could decompress batches, but it has no codecs, and could never decrypt them.
 
-**Test.** `pulsar/src/tests/counting.rs`, in which three tests are expected to fail.
+**Test.** `pulsar/src/tests/counting.rs`, in which some tests are expected to fail.

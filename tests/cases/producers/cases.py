@@ -392,6 +392,26 @@ def late_receipt(stage):
 
 
 @case
+def go_repeats_compressed_batches(stage):
+    """With each codec, an application repeats IDs from inside a batch, and then sends one batch of a repeat and new messages."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("go")
+    for codec in range(1, 5):
+        key, topic, before = f"p{codec}", f"{TOPIC}-{codec}", client.outcomes()
+        client.do("create", key, topic=topic, name="billing", batch=1, compression=codec)
+        sent = 0
+        for first, count in (0, 50), (20, 10), (0, 60):
+            client.do("send", key, first=sent, count=count, sequence=first, rise=1, size=200)
+            sent += count
+            client.await_outcomes(before + sent)
+        read = {int(label.split(":")[1]) for label in stage.read(topic)}
+        expect(read >= set(range(110, 120)), f"with codec {codec}, the new messages behind a repeat are lost")
+        expect(not read & set(range(50, 60)), f"with codec {codec}, a repeat from inside a batch is stored")
+    return "the repeats were dropped, and the new messages stored"
+
+
+@case
 def named_go_sends_from_many_goroutines(stage):
     return go_sends_from_many_goroutines(stage, name="billing")
 

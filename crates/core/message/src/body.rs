@@ -120,11 +120,10 @@ impl Body {
         self.bytes.len() > size_max && self.size() > size_max
     }
 
-    /// The sequence ids of the messages in a batch with this `metadata`. There are none if it is compressed or encrypted.
-    pub fn batched_sequence_ids(&self, metadata: &Metadata) -> impl Iterator<Item = u64> + use<'_> {
-        let is_readable =
-            metadata.batch_size.is_some() && metadata.compression == 0 && !metadata.is_encrypted;
-        crate::metadata::batched_sequence_ids(self.payload().ok().filter(|_| is_readable).unwrap_or_default())
+    /// The sequence ids of the messages in a batch with this `metadata`. There are none if it [cannot be read](Self::uncompressed).
+    pub fn batched_sequence_ids(&self, metadata: &Metadata) -> Vec<u64> {
+        let batch = metadata.batch_size.and_then(|_| self.uncompressed(metadata)).unwrap_or_default();
+        crate::metadata::batched_sequence_ids(&batch).take(metadata.message_count() as usize).collect()
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod body;
 mod claims;
+mod compression;
 pub mod fields;
 mod key_hash;
 mod metadata;

@@ -213,6 +213,8 @@ pub struct SavedCount {
     pub is_disordered: bool,
     /// Whether some of the numbers may have been used after all.
     pub is_vague: bool,
+    /// A batch whose numbers are all below this has been sent by the name's earlier producers, if its first has.
+    pub earlier_end: u64,
     /// The earlier gaps that begin below this number stay.
     pub from: u64,
     /// The others, in order.

@@ -21,12 +21,21 @@ fn numbered(nth: usize, sequence_id: u64) -> Frame {
     send_with(&metadata("p", sequence_id), nth as u64)
 }
 
-fn batch(numbers: impl IntoIterator<Item = u64>, compression: u32, publish_time: u64) -> Frame {
+/// How a batch is packed, unless that is 0.
+const LZ4: u32 = 1;
+const ENCRYPTED: u32 = 2;
+
+fn batch(numbers: impl IntoIterator<Item = u64>, packing: u32, publish_time: u64) -> Frame {
     let (numbers, mut payload) = (Vec::from_iter(numbers), Vec::new());
     numbers.iter().for_each(|&number| append_numbered_to_batch(number, b"freight", &mut payload));
     let (batch_size, uncompressed_size) = (Some(numbers.len() as u32), payload.len() as u32);
+    let (compression, is_encrypted) = (u32::from(packing == LZ4), packing == ENCRYPTED);
+    if packing == LZ4 {
+        payload = lz4_flex::block::compress(&payload);
+    }
+    let first = metadata("p", numbers[0]);
     let metadata =
-        Metadata { batch_size, compression, uncompressed_size, publish_time, ..metadata("p", numbers[0]) };
+        Metadata { batch_size, compression, is_encrypted, uncompressed_size, publish_time, ..first };
     Frame { body: Some(Body::compose(&metadata, &payload)), ..send("p", numbers[0]) }
 }
 
@@ -85,7 +94,7 @@ fn a_new_producer_of_go_s_has_nothing_stored_below_where_it_was_told_to_begin() 
 
 #[test]
 fn go_s_batches_by_key_are_all_stored_and_a_repeated_batch_is_not() {
-    for compression in [0, 1] {
+    for compression in [0, LZ4] {
         let mut rig = attached(GO);
         let by_key = [[0, 3, 6], [2, 5, 8], [1, 4, 7], [9, 10, 11]].map(|it| batch(it, compression, 1));
         assert_eq!(rig.send_frames(A, by_key), [true; 4]);
@@ -211,10 +220,10 @@ fn a_named_producer_of_pulsar_rs_has_its_resends_stored_once_and_loses_nothing_o
 }
 
 #[test]
-fn go_s_first_overtaken_send_is_stored_behind_any_number_of_compressed_batches() {
-    for batches in [300, 3_000] {
+fn go_s_first_overtaken_send_is_stored_behind_any_number_of_compressed_or_encrypted_batches() {
+    for (batches, packing) in [(300, LZ4), (3_000, LZ4), (300, ENCRYPTED), (3_000, ENCRYPTED)] {
         let mut rig = attached(GO);
-        rig.send_frames(A, (0..batches).map(|nth| batch([2 * nth + 1, 2 * nth + 2], 1, 1)));
+        rig.send_frames(A, (0..batches).map(|nth| batch([2 * nth + 1, 2 * nth + 2], packing, 1)));
         assert_eq!(rig.send_all(A, [0]), [true], "{batches}");
     }
 }
@@ -254,7 +263,48 @@ fn a_batch_of_go_s_that_begins_with_a_repeat_is_stored_for_its_new_messages() {
     assert_eq!(rig.send_frames(A, [batch(0..5, 0, 2), batch(0..6, 0, 3)]), [false, true]);
 }
 
-/// A new producer is told only the first number of that batch.
+#[test]
+fn a_packed_batch_that_begins_with_a_repeat_is_stored_for_its_new_messages() {
+    for (version, packing) in [(GO, LZ4), (GO, ENCRYPTED), (PYTHON, LZ4), (PYTHON, ENCRYPTED)] {
+        let mut rig = attached(version);
+        rig.send_frames(A, [batch(0..5, packing, 1)]);
+        assert_eq!(rig.send_frames(A, [batch([0, 9], packing, 2)]), [true], "{version}, {packing}");
+    }
+}
+
+#[test]
+fn a_new_producer_is_told_where_the_last_batch_ended_and_no_takeover_forgets_that() {
+    for (version, packing, millis) in [(GO, 0, 0), (GO, LZ4, 0), (GO, 0, 100), (PYTHON, LZ4, 100)] {
+        let mut rig = attached(version);
+        rig.send_frames(A, [batch(0..5, packing, 1), batch(5..10, packing, 1)]);
+        rig.wait(millis);
+        rig.crash();
+        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 9);
+        fail_over(&mut rig, millis);
+        let repeats = [0..5, 5..7, 7..10, 7..11].map(|it| batch(it, packing, 2));
+        assert_eq!(rig.send_frames(A, repeats), [false, false, false, true]);
+    }
+}
+
+#[test]
+fn a_sparse_last_batch_is_dropped_although_a_takeover_precedes_its_repeat() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch([10, 20, 30], 0, 1)]);
+    rig.crash();
+    rig.produce(A, producer("p"));
+    fail_over(&mut rig, 0);
+    assert_eq!(rig.send_frames(A, [batch([10, 20, 30], 0, 2)]), [false]);
+}
+
+#[test]
+fn the_batch_of_a_key_that_go_s_last_run_never_sent_is_stored() {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch([0, 3, 6], 0, 1), batch([2, 5], 0, 1)]);
+    rig.crash();
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 2);
+    assert_eq!(rig.send_frames(A, [batch([1, 4], 0, 2)]), [true]);
+}
+
 #[test]
 fn the_last_batch_is_dropped_when_go_s_application_restarts_and_repeats_it() {
     let mut rig = attached(GO);
@@ -292,10 +342,19 @@ fn known_issue_python_loses_nothing_although_it_ignored_receipts_that_left_in_ti
     assert_eq!(recount_after_timeouts(0), [true, true], "both are stored");
 }
 
+fn repeat_from_inside_a_batch(packing: u32) -> Vec<bool> {
+    let mut rig = attached(GO);
+    rig.send_frames(A, [batch(0..10, packing, 1), batch(10..20, packing, 1)]);
+    rig.send_frames(A, [batch(5..10, packing, 2)])
+}
+
+#[test]
+fn a_repeat_that_begins_inside_a_compressed_batch_of_go_s_is_dropped() {
+    assert_eq!(repeat_from_inside_a_batch(LZ4), [false]);
+}
+
 #[test]
 #[should_panic(expected = "the repeat is dropped")]
-fn known_issue_a_repeat_that_begins_inside_a_compressed_batch_of_go_s_is_dropped() {
-    let mut rig = attached(GO);
-    rig.send_frames(A, [batch(0..10, 1, 1), batch(10..20, 1, 1)]);
-    assert_eq!(rig.send_frames(A, [batch(5..10, 1, 2)]), [false], "the repeat is dropped");
+fn known_issue_a_repeat_in_an_encrypted_batch_is_dropped() {
+    assert_eq!(repeat_from_inside_a_batch(ENCRYPTED), [false], "the repeat is dropped");
 }

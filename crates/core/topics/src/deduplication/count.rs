@@ -28,8 +28,10 @@ struct Gaps {
     recount: Recount,
     /// Whether an entry has come with a lower number than an earlier one.
     is_disordered: bool,
-    /// Whether the gaps may hold numbers that are used, as those inside a compressed batch are.
+    /// Whether the gaps may hold numbers that are used, as those inside an encrypted batch are.
     is_vague: bool,
+    /// Where the numbers of the name's earlier producers end, with those inside their batches, unless they came out of order.
+    earlier_end: u64,
     /// The state ledger knows of no gap that begins here or later.
     unsaved_from: Option<u64>,
 }
@@ -47,14 +49,12 @@ pub struct Count {
     timely_receipt: Option<u64>,
     /// How many more entries must be confirmed before `confirmed` is as far with the recount as `accepted`.
     recount_ends_in: Option<u32>,
-    /// Where the numbers of the name's earlier producers end, with those inside their batches. It is not saved.
-    earlier_end: u64,
 }
 
 impl Gaps {
     fn from(start: u64, recount: Recount) -> Self {
         let ranges = Vec::from_iter(Some(start..u64::MAX));
-        Self { ranges, recount, is_disordered: false, is_vague: false, unsaved_from: Some(0) }
+        Self { ranges, recount, is_disordered: false, is_vague: false, earlier_end: 0, unsaved_from: Some(0) }
     }
 
     fn open_end(&self) -> u64 {
@@ -82,8 +82,9 @@ impl Gaps {
         }
         self.take(first);
         if metadata.message_count() > 1 {
-            let numbers = body.batched_sequence_ids(metadata).inspect(|&number| self.take(number)).count();
-            self.is_vague |= numbers < metadata.message_count() as usize;
+            let numbers = body.batched_sequence_ids(metadata);
+            self.is_vague |= numbers.len() < metadata.message_count() as usize;
+            numbers.into_iter().for_each(|number| self.take(number));
         }
     }
 
@@ -121,7 +122,6 @@ impl Count {
             flushed_by: None,
             timely_receipt: None,
             recount_ends_in: None,
-            earlier_end: 0,
         }
     }
 
@@ -142,8 +142,10 @@ impl Count {
         } else {
             return known.is_none().then(|| Self::midway(counting, end));
         };
-        let earlier_end = before.map_or(0, |count| count.earlier_end.max(count.confirmed.open_end()));
-        Some(Self { earlier_end, ..Self::new(counting, gaps) })
+        // Batches by key leave numbers inside them for other batches, which may never have been stored.
+        let earlier = before.map(|count| &count.confirmed).filter(|gaps| !gaps.is_disordered);
+        let earlier_end = earlier.map_or(0, |gaps| gaps.earlier_end.max(gaps.open_end()));
+        Some(Self::new(counting, Gaps { earlier_end, ..gaps }))
     }
 
     /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then.
@@ -152,12 +154,20 @@ impl Count {
         Self::new(counting, Gaps { is_vague: true, ..Gaps::from(start, Recount::Over) })
     }
 
-    /// Whether a send may be new, whatever Pulsar's rule says. These clients do not declare a batch's highest number.
+    /// Whether a send may be new, whatever Pulsar's rule says. A batch that hides its numbers may hold any.
     pub fn excuses(&self, metadata: &Metadata, body: &Body) -> bool {
-        let end = self.accepted.open_end().max(self.earlier_end);
+        let messages = metadata.message_count() as usize;
+        let end = self.accepted.open_end().max(self.accepted.earlier_end);
+        let may_hold_new =
+            |numbers: Vec<u64>| numbers.len() < messages || numbers.iter().any(|&it| it >= end);
         self.counting == Counting::FromZero
             || self.accepted.find(metadata.sequence_id).is_some()
-            || body.batched_sequence_ids(metadata).any(|number| number >= end)
+            || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
+    }
+
+    /// Whether the name's producer leaves it to the broker to find a batch's highest number.
+    pub fn leaves_highest_undeclared(&self) -> bool {
+        matches!(self.counting, Counting::Overtaking | Counting::Recounting)
     }
 
     /// Whether the name's producer gives its resends a new publish time.
@@ -172,7 +182,7 @@ impl Count {
 
     /// The producer may send. All that was accepted before is confirmed.
     pub fn welcome(&mut self) {
-        *self = Self { earlier_end: self.earlier_end, ..Self::new(self.counting, self.confirmed.clone()) };
+        *self = Self::new(self.counting, self.confirmed.clone());
     }
 
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
@@ -255,19 +265,19 @@ impl Count {
     }
 
     fn save_from(&self, id: u64, from: u64) -> SavedCount {
-        let Gaps { ref ranges, recount, is_disordered, is_vague, .. } = self.confirmed;
+        let Gaps { ref ranges, recount, is_disordered, is_vague, earlier_end, .. } = self.confirmed;
         let gaps = ranges[ranges.partition_point(|gap| gap.start < from)..].to_vec();
-        SavedCount { id, counting: self.counting, recount, is_disordered, is_vague, from, gaps }
+        SavedCount { id, counting: self.counting, recount, is_disordered, is_vague, earlier_end, from, gaps }
     }
 
     /// Applies what was saved to what was loaded `before`. `None` if its gaps are out of order.
     pub fn load(before: Option<Box<Self>>, saved: SavedCount) -> Option<Self> {
-        let SavedCount { counting, recount, is_disordered, is_vague, from, gaps, .. } = saved;
+        let SavedCount { counting, recount, is_disordered, is_vague, earlier_end, from, gaps, .. } = saved;
         let mut ranges = before.map(|count| count.confirmed.ranges).unwrap_or_default();
         ranges.retain(|gap| gap.start < from);
         ranges.extend(gaps);
         let is_sorted = ranges.iter().flat_map(|gap| [gap.start, gap.end]).is_sorted();
-        let gaps = Gaps { ranges, recount, is_disordered, is_vague, unsaved_from: None };
+        let gaps = Gaps { ranges, recount, is_disordered, is_vague, earlier_end, unsaved_from: None };
         is_sorted.then(|| Self::new(counting, gaps))
     }
 }

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use message::{Body, Metadata};
 use smol_str::SmolStr;
 
 use super::Rule;
@@ -10,7 +11,7 @@ use super::count::Count;
 use super::doubt::Doubt;
 use super::history::{Entry, History};
 use super::naming::Naming;
-use super::numbers::Numbers;
+use super::numbers::{Numbers, Sequence};
 use super::session::Session;
 use crate::api::{Address, Counting};
 use crate::settings::STORED_BYTE;
@@ -132,6 +133,15 @@ impl Name {
     /// The kind of name by which its sends' fingerprints are taken.
     pub(super) fn fingerprinting(&self) -> Naming {
         if self.count().is_some_and(Count::is_restamping) { Naming::Restamping } else { self.naming }
+    }
+
+    /// Completes the `declared` place of one of its own entries, if Pulsar's rule needs more than its client declares.
+    pub(super) fn complete(&self, declared: Sequence, metadata: &Metadata, body: &Body) -> Sequence {
+        if self.count().is_some_and(Count::leaves_highest_undeclared) {
+            declared.with_batched(metadata, body)
+        } else {
+            declared
+        }
     }
 
     /// Whether it has no producer, and all that was sent under it is confirmed.

@@ -252,7 +252,8 @@ impl Names {
         {
             return Verdict::Impersonation;
         }
-        let stamp = Stamp::of(metadata, body, key, (!is_forwarded).then(|| name.fingerprinting()));
+        let mut stamp = Stamp::of(metadata, body, key, (!is_forwarded).then(|| name.fingerprinting()));
+        stamp.sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
         let name = if name.has_stragglers() {
             if let Some(verdict) = self.watch(id, stamp, metadata.sequence_id) {
                 return verdict;
@@ -463,7 +464,8 @@ impl Names {
                 let Stamp { fingerprint, .. } =
                     if own == naming { stamp } else { Stamp::of(metadata, body, key, own) };
                 name.history.push(Entry { offset, fingerprint });
-                stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
+                let sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
+                sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
                 name.set_away(None);
             });
             self.note_change(id);

@@ -1,6 +1,6 @@
 //! A producer's sequence numbers: what a new producer is told of them, and Pulsar's rule.
 
-use message::Metadata;
+use message::{Body, Metadata};
 
 use super::Rule;
 
@@ -35,6 +35,14 @@ impl Sequence {
             Some(_) => Part::Chunk,
         };
         Self { end: declared.max(metadata.sequence_id).saturating_add(1), part }
+    }
+
+    /// The same with the numbers inside a batch, as far as they follow one another. One that is left out may be in
+    /// another key's batch, which an application must not skip if it resumes.
+    pub fn with_batched(self, metadata: &Metadata, body: &Body) -> Self {
+        let numbers = (metadata.message_count() > 1).then(|| body.batched_sequence_ids(metadata));
+        let follow = |end: u64, number| end.saturating_add((number == end).into());
+        Self { end: numbers.into_iter().flatten().fold(self.end, follow), ..self }
     }
 }
 
