@@ -124,7 +124,8 @@ fn an_unsynced_identity_or_metadata_file_is_caught() {
 }
 
 /// A process dies between writing a message and syncing it. The next one finds the message in the page cache,
-/// and delivers it. From then on it must survive a power cut.
+/// and delivers it. From the moment at which its storage node first hands it to the broker, it must survive a power cut.
+/// The delivery would be too late to tell: the node's first scrub may by then have written it to another file.
 fn life_after_a_kill_before_a_sync(bug: Option<Bug>) -> Trial {
     let mut trial = Trial::new(&[SMALL_JOURNAL]);
     let mut client = trial.start(None, SLOW_DISK);
@@ -138,7 +139,9 @@ fn life_after_a_kill_before_a_sync(bug: Option<Bug>) -> Trial {
     let mut client = trial.start(bug, SLOW_DISK);
     client.subscribe_afresh().unwrap();
     assert_eq!(client.receive_through(1), Some(vec![0, 1]));
-    trial.finish(client);
+    let calls = trial.finish(client);
+    let first = calls.iter().filter(|call| call.sent().is_some_and(holds_it)).map(|call| call.began).min();
+    trial.claims.push((trial.history.moment(first.unwrap()), Claim::Stored(1)));
     trial
 }
 
