@@ -146,3 +146,36 @@ subscription's other consumers had given back. They came again once it had close
 and D19 in three scenarios, although the applications got every message whole and in order. The rule now judges a message at its last chunk.
 To compare the two rules, two of those records were spoiled in 15 ways. The new rule's first form missed five, four of which the old one caught:
 stray or repeated first chunks, and chunks under a wrong ID. It now catches all 15, and finds nothing in the five records that were kept.
+
+## A wider check
+
+All eight scenarios ran at `48738a3` with the seed 447828. **No acknowledged message was lost or stored twice, no durably acked one came again, and no node crashed.**
+Topics stalled under the five faults of finding 6, four seeks failed as their topics changed owner, and the clients showed the bugs of the last table again, except those of
+findings 12 and 13. Python's pattern consumer also gave up on a new topic whose first subscribe had met a dying or a paused broker. The self-test caught all 76 of its spoilings.
+
+The check was then given what it lacked of the bugs in [`bugs/`](bugs): pulsar-rs; an operator's skips, resets, deletions, growths and lifted limits; chunks for every client;
+ordered consumers that give messages back; queues of one; seeks into batches and chunked messages; and the scenarios `moves`, `tls` and `proxy`. It now also judges what an application
+is told of a seek and of the last ID, and not only what the broker said. On the same build that found four more bugs. The errands, TLS and the proxy showed none of their own,
+and behind the proxy no client waited over 5.4 s for a silent broker.
+
+**14. Python takes "try again" for success** (`seek-reader` and `seek-answered`; breaks D16). A seek that a move interrupted was answered `ServiceNotReady`. The C++ library
+maps that to an internal code, for which the Python binding raises nothing. So `seek` returned, and the reader went on from its old place. That happened twice in two minutes of planned moves.
+Against a scripted broker, the same answer makes `has_message_available` say no, `get_last_message_id` give -1:-1, and `unsubscribe` return. Other codes raise.
+
+**15. Python does the same when the connection ends under those four requests** (`last-id-as-told` and `seek-answered`; a client's bug that breaks D16 and D17). Until then it was
+known only of `has_message_available`.
+
+**16. Go's reader gets its last message again whenever it reconnects, if that was chunked** (`reader-gap-free`; breaks B4). It asks to start at the last chunk's ID, which has no index
+in a batch. It compares the joined message as the first of a batch, finds it later than the start, and keeps it. Any unload shows it.
+
+**17. pulsar-rs ends a consumer's stream when its one host is away** (`rust-client`; breaks D25). [No broker can mend that](bugs/pulsar-rs-ends-its-stream.md). Its readers also repeat what they had
+queued, which was known.
+
+**The check now catches `no-barrier`.** A stale answer needs a question that reaches the old owner before the news does, in a shard where nothing waits to be stored: every answer queues behind the
+shard's writes, which a deposed owner never gets confirmed. Busy clients had therefore hidden the bug. So a scripted client attaches to a topic in a quiet shard, the owner is paused or cut off, and a message is
+published through its successor. The old owner is then asked for the last ID, and only later for anything that it must store. With the bug planted it gave a stale ID in 4 of 4 such faults. Asked
+everything at once, it had given none in 8. It delivered nothing stale even with the bug, probably because that needs a read from storage, so deliveries still rest on the scripted tests.
+
+**The rule for chunks in `wire-order` was compared with its first form once more**, by someone who wrote neither. On a record whose topics without chunks were spoiled in 609 places, both found the
+same 848 faults. Of 600 single spoilings of the topic with chunks, it caught every repeat and every swap, and 186 of 200 omissions. The other 14 left out the last or only entry of a message, whose ack
+stays in the record and excuses it, as under the first form. One thing had been lost beside it. A broker now shows no reader a chunk's second copy, so `stored-once` could not see one. It now counts the entries.
