@@ -30,3 +30,16 @@ a deletion needs force or the whole two minutes.
 
 **Test.** `only_the_return_of_all_that_were_cut_off_ends_the_wait_for_them`, `a_client_that_came_between_two_takeovers_is_awaited_too`,
 `a_consumer_that_its_own_seek_has_sent_away_is_awaited`.
+
+## A client that came during the wait was not awaited
+
+**How it showed.** After a takeover a new client attached, and an unload sent it away. The old client returned and closed, and a deletion without
+force then succeeded while the new one was on its way back.
+
+**Cause.** An eviction during a wait only prolonged that wait, and did not add to those whose return ends it.
+
+**Fix.** If any client has attached since the last eviction, the next one adds all that are present to the awaited.
+
+**Cost.** A sum cannot say who is in it. So a client that returns and is sent away again while others are awaited counts twice, and the wait then lasts to its end.
+
+**Test.** `a_client_that_is_sent_away_while_others_are_awaited_is_awaited_too`.

@@ -32,6 +32,8 @@ pub struct Attendance {
     present: Clients,
     saved: Clients,
     awaited: Option<(Clients, Time)>,
+    /// Whether a client has attached since clients were last sent away. It need not be among the awaited.
+    has_arrivals: bool,
 }
 
 impl Attendance {
@@ -58,14 +60,20 @@ impl Attendance {
         self.awaited = self.saved().map(|clients| (clients, until));
     }
 
-    /// Some of the clients are about to be sent away.
+    /// Some of the clients are about to be sent away. One that was awaited already and has returned may now count
+    /// twice, which only makes the wait last to its end.
     pub fn await_present(&mut self, until: Time) {
-        let (_, due) = self.awaited.get_or_insert((self.present, until));
-        *due = until.max(*due);
+        let has_arrivals = std::mem::take(&mut self.has_arrivals);
+        self.awaited = Some(match self.awaited {
+            None => (self.present, until),
+            Some((awaited, due)) if has_arrivals => (awaited.and(self.present), due.max(until)),
+            Some((awaited, due)) => (awaited, due.max(until)),
+        });
     }
 
     /// Returns whether the state ledger is now out of date.
     pub fn note_arrival(&mut self, client: Clients) -> bool {
+        self.has_arrivals = true;
         self.set_present(self.present.and(client))
     }
 

@@ -208,3 +208,23 @@ fn a_consumer_that_its_own_seek_has_sent_away_is_awaited() {
     (0..2).for_each(|_| rig.wait(5_000));
     assert_eq!(run(&mut rig, hold(false)), Outcome::Done);
 }
+
+#[test]
+fn a_client_that_is_sent_away_while_others_are_awaited_is_awaited_too() {
+    for is_consumer in [false, true] {
+        let mut rig = Rig::new();
+        arrive(&mut rig, A, "east", is_consumer);
+        rig.crash();
+        arrive(&mut rig, B, "west", is_consumer);
+        run(&mut rig, Verb::Unload);
+        arrive(&mut rig, A, "east", is_consumer);
+        leave(&mut rig, A);
+        assert_eq!(run(&mut rig, hold(false)), Outcome::ClientsAwaited);
+        rig.crash();
+        arrive(&mut rig, A, "east", is_consumer);
+        leave(&mut rig, A);
+        assert_eq!(run(&mut rig, hold(false)), Outcome::ClientsAwaited);
+        (0..26).for_each(|_| rig.wait(5_000));
+        assert_eq!(run(&mut rig, hold(false)), Outcome::Done);
+    }
+}
