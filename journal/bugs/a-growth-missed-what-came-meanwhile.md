@@ -6,19 +6,14 @@ while it grew, and was made anew, had the old subscription.
 **Cause.** The subscriptions were copied once, before the new partitions were listed, and nothing recorded that those existed.
 
 **Fix.** The catalogue records the growth first, and a deletion covers its partitions and ends it. The subscriptions are copied until no new one
-comes, and again a second after the partitions are listed. The admin API applies a change to the partitions that a topic has gained meanwhile too. A repeat of
+comes, and again once the partitions are listed. The admin API applies a change to the partitions that a topic has gained meanwhile too. A repeat of
 an interrupted growth goes on from its record.
-
-A client that learns the number of partitions before they are listed, and subscribes only after that second, still subscribes to the old ones
-alone. The broker cannot tell it from one that wants just those. It finds the others at its next poll, and at `Latest` misses what they took until then.
-This stays open. A longer wait would only narrow it. Starting such a subscription at `Earliest` would be a wrong answer to everyone who asks for `Latest`.
-What is left to try is for the owner to ask the first partition when it got that subscription, and to start at that time.
 
 A subscription that was copied, deleted and then made anew on the old partitions was at first taken for copied. Each round now looks at what a new partition has.
 
-**Cost.** A growth takes a second longer, and asks each new partition twice for each subscription. The format `metadata` has the new key `growth/`.
+**Cost.** A growth asks each new partition twice for each subscription. The format `metadata` has the new key `growth/`.
 
 **Test.** `a_deletion_covers_the_partitions_of_an_unfinished_growth_and_ends_it`,
 `a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not`,
-`a_client_that_knew_the_old_partitions_gets_the_new_ones_too`, `a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions`,
-`known_issue_a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing`.
+`a_client_that_knew_the_old_partitions_gets_the_new_ones_too`, `a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions`.
+[A client that subscribes after the growth](a-slow-client-missed-new-partitions.md) needed more.

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use metadata::catalogue::deletions::{self, Start};
 use metadata::catalogue::growths;
@@ -255,26 +255,36 @@ fn known_issue_a_skip_whose_answer_the_network_loses_is_made_once() {
     assert_eq!(backlog(&cluster, "orders"), 2, "the skip was made twice");
 }
 
+/// Subscribes at the latest message, as a client does that has been told of this partition alone.
+fn subscribe(cluster: &Cluster, topic: &str) {
+    let request = Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() };
+    let answer = client_of(cluster, topic).ask(request);
+    assert!(matches!(answer, Command::Success(_)), "{answer:?}");
+}
+
+/// Gives `orders` a second partition, and runs `meanwhile` as soon as that is listed. It ends by subscribing to the
+/// first. Whether or not the growth is over by then, the subscription must get what the second takes next.
+fn assert_inherits(cluster: &Cluster, meanwhile: impl FnOnce()) {
+    let port = cluster.http_port("broker-0");
+    thread::scope(|scope| {
+        let line = "POST /admin/v2/persistent/public/default/orders/partitions";
+        let growth = scope.spawn(move || http(port, line, &["Host: 127.0.0.1"], "2").status);
+        eventually("both are listed", || expect(cluster, "GET N/orders/partitions", "", 200).contains('2'));
+        meanwhile();
+        subscribe(cluster, "orders-partition-0");
+        cluster.produce("orders-partition-1", &["first"]);
+        assert_eq!(growth.join().unwrap(), 204);
+    });
+    subscribe(cluster, "orders-partition-1");
+    assert_eq!(backlog(cluster, "orders-partition-1"), 1);
+}
+
 #[test]
 fn a_client_that_knew_the_old_partitions_gets_the_new_ones_too() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
-    let topic = "orders-partition-0";
-    cluster.produce(topic, &["old"]);
-    let (mut consumer, port) = (client_of(&cluster, topic), cluster.http_port("broker-0"));
-    let subscribe = Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() };
-    thread::scope(|scope| {
-        let line = "POST /admin/v2/persistent/public/default/orders/partitions";
-        let began = Instant::now();
-        let growth = scope.spawn(move || http(port, line, &["Host: 127.0.0.1"], "2").status);
-        eventually("both are listed", || expect(&cluster, "GET N/orders/partitions", "", 200).contains('2'));
-        assert!(matches!(consumer.ask(subscribe), Command::Success(_)));
-        let was_slow = began.elapsed() >= Duration::from_secs(1);
-        assert_eq!(growth.join().unwrap(), 204);
-        // On a machine so slow that the client missed its second, nothing is promised.
-        let has_it = expect(&cluster, "GET N/orders-partition-1/subscriptions", "", 200).contains("billing");
-        assert!(has_it || was_slow);
-    });
+    cluster.produce("orders-partition-0", &["old"]);
+    assert_inherits(&cluster, || {});
 }
 
 #[test]
@@ -324,22 +334,22 @@ fn a_plain_topic_with_a_partitions_name_keeps_what_its_namesake_drops() {
     expect(&cluster, "GET N/orders-partition-1/messageTTL", "", 204);
 }
 
-/// The client has been told of one partition, and is slow to subscribe. It finds the other at its next poll.
+/// The client has been told of one partition, and is slow to subscribe. It finds the others at its next poll.
 #[test]
-#[should_panic(expected = "the subscription has missed the new partition's first message")]
-fn known_issue_a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing() {
+fn a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     expect(&cluster, "POST N/orders/partitions", "2", 204);
-    let subscribe = |topic: &str| {
-        cluster.produce(topic, &["before"]);
-        let request = Subscribe { topic: topic.into(), subscription: "billing".into(), ..Default::default() };
-        assert!(matches!(client_of(&cluster, topic).ask(request), Command::Success(_)));
-    };
-    subscribe("orders-partition-0");
-    subscribe("orders-partition-1");
-    let missed = "the subscription has missed the new partition's first message";
-    assert_eq!(backlog(&cluster, "orders-partition-1"), 1, "{missed}");
+    expect(&cluster, "POST N/orders/partitions", "8", 204);
+    let added = || (1..8).map(|index| format!("orders-partition-{index}"));
+    // The others have never been used.
+    cluster.produce("orders-partition-1", &["too early"]);
+    subscribe(&cluster, "orders-partition-0");
+    added().for_each(|topic| cluster.produce(&topic, &["first"]));
+    for topic in added() {
+        subscribe(&cluster, &topic);
+        assert_eq!(backlog(&cluster, &topic), 1, "{topic}");
+    }
 }
 
 /// A proxy has held the request up, and passes it on without the news that its caller has hung up.
@@ -362,17 +372,5 @@ fn a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions() {
     let cluster = Cluster::up(SHAPE);
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
-    let port = cluster.http_port("broker-0");
-    thread::scope(|scope| {
-        let line = "POST /admin/v2/persistent/public/default/orders/partitions";
-        let began = Instant::now();
-        let growth = scope.spawn(move || http(port, line, &["Host: 127.0.0.1"], "2").status);
-        eventually("both are listed", || expect(&cluster, "GET N/orders/partitions", "", 200).contains('2'));
-        expect(&cluster, "DELETE N/orders/subscription/billing", "", 204);
-        expect(&cluster, "PUT N/orders-partition-0/subscription/billing", "", 204);
-        let was_slow = began.elapsed() >= Duration::from_secs(1);
-        assert_eq!(growth.join().unwrap(), 204);
-        let has_it = expect(&cluster, "GET N/orders-partition-1/subscriptions", "", 200).contains("billing");
-        assert!(has_it || was_slow);
-    });
+    assert_inherits(&cluster, || drop(expect(&cluster, "DELETE N/orders/subscription/billing", "", 204)));
 }

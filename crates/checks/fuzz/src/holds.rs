@@ -1,11 +1,11 @@
-//! A whole lane, whose clients attach while their topic is being deleted.
+//! A whole lane, whose clients attach while their topic is being deleted, or grows.
 
 use metadata::at_once;
 use metadata::catalogue::deletions::{self, Start};
 use pulsar::Input;
-use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema};
+use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema, Subscribe};
 use records::TopicName;
-use topics::admin::{Request, RequestId, Verb};
+use topics::admin::{Outcome, Request, RequestId, Verb};
 
 use crate::rig::Rig;
 
@@ -45,4 +45,43 @@ fn no_attach_gets_past_a_hold_even_if_it_was_admitted_before() {
         (0..8).for_each(|_| rig.tick(None));
         assert!(matches!(rig.port.heard[..], [Command::ProducerSuccess(_), ..]), "{:?}", rig.port.heard);
     }
+}
+
+#[test]
+fn a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_added() {
+    let mut rig = Rig::new(Default::default());
+    let tell = |rig: &mut Rig, input| {
+        rig.input(Input::Cluster(input));
+        (0..8).for_each(|_| rig.tick(None));
+    };
+    let grow = |rig: &mut Rig, added| {
+        let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::NoteGrowth(added) };
+        tell(rig, lane::Input::Admin(RequestId(0), request));
+    };
+    let asked = |rig: &mut Rig, partitions| {
+        let relays: Vec<_> = rig.server.lane.relays().collect();
+        let [(id, request)] = &relays[..] else { panic!("{relays:?}") };
+        assert_eq!(request.verb, Verb::Bookmark { name: "billing".into(), partitions });
+        assert_eq!(rig.port.heard, []);
+        *id
+    };
+    let client = rig.connect(PROTOCOL_VERSION);
+    rig.send(client, Producer { topic: TOPIC.into(), ..Default::default() });
+    rig.tick(None);
+    grow(&mut rig, 1..2);
+    rig.restart_broker();
+    (0..40).for_each(|_| rig.tick(None));
+
+    let client = rig.connect(PROTOCOL_VERSION);
+    rig.port.listener = Some(client);
+    rig.send(client, Subscribe { topic: TOPIC.into(), subscription: "billing".into(), ..Default::default() });
+    rig.tick(None);
+    let id = asked(&mut rig, 1..2);
+    tell(&mut rig, lane::Input::Relayed(id, Outcome::Interrupted));
+    let id = asked(&mut rig, 1..2);
+    grow(&mut rig, 2..4);
+    tell(&mut rig, lane::Input::Relayed(id, Outcome::Done));
+    let id = asked(&mut rig, 1..4);
+    tell(&mut rig, lane::Input::Relayed(id, Outcome::Done));
+    assert!(matches!(rig.port.heard[..], [Command::Success(_), ..]), "{:?}", rig.port.heard);
 }

@@ -4,11 +4,13 @@
 //! waits until the shard is ready. One that would create a topic, or brings a schema, also waits until the catalogue
 //! has admitted it, so that the catalogue lists every topic that a shard has. So does one to a topic that a deletion
 //! holds. The first producers of a watched topic
-//! then wait for a moment more, so that its consumers come first. All of them wait in their shard's `Waitlist`.
+//! then wait for a moment more, so that its consumers come first. A new subscription on the first partition of a topic that
+//! has grown waits until the added partitions have bookmarks for it. All of them wait in their shard's `Waitlist`.
 
 use ledger::{Now, ShardId, Time};
 use records::catalogue::{Admission, Answer, Refusal, SchemaUse};
 use records::{SchemaVersion, TopicName};
+use topics::admin::{Outcome, RequestId};
 use topics::{Attach, Event, RefusalKind, Role, Wait, WaitingAttach};
 
 use crate::catalogue::{AdmissionId, Catalogue};
@@ -132,6 +134,19 @@ impl<P: Protocol> Attaching<'_, P> {
         }
     }
 
+    /// Takes the answer to a request for bookmarks. After a failure the next tick asks again.
+    pub fn on_bookmarks(&mut self, id: RequestId, outcome: &Outcome) {
+        let Some((shard, partitions)) = self.catalogue.bookmarks.answered(id) else { return };
+        let Some(owned) = self.shards.table.touch(shard) else { return };
+        let mut answered = owned.waitlist.take_arriving(|it| it.wait == Wait::Bookmarks(id.0));
+        if *outcome == Outcome::Done && owned.is_ready() {
+            answered.iter_mut().for_each(|waiting| waiting.bookmarked = partitions);
+            self.release(shard, answered);
+        } else {
+            answered.into_iter().for_each(|waiting| owned.waitlist.push(waiting, Wait::Shard));
+        }
+    }
+
     /// Refuses the attaches that have waited too long, and tries the others again.
     pub fn tick(&mut self) {
         self.catalogue.head_starts.tick(self.now.time);
@@ -140,8 +155,9 @@ impl<P: Protocol> Attaching<'_, P> {
             let owned = self.shards.table.touch(shard).expect("it was just listed");
             let is_ready = owned.is_ready();
             let overdue = owned.waitlist.take_arriving(|it| it.until <= self.now.time);
-            let unasked =
-                owned.waitlist.take_arriving(|it| is_ready && !matches!(it.wait, Wait::Catalogue(_)));
+            let unasked = owned
+                .waitlist
+                .take_arriving(|it| is_ready && !matches!(it.wait, Wait::Catalogue(_) | Wait::Bookmarks(_)));
             owned.waitlist.shrink();
             self.shards.turn_away(shard, overdue, self.now, self.out);
             self.release(shard, unasked);
@@ -157,6 +173,16 @@ impl<P: Protocol> Attaching<'_, P> {
         let is_producer = matches!(waiting.attach.role, Role::Producer(_));
         if is_producer && self.catalogue.head_starts.holds(&topic) {
             self.hold(shard, waiting, Wait::HeadStart);
+            return;
+        }
+        let open = self.shards.table.get(shard).and_then(OwnedShard::open);
+        if let Some((name, partitions)) =
+            open.and_then(|open| open.topics.bookmarks_needed_by(&waiting.attach))
+            && waiting.bookmarked < partitions.end
+            && topics::validate(&waiting.attach, &self.shards.shared).is_ok()
+        {
+            let asked = self.catalogue.bookmarks.ask(shard, &topic, name, partitions);
+            self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Bookmarks(id.0)));
             return;
         }
         if !self.shards.shared.budgets.has_steps_for(&topic, self.now.time) {

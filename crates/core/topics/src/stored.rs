@@ -93,6 +93,8 @@ pub enum Record {
     TrackedFrom(u64),
     /// In place of `Ordinal`, for a topic that was made after its shard had used up its tags.
     LateOrdinal(u64),
+    /// The topic is a first partition, and growths have added these others.
+    Grown(Range<u32>),
 }
 
 /// A chunked message that lacks its last chunk.
@@ -243,7 +245,8 @@ pub struct SavedEntry {
 }
 
 /// Stands for a reader within its topic. It is the fingerprint, under a key of zeros, of the subject of its token, the
-/// names of its subscription and of its consumer, and that consumer's id, encoded like a record.
+/// names of its subscription and of its consumer, and that consumer's id, encoded like a record. A bookmark's is that of
+/// its subscription's name alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReaderKey(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -1,18 +1,20 @@
 //! The one way in: it knows whether the shard is ready, and takes each input to its operation.
 
+use std::ops::Range;
+
 use ledger::log::{Log, LogEvent};
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
-use crate::api::{Ack, Address, ClientId, Events, Handle, Request};
+use crate::api::{Ack, Address, Attach, ClientId, Events, Handle, Request};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    acknowledge, attach, attach_consumer, attach_producer, detach, dispatch, errands, handover, invariants,
-    log_events, operator, publish, report, requests, retention,
+    acknowledge, attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, errands, handover,
+    invariants, log_events, operator, publish, report, requests, retention,
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -208,6 +210,11 @@ impl Topics {
     /// Whether a deletion holds this topic, so that the catalogue must admit each attach.
     pub fn is_held(&self, topic: &TopicName) -> bool {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())
+    }
+
+    /// The subscription that this attach would make, if other partitions must first have a bookmark for it, and those.
+    pub fn bookmarks_needed_by<'a>(&self, attach: &'a Attach) -> Option<(&'a str, Range<u32>)> {
+        bookmarks::needed_by(&self.shard, attach)
     }
 
     /// The topic whose ledger this is. `None` for the state ledger.

@@ -1,10 +1,10 @@
 //! Giving a topic more partitions.
 //!
 //! The new ones get the subscriptions of the first before any producer can learn of them, so that no subscription misses
-//! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile.
+//! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile. Just
+//! before that the first partition is told of them, and has them keep a bookmark for each subscription that comes later.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use ::topics::MessageId;
 use ::topics::admin::{TopicReport, Verb};
@@ -14,7 +14,6 @@ use records::TopicName;
 use records::intents::Growth;
 use records::partitions::PARTITIONS_MAX;
 use smol_str::SmolStr;
-use tokio::time::sleep;
 
 use crate::api::{Api, DONE, Done};
 use crate::failure::Failure;
@@ -22,8 +21,6 @@ use crate::owner::members_of;
 
 /// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
 const COPIES_MAX: usize = 3;
-/// How long a client that has just been told the old number of partitions is given to subscribe to them.
-const SUBSCRIBING: Duration = Duration::from_secs(1);
 
 pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     let (path, wait) = (&*topic.path(), api.wait());
@@ -44,6 +41,9 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     let added = members.get(growth.from as usize..).unwrap_or_default();
     let mut heirs = Heirs { api, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
     let outcome = async {
+        // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.
+        let unacked_max = api.inspect(heirs.first, true).await?.unacked_max;
+        api.change_if(added, &Verb::LimitUnacked(unacked_max), || heirs.is_wanted()).await?;
         for _ in 0..COPIES_MAX {
             if !heirs.inherit().await? {
                 break;
@@ -51,7 +51,8 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
         }
         api.after_deletion(topic, || topics::grow(&api.store, path, partitions, Some(growth.id))).await?;
         if !added.is_empty() {
-            sleep(SUBSCRIBING).await;
+            api.change_if(&members[..1], &Verb::NoteGrowth(growth.from..partitions), || heirs.is_wanted())
+                .await?;
         }
         heirs.inherit().await?;
         heirs.is_wanted().await?;

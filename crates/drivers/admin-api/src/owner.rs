@@ -11,6 +11,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
 use records::TopicName;
+use records::partitions::PARTITIONS_MAX;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::call::{self, Error};
@@ -167,7 +168,22 @@ impl Api {
 }
 
 /// Asks a topic's owner on behalf of a consumer, with this broker's own credentials.
-pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, Request { topic, verb }: Request) -> Outcome {
+pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, request: Request) -> Outcome {
+    let (Verb::Bookmark { partitions, .. }, Some(whole)) = (&request.verb, request.topic.parent()) else {
+        return relay_one(broker, sockets, request).await;
+    };
+    let members = members_of(&whole, partitions.end.min(PARTITIONS_MAX)).unwrap_or_default();
+    let verb = &request.verb;
+    let all = for_each(members.into_iter().skip(partitions.start as usize), |topic| async move {
+        match relay_one(broker, sockets, Request { topic, verb: verb.clone() }).await {
+            Outcome::Done | Outcome::UnusedTopic => Ok(()),
+            _ => Err(Failure::unavailable(UNCERTAIN)),
+        }
+    });
+    all.await.map_or(Outcome::Interrupted, |_| Outcome::Done)
+}
+
+async fn relay_one(broker: &dyn Broker, sockets: &Semaphore, Request { topic, verb }: Request) -> Outcome {
     let until_answered = async {
         loop {
             let outcome = match ask_lane(broker, &topic, verb.clone()).await {
@@ -198,6 +214,7 @@ async fn forward(
         Verb::Inspect { .. }
             | Verb::Mark
             | Verb::CheckUnused(_)
+            | Verb::Bookmark { .. }
             | Verb::Relay { request: Relayed::LastId, .. }
     );
     let patience = if is_question { QUESTION_PATIENCE } else { broker.patience() };

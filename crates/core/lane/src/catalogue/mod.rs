@@ -4,6 +4,7 @@
 //! asked. While it does not answer, partitions are given as last seen, so that clients can still reach the topics
 //! that exist.
 
+mod bookmarks;
 mod head_starts;
 mod inquiries;
 mod watchers;
@@ -17,6 +18,7 @@ use records::TopicPath;
 use records::catalogue::{Admission, Answer, Question};
 use topics::ClientId;
 
+use self::bookmarks::Bookmarks;
 use self::head_starts::HeadStarts;
 use self::inquiries::{Inquiries, Inquiry};
 use self::watchers::Watchers;
@@ -46,6 +48,7 @@ pub struct Catalogue {
     has_followed: bool,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
+    pub bookmarks: Bookmarks,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +68,7 @@ impl Catalogue {
             has_followed: false,
             watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
+            bookmarks: Bookmarks::default(),
         }
     }
 

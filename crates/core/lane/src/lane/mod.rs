@@ -17,8 +17,8 @@ use ledger::protocol::Reply;
 use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
-use topics::ClientId;
 use topics::admin::{Request, RequestId, Verb};
+use topics::{ClientId, Errands};
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
@@ -128,7 +128,10 @@ impl Lane {
                     self.review_moves(out);
                 }
             }
-            Input::Relayed(id, outcome) => self.shards.shared.errands.finish(id, outcome, out),
+            Input::Relayed(id, outcome) if Errands::is_errand(id) => {
+                self.shards.shared.errands.finish(id, outcome, out)
+            }
+            Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
             Input::Admin(id, request) => {
                 if matches!(request.verb.bare(), Verb::Hold { .. }) {
                     let shard = self.cluster.shard_of(&request.topic);
@@ -190,7 +193,7 @@ impl Lane {
     /// What is to be asked of other brokers, on behalf of this lane's clients. The driver asks each topic's owner, as
     /// it would for an operator, and answers with [`Input::Relayed`].
     pub fn relays(&mut self) -> impl Iterator<Item = (RequestId, Request)> {
-        self.relays.drain(..)
+        self.relays.drain(..).chain(self.catalogue.bookmarks.unsent.drain(..))
     }
 
     /// The part of a flush that delivers what has been confirmed. A flush must still follow.

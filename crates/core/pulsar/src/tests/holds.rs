@@ -228,3 +228,39 @@ fn a_client_that_is_sent_away_while_others_are_awaited_is_awaited_too() {
         assert_eq!(run(&mut rig, hold(false)), Outcome::Done);
     }
 }
+
+fn bookmark() -> Verb {
+    Verb::Bookmark { name: "billing".into(), partitions: 1..2 }
+}
+
+/// The backlog with which a subscription at the latest message begins. It is deleted again.
+fn first_backlog(rig: &mut Rig) -> u64 {
+    rig.heard(A);
+    rig.consume(A, Subscribe { initial_position: Default::default(), ..named("east") }, 0);
+    let backlog = backlog(rig);
+    run(rig, Verb::Unsubscribe { name: "billing".into(), force: true });
+    backlog
+}
+
+#[test]
+fn a_bookmark_outlives_its_owner_is_not_moved_by_a_repeat_and_counts_once() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    for _ in 0..2 {
+        assert_eq!(run(&mut rig, bookmark()), Outcome::Done);
+        rig.fill(2);
+    }
+    rig.crash();
+    assert_eq!(first_backlog(&mut rig), 4);
+    assert_eq!(first_backlog(&mut rig), 0);
+}
+
+#[test]
+fn a_bookmark_goes_when_an_operator_deletes_its_subscription() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    run(&mut rig, bookmark());
+    rig.fill(2);
+    run(&mut rig, Verb::Unsubscribe { name: "billing".into(), force: false });
+    assert_eq!(first_backlog(&mut rig), 0);
+}

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use std::ops::Range;
 
 use bytes::Bytes;
 use ledger::{GenerationId, WallTime};
@@ -138,6 +139,15 @@ pub enum Verb {
         /// What it asks.
         request: Relayed,
     },
+    /// Tells a topic's first partition that a growth has added these.
+    NoteGrowth(Range<u32>),
+    /// Notes where a partition ends, for a subscription that is about to be made on the first one.
+    Bookmark {
+        /// The subscription's name.
+        name: SmolStr,
+        /// All the partitions that are asked. The first one's broker passes the request on to each.
+        partitions: Range<u32>,
+    },
 }
 
 /// What can be asked on a consumer's behalf.
@@ -166,7 +176,10 @@ impl Verb {
 
     /// Whether it gives its topic a place in the shard, if it has none.
     pub fn may_create_topic(&self) -> bool {
-        matches!(self.bare(), Self::Subscribe { .. } | Self::Terminate | Self::LimitUnacked(_))
+        matches!(
+            self.bare(),
+            Self::Subscribe { .. } | Self::Terminate | Self::LimitUnacked(_) | Self::NoteGrowth(_)
+        )
     }
 }
 

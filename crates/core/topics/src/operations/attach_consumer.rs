@@ -5,16 +5,16 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::readers::Arrival;
-use super::{create, detach, epochs};
+use super::{bookmarks, create, detach, epochs};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
     StartAt, SubscriptionKind,
 };
-use crate::entries::{Chain, Offset};
+use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
 use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, SecondAttach, Subscription};
-use crate::topic::Obstacle;
+use crate::topic::{Obstacle, Topic};
 
 /// Stops delivering to a consumer whose client has repeated its attach, and so has dropped what it was sent before.
 pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
@@ -77,7 +77,7 @@ pub fn admit_consumer(
                 Search::for_rollback(WallTime(time), &topic.entries)
             });
             let chain = &topic.entries.chain;
-            let asked = search.as_ref().map_or(start_of(request, chain), |search| search.earliest(chain));
+            let asked = search.as_ref().map_or(start_of(request, topic), |search| search.earliest(chain));
             let resumed = reader.as_ref().and_then(|reader| reader.resumption(topic, asked));
             let start = resumed.unwrap_or(asked);
             let key =
@@ -193,10 +193,12 @@ fn admit(
 }
 
 /// Where a new subscription starts.
-fn start_of(request: &ConsumerOptions, chain: &Chain) -> Offset {
+fn start_of(request: &ConsumerOptions, topic: &Topic) -> Offset {
+    let chain = &topic.entries.chain;
     match request.start {
         StartAt::Id(id) => chain.offset_from(id.ledger, id.entry),
         StartAt::Earliest => chain.start().offset,
+        StartAt::Latest if request.durable => bookmarks::latest(topic, &request.subscription),
         StartAt::Latest => chain.end(),
     }
 }

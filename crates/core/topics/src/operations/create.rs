@@ -4,6 +4,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::TopicName;
 
+use super::bookmarks;
 use crate::api::RefusalKind;
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal};
@@ -67,6 +68,7 @@ pub fn create_subscription(
     if durable {
         shard.writer.record(ledger, &Record::Subscribed(id, name.into()), cx.now);
         shard.writer.touch(topic.ledger, cx.now);
+        bookmarks::forget(shard, ledger, name, cx.now);
     }
     SubscriptionKey { ledger, id }
 }

@@ -4,6 +4,7 @@ pub mod acknowledge;
 pub mod attach;
 pub mod attach_consumer;
 pub mod attach_producer;
+pub mod bookmarks;
 pub mod create;
 pub mod dating;
 pub mod detach;

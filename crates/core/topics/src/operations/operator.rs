@@ -6,7 +6,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{create, detach, errands, holds, peek, report, seek, unload};
+use super::{bookmarks, create, detach, errands, holds, peek, report, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
@@ -82,6 +82,11 @@ fn apply_verb(
             let ledger = create::topic_for(shard, topic, cx)?;
             limit_unacked(shard, ledger, limit, cx);
         }
+        Verb::NoteGrowth(added) => {
+            let ledger = create::topic_for(shard, topic, cx)?;
+            bookmarks::note_growth(shard, ledger, added, cx.now);
+        }
+        Verb::Bookmark { name, .. } => bookmarks::set(shard, ledger?, &name, cx),
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
         }
@@ -137,7 +142,9 @@ fn apply_verb(
             skip_to(shard, key, end, cx.now);
         }
         Verb::Unsubscribe { name, force } => {
-            let key = idle_key_of(shard, ledger?, &name)?;
+            let ledger = ledger?;
+            bookmarks::forget(shard, ledger, &name, cx.now);
+            let key = idle_key_of(shard, ledger, &name)?;
             if !force {
                 holds::check_unused(shard, key.ledger, Some(&name), cx)?;
             }
@@ -194,7 +201,11 @@ fn subscribe(
     }
     topic.check_room_for_subscription(name, Demand::New, cx.shared)?;
     let properties = admit_properties(topic, properties, cx.shared).map_err(Outcome::Refused)?;
-    let start = place_of(start, &topic.entries.chain)?;
+    let start = if start == MessageId::LATEST {
+        bookmarks::latest(topic, name)
+    } else {
+        place_of(start, &topic.entries.chain)?
+    };
     let key = create::create_subscription(shard, ledger, name, true, start, cx);
     create::adopt_properties(shard, key, properties, cx);
     Ok(())

@@ -22,6 +22,8 @@ pub enum Wait {
     Catalogue(u64),
     /// For the pattern consumers of its new topic to subscribe.
     HeadStart,
+    /// For its topic's later partitions to have bookmarks, by the request with this number.
+    Bookmarks(u64),
     /// For another producer or consumer to leave, or to show that it is alive. The topics end this wait themselves.
     Rival,
 }
@@ -35,6 +37,8 @@ pub struct WaitingAttach {
     pub wait: Wait,
     /// When the lane gives up on it, unless it has reached its topic.
     pub until: Time,
+    /// The partitions below this number have the bookmarks that it needs.
+    pub bookmarked: u32,
     /// What its namespace pays until it is answered.
     pub(crate) charge: Charge,
     /// Once it has reached its topic, the room that is reserved for the producer or consumer.
@@ -45,7 +49,7 @@ impl WaitingAttach {
     /// Charges an attach to its namespace, or refuses it if too many of the namespace's requests wait.
     pub fn new(attach: Attach, until: Time, budgets: &mut Budgets) -> Result<Self, Refusal> {
         let charge = budgets.charge_waiting(attach.topic.namespace(), size_of::<Self>() + attach.bytes())?;
-        Ok(Self { attach, wait: Wait::Shard, until, charge, reserved: None })
+        Ok(Self { attach, wait: Wait::Shard, until, bookmarked: 0, charge, reserved: None })
     }
 
     /// Answers it with a refusal.

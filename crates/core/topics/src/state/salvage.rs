@@ -79,6 +79,7 @@ pub fn gather<'a>(
                 | Record::LimitsSeen(_)
                 | Record::Acked(..)
                 | Record::Rewound(_)
+                | Record::Grown(_)
                 | Record::Terminated
                 | Record::Held(_)
                 | Record::InUse(..)

@@ -10,6 +10,8 @@ mod subscriptions;
 mod table;
 mod uploads;
 
+use std::ops::Range;
+
 use budget::Limit;
 use ledger::meta::LimitsVersion;
 use ledger::{LedgerId, ShardId, Time, WallTime};
@@ -65,6 +67,8 @@ pub struct Topic {
     pub attendance: Attendance,
     /// The deletion for which its attaches go to the catalogue.
     pub held_for: Option<IntentId>,
+    /// If it is a first partition, the others that growths have added.
+    pub grown: Range<u32>,
     /// The shard's count of changes when it was made, or last changed by an operator.
     pub changed_at: u64,
     /// Its time to live, as of the last [review](Self::review_ttl).
@@ -94,6 +98,7 @@ impl Topic {
             meter: Meter::default(),
             attendance: Attendance::default(),
             held_for: None,
+            grown: 0..0,
             changed_at: 0,
             ttl_seconds: None,
             ttl_edition: 0,

@@ -102,6 +102,7 @@ impl Table {
         topic.meter = Meter::default();
         topic.ttl_seconds = None;
         topic.held_for = None;
+        topic.grown = 0..0;
         topic.attendance = Default::default();
         topic.ttl_edition = 0;
     }
