@@ -11,7 +11,8 @@ refused with 409 and removes it, so the application gets an error that tells it 
 
 One form remains, and has no fix. The answer is written to a connection that seems sound, and is lost on the way. The server then sees exactly what it
 sees when the answer arrives and the caller skips again: a connection that closes, and the same request on a new one. The library adds no number to
-its requests and confirms no answer, so any server that serves the second caller skips twice for the first.
+its requests and confirms no answer, so any server that serves the second caller skips twice for the first. A redirect does not help. Whichever
+answer is the last can be lost, and the library then begins again with its first request.
 
 **Cost.** A skip by a count takes two writes to etcd, and skips of one subscription follow each other by at least 50 ms. After a broker's failure one
 skip that was meant may be refused. The format `metadata` has the new key `skip/`.

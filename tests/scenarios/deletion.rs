@@ -352,7 +352,34 @@ fn a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing(
     }
 }
 
-/// A proxy has held the request up, and passes it on without the news that its caller has hung up.
+/// Their callers have given up, so nobody follows a redirect. The last has been held up after it had followed one.
+#[test]
+fn a_stock_librarys_request_that_is_held_up_on_its_way_does_nothing() {
+    let cluster = Cluster::up(SHAPE);
+    expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
+    cluster.produce("orders", &["new"]);
+    for agent in ["User-Agent: Pulsar-Java-v4.0.0", "User-Agent: None"] {
+        for line in [
+            "POST N/orders/subscription/billing/skip_all",
+            "POST N/orders/subscription/billing/skip/1",
+            "POST N/orders/subscription/billing/expireMessages/0",
+            "POST /admin/v2/namespaces/public/default/clearBacklog",
+            "DELETE N/orders/subscription/billing",
+            "DELETE N/orders?force=true",
+            "DELETE N/orders?force=true&askedAt=1700000000000",
+        ] {
+            let line = line.replace(" N", " /admin/v2/persistent/public/default");
+            let answer = http(cluster.http_port("broker-1"), &line, &["Host: 127.0.0.1", agent], "");
+            assert_eq!(answer.status, 307, "{line}");
+        }
+    }
+    assert_eq!(backlog(&cluster, "orders"), 1);
+    assert!(cluster.operate("topics delete orders --force").0);
+    assert_eq!(expect(&cluster, "GET N", "", 200), "[]");
+}
+
+/// A proxy has held the request up, and passes it on without the news that its caller has hung up. That caller is not
+/// known to follow redirects.
 #[test]
 #[should_panic(expected = "the late request has skipped a newer message")]
 fn known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since() {

@@ -2,9 +2,11 @@
 
 import contextlib
 import re
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pulsar
 
@@ -54,8 +56,8 @@ def owner_and_other(cluster):
     return sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
 
 
-def java(cluster, *words):
-    url = cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")
+def java(cluster, *words, url=None):
+    url = url or cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")
     output = PROCESSES.run(["java", "-Xmx256m", "Admin", url, *words], 60, subprocess.DEVNULL)[1]
     return (output.splitlines() or ["no answer"])[-1]
 
@@ -139,6 +141,29 @@ def late_deletion(folder):
 
 def late_skip(folder):
     return late_request(folder, "POST", "/subscription/s/skip_all")
+
+
+def held_up_deletion(folder):
+    """A proxy holds Java's request up, and passes it on when its caller is long gone and the topic has been made anew."""
+    with namespace(folder) as cluster, socket.create_server(("127.0.0.1", 0)) as proxy:
+        client, port = stock_client(cluster.url), urlsplit(cluster.nodes["broker-0"]["ready_url"]).port
+        send(client, full("orders"), ["old"])
+        caller = BACKGROUND.submit(java, cluster, "delete", full("orders"), url=f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        with proxy.accept()[0] as held:
+            request = b""
+            while not request.endswith(b"\r\n\r\n"):
+                request += held.recv(1)
+            held.sendall(b"HTTP/1.1 504 Gateway Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+        proxy.close()
+        caller.result()
+        require(java(cluster, "delete", full("orders")) == "done", "the repeat fails")
+        require(not holds_messages(client, full("orders")), "the repeat has deleted nothing")
+        send(client, full("orders"), ["new"])
+        with socket.create_connection(("127.0.0.1", port)) as late:
+            late.sendall(b"GET /ready HTTP/1.0\r\n\r\n" if CONTROL else request)
+            status = late.recv(12).decode()[9:]
+        kept = holds_messages(client, full("orders"))
+        return kept, f"the late request is answered with {status}, and the new message is {'kept' if kept else 'gone'}"
 
 
 # Deletion, and clients that attach
@@ -341,6 +366,7 @@ CASES = by_name(
     late_namespace_deletion,
     late_deletion,
     late_skip,
+    held_up_deletion,
     deletion_after_takeover,
     deletion_crosses_attach,
     deletion_unlists_topic,

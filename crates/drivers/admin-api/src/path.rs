@@ -45,9 +45,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Names {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
-        let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
-        let agent = parts.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
-        let parameters = parameters(route, parts.uri.path(), agent.unwrap_or_default())?;
+        let parameters = parameters(route_of(parts), parts.uri.path(), agent_of(parts))?;
         let [tenant, namespace, topic] =
             ["tenant", "namespace", "topic"].map(|name| parameters.get(name).map_or("_", String::as_str));
         let domain = parameters.get("domain").map_or("persistent", String::as_str);
@@ -60,11 +58,24 @@ impl<S: Send + Sync> FromRequestParts<S> for Names {
     }
 }
 
+/// The pattern that the request's path has matched.
+pub fn route_of(parts: &Parts) -> &str {
+    parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str)
+}
+
+pub fn agent_of(parts: &Parts) -> &str {
+    parts.headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).unwrap_or_default()
+}
+
+/// Go's admin library has no name unless its program gives it one.
+pub fn is_go(agent: &str) -> bool {
+    agent == "None" || agent.starts_with("pulsar-admin-go") || agent.starts_with("pulsarctl")
+}
+
 /// The segments of `path` that stand where `route` has a name in braces, as the library `agent` meant them.
 fn parameters(route: &str, path: &str, agent: &str) -> Result<BTreeMap<String, String>, Failure> {
-    // Go's admin library has no name unless its program gives it one. It leaves a `+` as it is, and escapes every
-    // subscription twice.
-    let is_go = agent == "None" || agent.starts_with("pulsar-admin-go") || agent.starts_with("pulsarctl");
+    // Go's admin library leaves a `+` as it is, and escapes every subscription twice.
+    let is_go = is_go(agent);
     let follows_topic = route.contains("{topic}");
     let mut parameters = BTreeMap::new();
     for (pattern, segment) in route.split('/').zip(path.split('/')) {

@@ -10,7 +10,7 @@ use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, Request, State};
 use axum::handler::Handler;
 use axum::http::{Method, StatusCode};
-use axum::response::Response;
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
 use metadata::catalogue::{Pass, Work};
@@ -18,6 +18,7 @@ use serde_json::Value;
 
 use crate::api::{Api, Broker};
 use crate::failure::Failure;
+use crate::handshake;
 use crate::input::{self, Body, NoQuery, Query};
 use crate::path::Names;
 
@@ -101,6 +102,11 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
     request: Request,
 ) -> Result<Response, Failure> {
     let (mut parts, mut body) = request.into_parts();
+    if let Some(location) = handshake::redirect(&mut parts, transport::Clock::start().now().wall) {
+        // A body that is left unread could cost the connection, and the answer with it.
+        Body::<Value>::from_request(Request::new(body), &broker).await?;
+        return Ok(Redirect::temporary(&location).into_response());
+    }
     if !T::READS_QUERY {
         input::from_query::<NoQuery>(&parts.uri)?;
     }

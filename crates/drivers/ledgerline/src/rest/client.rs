@@ -8,6 +8,7 @@ use transport::call::{self, Method, Request, header};
 use transport::credentials;
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const REDIRECTS_MAX: usize = 5;
 
 pub struct Client {
     /// Any broker will do, so the first that is running is used.
@@ -39,15 +40,30 @@ impl Client {
         let body = if body.is_null() { String::new() } else { body.to_string() };
         for url in &self.urls {
             let uri = format!("{}/admin/v2/{path}", url.trim_end_matches('/'));
-            let mut request =
-                Request::builder().method(&method).uri(uri).header(header::CONTENT_TYPE, "application/json");
-            if let Some(token) = credentials::client_token() {
-                request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
-            }
-            let response = match call::wait(call::send(request, body.clone(), PATIENCE, usize::MAX)) {
+            let send = |uri: &str| {
+                let mut request = Request::builder()
+                    .method(&method)
+                    .uri(uri)
+                    .header(header::CONTENT_TYPE, "application/json")
+                    .header(header::USER_AGENT, admin_api::OWN_AGENT);
+                if let Some(token) = credentials::client_token() {
+                    request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+                }
+                call::wait(call::send(request, body.clone(), PATIENCE, usize::MAX))
+            };
+            let mut response = match send(&uri) {
                 Err(call::Error::Refused) => continue,
                 response => response.with_context(|| format!("cannot ask {url}"))?,
             };
+            for _ in 0..REDIRECTS_MAX {
+                // A broker asks in this way whether we are still waiting. Only the query differs.
+                let location = response.headers().get(header::LOCATION).and_then(|it| it.to_str().ok());
+                let Some((_, query)) = location.and_then(|it| it.strip_prefix("./")?.split_once('?')) else {
+                    break;
+                };
+                let again = format!("{}?{query}", uri.split('?').next().unwrap_or_default());
+                response = send(&again).with_context(|| format!("cannot ask {url}"))?;
+            }
             let status = response.status();
             let answer = serde_json::from_slice(response.body()).unwrap_or(Value::Null);
             match answer["reason"].as_str() {
