@@ -14,7 +14,10 @@ sees when the answer arrives and the caller skips again: a connection that close
 its requests and confirms no answer, so any server that serves the second caller skips twice for the first. A redirect does not help. Whichever
 answer is the last can be lost, and the library then begins again with its first request.
 
-**Cost.** A skip by a count takes two writes to etcd, and skips of one subscription follow each other by at least 50 ms. After a broker's failure one
+A note outlives its subscription, so a caller that kept hanging up could fill etcd with them. A namespace may now have 1,024, and a further skip by a count is
+refused until the brokers have cleared them away, which takes up to twenty minutes. To charge them to its quota would keep a full namespace from skipping.
+
+**Cost.** A skip by a count takes a read and two writes to etcd, and skips of one subscription follow each other by at least 50 ms. After a broker's failure one
 skip that was meant may be refused. The format `metadata` has the new key `skip/`.
 
-**Test.** `a_skip_that_follows_one_without_an_answer_is_refused_once`.
+**Test.** `a_skip_that_follows_one_without_an_answer_is_refused_once`, `a_namespace_has_only_so_many_notes_and_all_are_found`.

@@ -76,6 +76,6 @@ pub async fn forget_old_notes(broker: &dyn Broker) {
             let _ = skips::remove(&store, note).await;
             sleep(RETRY).await;
         }
-        seen = skips::some(&store).await.unwrap_or_default();
+        seen = skips::all(&store).await.unwrap_or_default();
     }
 }
