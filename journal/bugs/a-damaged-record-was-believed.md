@@ -20,8 +20,13 @@ outvoted. And two members with the same damage, as when a damaged leader has sen
 transactions. A bit that flips in a checksum stops a shard whose record is sound. In a store of one member, such a shard waits for a backup, and
 a storage node that holds its generations deletes nothing after its next start.
 
-**Not covered.** A record that an earlier build wrote has no checksum until it is next written. A pass that wrote the missing ones would
-cover later damage, at the price of one write for each old generation. Other kinds of record have none.
+**Records of an earlier build** at first had no checksum until they were next written. Now each broker looks over them once after its start, and gives each a *late*
+checksum, which names the record's revision. The record itself is not written again: an owner's next swap expects its revision, and a restored limit is suspended by it.
+The pass reads every closed generation, and rests for eight times as long as it works. It writes once for each sixteen old records.
+
+**Not covered.** Damage that is older than a record's first checksum cannot be found in a store of one member, since the damaged record is one that the earlier build could have
+written. Other kinds of record have no checksum.
 
 **Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_record_from_an_earlier_build_is_not_believed`, and
 `two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it.
+`a_broker_that_starts_adds_the_checksums_that_an_earlier_build_did_not_write` shows that the pass runs.

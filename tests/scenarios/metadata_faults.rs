@@ -157,3 +157,26 @@ fn a_member_votes_again_only_after_the_others_have_committed_a_write_without_it(
     cluster.start("meta-0");
     assert!(revision(&cluster) > before, "nothing was written");
 }
+
+#[test]
+fn a_broker_that_starts_adds_the_checksums_that_an_earlier_build_did_not_write() {
+    use metadata::kv::{Op, Store, Txn};
+
+    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
+    assert!(cluster.operate("retention set public/default --ttl 1h").0);
+    cluster.produce("topic", &["closed"]);
+    cluster.restart("broker");
+    cluster.produce("topic", &["open"]);
+    cluster.kill("broker");
+    let keys = |cluster: &Cluster| {
+        let list = |prefix: &str| cluster.with_etcd(async |etcd| etcd.list(prefix.into()).await.unwrap());
+        let items = ["/ledgerline/checksum/closed/", "/ledgerline/live/retention-checksum/"].map(list);
+        items.map(|items| items.first().map(|item| item.key.clone()))
+    };
+    let written = keys(&cluster);
+    let deletions = written.clone().map(|key| Op::Delete(key.unwrap()));
+    cluster.with_etcd(async |etcd| etcd.transact(Txn::of(deletions.clone())).await.unwrap());
+    cluster.start("broker");
+    eventually("they are back", || keys(&cluster) == written);
+    assert_eq!(cluster.consume("topic -s audit -n 2"), ["closed", "open"]);
+}

@@ -76,23 +76,29 @@ impl Event {
     }
 }
 
-pub fn changes<'a>(events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<Change>, Fatal> {
+/// `is_snapshot` says that the events name all that there is.
+pub fn changes<'a>(
+    events: impl IntoIterator<Item = &'a Event>,
+    is_snapshot: bool,
+) -> Result<Vec<Change>, Fatal> {
     let events: Vec<_> = events.into_iter().collect();
     let mut changes: Vec<_> =
         events.iter().filter_map(|it| it.change().transpose()).collect::<Result<_, _>>()?;
-    changes.extend(lift_damaged_limits(&events));
+    changes.extend(lift_damaged_limits(&events, is_snapshot));
     Ok(changes)
 }
 
-/// A retention comes together with its checksum, in one write or one snapshot. If it is damaged or missing, it is
-/// replaced by one without limits: a topic that had none at all would be given its namespace's.
-fn lift_damaged_limits(events: &[&Event]) -> Vec<Change> {
+/// A retention comes together with its checksum, in one write or one snapshot; only a late checksum is written alone.
+/// If it is damaged or missing, it is replaced by one without limits: a topic that had none at all would be given its
+/// namespace's.
+fn lift_damaged_limits(events: &[&Event], is_snapshot: bool) -> Vec<Change> {
     let limits = events.iter().filter(|event| event.key().starts_with(key::RETENTION.trim_end_matches('/')));
     let latest: BTreeMap<_, _> = limits.map(|event| (event.key(), event.item())).collect();
     let lift = |sum: &Item| {
         let scope = sum.key.strip_prefix(key::RETENTION_CHECKSUMS)?;
         let record = latest.get(key::retention(scope).as_str()).copied().flatten();
-        record.is_none_or(|record| checksum::is_damaged(record, sum)).then_some(())?;
+        let is_missed = || is_snapshot || sum.decode::<checksum::LateChecksum>().is_err();
+        record.map_or_else(is_missed, |record| checksum::is_damaged(record, sum)).then_some(())?;
         tracing::error!("etcd's record of the limits of {scope} is damaged, so none holds; set them again");
         let [age_seconds, bytes, backlog_bytes, ttl_seconds] = [Retention::LIFTED; 4];
         let value = Retention { age_seconds, bytes, backlog_bytes, ttl_seconds, ..Retention::default() };

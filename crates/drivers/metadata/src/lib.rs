@@ -5,7 +5,7 @@
 
 pub mod broker;
 pub mod catalogue;
-mod checksum;
+pub mod checksum;
 pub mod cluster;
 mod embedded;
 mod encoding;

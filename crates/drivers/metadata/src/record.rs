@@ -59,4 +59,5 @@ records! {
     "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,
     "checksum" => crate::checksum::Checksum,
+    "checksum, of an earlier build's record" => crate::checksum::LateChecksum,
 }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use ledger::meta::{MetaReply, MetaRequest, Swap, Trim};
 use ledger::*;
 use metadata::kv::{Item, Op, Outcome, Store, Txn};
-use metadata::{Error, MemoryStore, at_once, broker, if_known, seats};
+use metadata::{Error, MemoryStore, at_once, broker, checksum, if_known, seats};
 use records::{Change, Retention};
 
 use crate::records::*;
@@ -172,13 +172,65 @@ fn a_damaged_retention_drops_nothing_until_it_is_set_again() {
     assert_eq!(time_to_live(&store), Retention::LIFTED);
 }
 
-/// An earlier build wrote no checksum, so nothing in a store of one member can show the damage.
+/// A store in which one byte of a record has changed since it was written.
+struct Flipped<'a>(&'a MemoryStore, &'a str, usize);
+
+impl Store for Flipped<'_> {
+    async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        let mut outcome = self.0.transact(txn).await?;
+        let items = outcome.reads.iter_mut().flatten();
+        items.filter(|item| item.key == self.1).for_each(|item| item.value[self.2] ^= 4);
+        Ok(outcome)
+    }
+}
+
+/// As an earlier build would, which leaves the old checksum behind.
+fn write_again(store: &MemoryStore, key: &str) {
+    write(store, [Op::Put { key: key.into(), value: item(store, key).value, lease: None }]);
+}
+
+#[test]
+fn an_earlier_builds_record_is_given_a_checksum_that_shows_later_damage() {
+    for (key, generation) in [(CLOSED_KEY, 10), (SHARD_KEY, 11)] {
+        let store = with_flip(None);
+        write_again(&store, key);
+        let before = item(&store, key);
+        assert!(!at_once(checksum::add_missing_under(&Flipped(&store, key, 1), key)));
+        assert!(at_once(checksum::add_missing_under(&store, key)));
+        assert_eq!(item(&store, key), before);
+        for at in 0..before.value.len() {
+            assert_eq!(
+                if_known(seats::status(&Flipped(&store, key, at), closed(generation).key(SHARD))),
+                None
+            );
+        }
+        assert!(status(&store, generation).is_some());
+        assert_eq!(trim(&store), MetaReply::Done);
+        assert!(matches!(claim(&store, store.shard(SHARD).unwrap()), MetaReply::Swapped(_)));
+    }
+}
+
+#[test]
+fn a_late_checksum_lifts_no_limit_unless_its_record_is_missing() {
+    let store = empty();
+    change_retention(&store, |it| it.ttl_seconds = Some(86_400));
+    write_again(&store, RETENTION_KEY);
+    let watched = store.revision();
+    assert!(at_once(checksum::add_missing_under(&store, RETENTION_KEY)));
+    assert!(store.revision() > watched && store.changes_after(watched).is_empty());
+    assert_eq!(time_to_live(&store), Some(86_400));
+    write(&store, [Op::Delete(RETENTION_KEY.into())]);
+    assert_eq!(time_to_live(&store), Retention::LIFTED);
+}
+
+/// The damage is older than the record's first checksum, so nothing in a store of one member can show it.
 #[test]
 #[should_panic(expected = "a node is told of a damaged record")]
 fn known_issue_a_damaged_record_from_an_earlier_build_is_not_believed() {
     let mut stores = with_each_flip(CLOSED_KEY);
     let is_believed = |store: MemoryStore| {
         write(&store, [Op::Delete(CLOSED_KEY.replace("/closed/", "/checksum/closed/"))]);
+        at_once(checksum::add_missing_under(&store, CLOSED_KEY));
         at_once(async { Ok(seats::status(&store, closed(10).key(SHARD)).await.is_ok()) })
     };
     assert!(!stores.any(is_believed), "a node is told of a damaged record");
