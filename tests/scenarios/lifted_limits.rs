@@ -113,8 +113,7 @@ fn a_broker_without_etcd_drops_nothing() {
 
 /// No broker runs when the limit is lifted, so no shard can remember that.
 #[test]
-#[should_panic(expected = "the lifted limit has dropped a message")]
-fn known_issue_a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
+fn a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
     let mut cluster = expiring();
     cluster.kill("broker");
     let backup = cluster.snapshot("meta-0");

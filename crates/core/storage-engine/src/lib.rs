@@ -21,6 +21,7 @@ mod flush;
 pub mod identity;
 mod job;
 mod journal;
+pub mod limits_seen;
 mod maintenance;
 pub mod mark;
 mod memory;

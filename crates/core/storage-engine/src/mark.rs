@@ -20,22 +20,30 @@ const OFFSETS: [u64; 2] = [0, 4096];
 
 /// The mark of the disk `id`. It is zero if no copy is intact.
 pub fn read(disk: &dyn Disk, id: DiskId) -> u64 {
-    let at = |offset| {
-        let (bytes, _) = salvage(disk, FILE, offset, encode(id, 0).len(), Access::Prompt);
-        let line = str::from_utf8(&bytes).ok()?;
+    let parse = |line: String| {
         let mark = line.trim_end().rsplit_once('=')?.1.parse().ok()?;
         (encode(id, mark) == line).then_some(mark)
     };
-    OFFSETS.into_iter().filter_map(at).max().unwrap_or(0)
+    read_copies(disk, FILE, encode(id, 0).len()).filter_map(parse).max().unwrap_or(0)
 }
 
 /// Makes the mark durable. Returns false if the disk has no room for the file.
 pub fn write(disk: &dyn Disk, id: DiskId, mark: u64) -> Result<bool> {
+    write_copies(disk, FILE, &encode(id, mark))
+}
+
+/// The copies of a file's line, in the order in which they are written. They may be torn.
+pub(crate) fn read_copies(disk: &dyn Disk, file: &str, bytes: usize) -> impl Iterator<Item = String> {
+    let at = move |offset| salvage(disk, file, offset, bytes, Access::Prompt).0;
+    OFFSETS.into_iter().map(at).map(|line| String::from_utf8_lossy(&line).into_owned())
+}
+
+pub(crate) fn write_copies(disk: &dyn Disk, file: &str, line: &str) -> Result<bool> {
     for offset in OFFSETS {
-        if !fitted(disk.write(FILE, offset, encode(id, mark).as_bytes(), Access::Prompt).or_full(FILE))? {
+        if !fitted(disk.write(file, offset, line.as_bytes(), Access::Prompt).or_full(file))? {
             return Ok(false);
         }
-        disk.sync(FILE).or_fatal(FILE)?;
+        disk.sync(file).or_fatal(file)?;
     }
     disk.sync_directory().or_fatal(DIRECTORY)?;
     Ok(true)

@@ -33,9 +33,16 @@ async fn limits_heard(api: Api, _: Names) -> Json<u64> {
     Json(api.broker.limits_heard())
 }
 
+/// Returns once a change of the limits holds everywhere, and would outlast a restore of etcd.
+pub async fn await_change(api: &Api, names: &Names) -> Done {
+    let saved = timeout(api.broker.patience(), limits::await_saved(&api.store, api.store.settings()));
+    let (saved, ()) = tokio::join!(saved, await_brokers(api, names));
+    saved.map_or_else(|_| Err(Failure::unavailable(limits::NOT_SAVED)), |()| DONE)
+}
+
 /// Returns once no broker drops a message by the limits as they were before. Each has either heard of the change, or
 /// has gone without a renewal for too long.
-pub async fn await_brokers(api: &Api, names: &Names) {
+async fn await_brokers(api: &Api, names: &Names) {
     let has_heard = async |broker: &BrokerRecord, changed: u64| {
         let BrokerRecord { host, http_port, .. } = broker;
         let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{}/limitsHeard", names.namespace());
@@ -192,6 +199,5 @@ pub async fn update(api: Api, names: Names, change: impl Fn(&mut Retention)) -> 
         return Err(Failure::refused("only a whole, persistent topic can have limits of its own"));
     }
     topics::update_retention(&api.store, &names.topic.path(), change).await?;
-    await_brokers(&api, &names).await;
-    DONE
+    await_change(&api, &names).await
 }

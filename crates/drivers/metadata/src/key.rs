@@ -55,6 +55,8 @@ pub const LOADS: &str = "/ledgerline/load/";
 pub const IMPASSES: &str = "/ledgerline/impasse/";
 /// The count that each storage disk is known to have reached, by which an old copy of it is recognised.
 const MARKS: &str = "/ledgerline/mark/";
+/// For each storage node, the revision of [`LIMITS_CHANGED`] that it has saved on its disk.
+pub const LIMITS_SAVED: &str = "/ledgerline/limits-saved/";
 const CLOSED: &str = "/ledgerline/closed/";
 const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
@@ -63,10 +65,10 @@ pub const VACANCIES: &str = "/ledgerline/vacant/";
 /// For each shard and closed generation, the checksum of its record.
 const CHECKSUMS: &str = "/ledgerline/checksum/";
 
-/// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, or the checksums
-/// that come with a long list.
+/// Whether a list under this prefix can be long. The others are one namespace's usage or watchers, a number for each
+/// storage node, or the checksums that come with a long list.
 pub fn grows_with_the_cluster(prefix: &str) -> bool {
-    !(prefix.starts_with(USAGE) || prefix.starts_with(WATCHERS) || prefix.starts_with(CHECKSUMS))
+    ![USAGE, WATCHERS, LIMITS_SAVED, CHECKSUMS].iter().any(|short| prefix.starts_with(short))
 }
 
 /// Where the checksum of this record lies, or those of the records under this prefix.
@@ -100,6 +102,10 @@ pub fn storage(name: &str) -> String {
 
 pub fn mark(disk: DiskId) -> String {
     format!("{MARKS}{disk}")
+}
+
+pub fn limits_saved(node: &str) -> String {
+    format!("{LIMITS_SAVED}{node}")
 }
 
 pub fn presence(name: &str) -> String {

@@ -2,12 +2,14 @@
 //!
 //! A restore brings back limits that have been lifted since. So once there is any sign of one, each limit that drops
 //! messages is *unconfirmed*, and drops nothing until an operator sets it again. The signs are a shard that is stopped,
-//! a process that sees the store go backwards, and a shard that remembers newer limits than the store has had.
+//! a process that sees the store go backwards, and a shard or a storage node that remembers newer limits than the store
+//! has had.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ledger::meta::LimitsVersion;
-use ledger::{Revision, Versioned};
+use ledger::{ClusterSettings, Revision, Versioned};
 use records::{LimitKinds, Retention};
 
 use crate::kv::{Op, Store, Txn, revision_of};
@@ -92,6 +94,29 @@ pub async fn changed(store: &impl Store) -> Result<Revision, Error> {
     Ok(revision_of(&store.get::<()>(key::LIMITS_CHANGED.into()).await?))
 }
 
+/// What to tell the caller if [`await_saved`] takes too long.
+pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes have noted that, so a restore of etcd \
+                             could undo it unnoticed; repeat this once they run";
+
+/// Returns once so many storage nodes have saved the limits' present version that no restore can undo it unnoticed.
+pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
+    let (mut wanted, mut pause) = (None, Duration::from_millis(2));
+    let reads = Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]);
+    loop {
+        if let Ok(read) = store.transact(reads.clone()).await {
+            let Some(changed) = read.reads[0].first() else { return };
+            let wanted = *wanted.get_or_insert(changed.revision.0);
+            let saved =
+                read.reads[1].iter().filter(|item| item.decode().is_ok_and(|saved: u64| saved >= wanted));
+            if saved.count() >= settings.replication.ack_quorum() {
+                return;
+            }
+        }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 3 / 2).min(Duration::from_millis(200));
+    }
+}
+
 /// Carries out [`CheckLimits`](ledger::meta::MetaRequest::CheckLimits).
 pub(crate) async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<LimitsVersion, Error> {
     let keys = [key::LIMITS_CHANGED, key::STARTS, key::RESTORED];
@@ -117,7 +142,9 @@ pub(crate) async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<
         }
         let txn = Txn::of(starts::restored(started_at)).guarded(key::RESTORED.into(), expected);
         if store.transact(txn).await?.guards_held {
-            tracing::error!("a shard has seen newer limits than etcd has, so etcd has been restored");
+            tracing::error!(
+                "a shard or a storage node has seen newer limits than etcd has, so etcd has been restored"
+            );
         }
     }
 }

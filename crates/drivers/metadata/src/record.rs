@@ -54,7 +54,7 @@ records! {
     "watchers" => Census,
     "impasse" => impasse::Record,
     "barrier, clock, seat, skip" => (),
-    "mark" => u64,
+    "mark, limits-saved" => u64,
     "deletion" => records::intents::Deletion,
     "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,

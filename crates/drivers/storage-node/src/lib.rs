@@ -16,6 +16,7 @@ mod error;
 mod group_commit;
 mod hub;
 mod latency;
+mod limits;
 mod maintenance;
 mod marker;
 mod page_cache;
@@ -40,6 +41,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use crate::config::Config;
 pub use crate::directory::{Directory, sync_names};
 pub use crate::error::Error;
+use crate::limits::LimitsKeeper;
 pub use crate::maintenance::MaintenanceHandle;
 use crate::marker::Marker;
 pub use crate::page_cache::drop_cached_pages;
@@ -95,6 +97,7 @@ async fn serve(
     // A recovery judges this node's answers by its record, so the record comes first.
     status.waiting_for("etcd to register this node");
     let marker = Marker::check(&server, &etcd).await?;
+    let limits = LimitsKeeper::check(server.directory.clone(), &etcd).await?;
     let seat = server.seat();
     let record = StorageRecord {
         address: format!("{}:{}", config.advertise, listener.local_addr()?.port()).into(),
@@ -119,7 +122,7 @@ async fn serve(
         error = server.failed() => Err(error),
         fatal = etcd.fatal() => Err(metadata_failed(fatal)),
         // If etcd has gone backwards, the process must not end before `fatal` has begun a roll call.
-        Err(error) = marker.run(&reconciling) => match error {
+        Err(error) = async { tokio::try_join!(marker.run(&reconciling), limits.run(&config.name)) } => match error {
             Error::Metadata { source: metadata::Fatal::Backwards { .. }, .. } => Err(metadata_failed(etcd.fatal().await)),
             error => Err(error),
         },

@@ -37,7 +37,7 @@ impl Policy {
 pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Result<(), Failure>) -> Done {
     let after = settings::change(&api.store, names.namespace(), Expect::Existing, &edit).await?;
     if after.untouched_by(edit) != LimitKinds::ALL {
-        retention::await_brokers(api, names).await;
+        retention::await_change(api, names).await?;
     }
     DONE
 }

@@ -69,6 +69,8 @@ pub struct Limits {
 struct Limit(Option<u64>);
 
 const NONE: &str = "none";
+/// How long the storage nodes are given to note that a limit has been lifted.
+const SAVING_PATIENCE: std::time::Duration = std::time::Duration::from_secs(20);
 
 /// Rounds up, so that nothing goes sooner than was asked.
 fn seconds(text: &str) -> Result<Limit, humantime::DurationError> {
@@ -150,6 +152,9 @@ pub fn run(command: &Command) -> Result<()> {
             if !limits.only_add_to(before) {
                 // By then a broker has either heard of the change, or stopped dropping messages.
                 tokio::time::sleep(LIMITS_LEASE + LIMITS_LEASE / 10).await;
+                let saved =
+                    tokio::time::timeout(SAVING_PATIENCE, limits::await_saved(&etcd, etcd.settings()));
+                ensure!(saved.await.is_ok(), limits::NOT_SAVED);
             }
         }
         // A client's first use creates a namespace, so it is right to set limits beforehand. But so looks a typo.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use ledger::meta::LimitsVersion;
 use ledger::{ClusterId, ClusterSettings, DiskId, Revision, StorageRecord};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -123,6 +124,17 @@ impl Client {
     /// Keeps trying until it has [set](cluster::set_mark) a disk's mark.
     pub async fn set_mark(&self, disk: DiskId, mark: u64) -> Result<(), Fatal> {
         persist("saving this disk's mark", || cluster::set_mark(self, disk, mark)).await
+    }
+
+    /// Keeps trying until the store has judged the limits that a node has `seen`, and returns their present version.
+    pub async fn check_limits(&self, seen: &[LimitsVersion]) -> Result<LimitsVersion, Fatal> {
+        persist("checking the limits", || crate::limits::check(self, seen)).await
+    }
+
+    /// Keeps trying until it has noted that a node has saved this version of the limits.
+    pub async fn note_limits_saved(&self, node: &str, version: LimitsVersion) -> Result<(), Fatal> {
+        let note = || self.transact(Txn::of([Op::put(key::limits_saved(node), &version.changed.0)]));
+        persist("noting that the limits are saved", note).await.map(drop)
     }
 
     /// Passes a fatal error on to [`Self::fatal`].
