@@ -37,23 +37,35 @@ pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
 
 /// Whether a majority of the members agree on what etcd holds, and `local` is not among them. `None` if it is unclear.
 async fn is_outvoted(local: &Endpoints, others: &BTreeMap<String, String>) -> Option<bool> {
-    let own = local.checksum(0).await.ok()?;
-    let mut hashes = Vec::new();
+    let mut members = Vec::new();
     for report in peers::reports(others).await.into_iter().filter(|report| report.pid.is_some()) {
         let member = Endpoints::new(std::slice::from_ref(&report.client_url)).await.ok()?;
-        // A member refuses to hash a revision that it has not reached.
-        if member.can_read().await {
-            let theirs = member.checksum(own.header()?.revision()).await.ok();
-            let theirs = theirs.filter(|it| it.compact_version() == own.compact_version());
-            hashes.extend(theirs.map(|it| (it.hash(), report.client_url)));
-        }
+        members.extend(member.revision().await.map(|revision| (member, revision, report.client_url)));
     }
-    let votes = |hash: u32| hashes.iter().filter(|(other, _)| *other == hash).count();
     let majority = others.len().div_ceil(2) + 1;
-    if 1 + votes(own.hash()) >= majority {
-        return Some(false);
-    }
-    let (_, url) = hashes.iter().find(|(hash, _)| votes(*hash) >= majority)?;
+    // A sound member has every write that another had before it was asked. One that has missed a write fails the guards
+    // of all later ones, and its last revision can no longer be hashed once the others have compacted past it.
+    let revision = local.revision().await?;
+    let ahead: Vec<_> = members.iter().filter(|(_, theirs, _)| *theirs > revision).collect();
+    let url = if ahead.len() >= majority {
+        &ahead[0].2
+    } else {
+        let own = local.checksum(0).await.ok()?;
+        let mut hashes = Vec::new();
+        for (member, _, url) in &members {
+            // A member refuses to hash a revision that it has not reached.
+            if member.can_read().await {
+                let theirs = member.checksum(own.header()?.revision()).await.ok();
+                let theirs = theirs.filter(|it| it.compact_version() == own.compact_version());
+                hashes.extend(theirs.map(|it| (it.hash(), url)));
+            }
+        }
+        let votes = |hash: u32| hashes.iter().filter(|(other, _)| *other == hash).count();
+        if 1 + votes(own.hash()) >= majority {
+            return Some(false);
+        }
+        hashes.iter().find(|(hash, _)| votes(*hash) >= majority)?.1
+    };
     if audit(url.clone()).await.is_none() {
         tracing::error!(
             "the other members differ from this one, and could not show that their records are intact. \

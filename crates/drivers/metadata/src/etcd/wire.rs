@@ -23,7 +23,12 @@ impl Endpoints {
 
     /// Whether a linearizable read is answered, which takes a member that has caught up.
     pub async fn can_read(&self) -> bool {
-        self.transact(Txn::of([Op::Get(key::CLUSTER.into())])).await.is_ok()
+        self.revision().await.is_some()
+    }
+
+    /// The revision at which such a read is answered.
+    pub async fn revision(&self) -> Option<Revision> {
+        Some(self.transact(Txn::of([Op::Get(key::CLUSTER.into())])).await.ok()?.revision)
     }
 
     /// A checksum of all that a member held at a revision, or with zero holds now. Two can be compared if they are of

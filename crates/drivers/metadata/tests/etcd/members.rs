@@ -168,6 +168,11 @@ async fn with_a_damaged_member(count: usize, intact: &[u8], damaged: &[u8]) -> M
 }
 
 async fn damage(members: &mut Members, victims: Range<usize>, intact: &[u8], damaged: &[u8]) {
+    stop_and_damage(members, victims.clone(), intact, damaged).await;
+    members.restart_only(victims).await;
+}
+
+async fn stop_and_damage(members: &mut Members, victims: Range<usize>, intact: &[u8], damaged: &[u8]) {
     let databases: Vec<_> =
         victims.clone().map(|it| members.data_dir(it).join("etcd/member/snap/db")).collect();
     let find = |bytes: &[u8]| bytes.windows(intact.len()).position(|window| window == intact);
@@ -183,7 +188,7 @@ async fn damage(members: &mut Members, victims: Range<usize>, intact: &[u8], dam
     for database in &databases {
         eventually("so is a later one", async || has_later(std::fs::read(database).unwrap())).await;
     }
-    members.kill(victims.clone()).await;
+    members.kill(victims).await;
     for database in &databases {
         let mut bytes = std::fs::read(database).unwrap();
         while let Some(at) = find(&bytes) {
@@ -191,7 +196,6 @@ async fn damage(members: &mut Members, victims: Range<usize>, intact: &[u8], dam
         }
         std::fs::write(database, bytes).unwrap();
     }
-    members.restart_only(victims).await;
 }
 
 /// What a node that knows only the first member is told of that generation.
@@ -230,6 +234,29 @@ async fn a_damaged_member_rejoins_and_its_reads_are_then_confirmed() {
     })
     .await;
     assert!(members.data_dir(0).join("set-aside").exists());
+}
+
+/// Every write is guarded by the revision of the last, so a member that has lost that applies none. Nor can it then compact.
+#[tokio::test]
+async fn a_member_whose_revision_has_stopped_is_replaced_although_the_others_have_compacted() {
+    let mut members = Members::start(3).await;
+    stop_and_damage(&mut members, 0..1, b"/ledgerline/clock", b"/ledgerline/clocl").await;
+    // A client's writes have that guard once it has read anything.
+    let client = members.client().await;
+    eventually("a read", async || seats::open_generation(&client, ShardId(0)).await.is_ok()).await;
+    for shard in 0..20 {
+        claim(&client, shard).await;
+    }
+    let sound = etcd_client::Client::connect([members.url(1)], None).await.unwrap();
+    eventually("the others compact", async || {
+        let Ok(read) = sound.clone().get("any", None).await else { return false };
+        sound.clone().compact(read.header().unwrap().revision(), None).await.is_ok()
+    })
+    .await;
+    members.launch(0, None);
+    eventually("it gives way", async || members.data_dir(0).join("set-aside").exists()).await;
+    members.await_status(0, "ready\n").await;
+    assert_holds(&members, 0, 0..20).await;
 }
 
 /// As when a damaged leader has sent its database to a member that rejoined.
