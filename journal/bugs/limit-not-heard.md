@@ -13,11 +13,18 @@ be wrong if it does not, whereas waiting costs only time. At first its whole sub
 ones until they expired too. Now a subscription waits only if such a message is the next in its order. One that has been sent holds up nothing, and one that was
 given back to a shared subscription holds up only its key.
 
-What remains could be mended by having no lease: a lift would succeed only once the owner of every shard had heard of it, or had been fenced. That is not built.
+That still stopped such subscriptions whenever etcd lost its quorum. So a broker that has lost its watch now asks the seats of its shards instead
+(`broker/src/limits.rs`). Storage nodes follow that same key. A node says that the limits are current if it has heard of no later change, and tells etcd of the next change
+only once that word has run out. A request that changes a limit waits until every open generation has fewer than two seats that have not told etcd so, and a broker needs
+the word of two.
 
-**Cost.** One small read of etcd each second for each lane, once a cluster has had any limit. While etcd is away nothing expires or is trimmed, and a
-subscription that lags by more than its time to live gets nothing. A change of a limit takes 3.3 s while a broker is dead or cut off, and always with `retention
-set` unless it only adds limits. It is refused in the moment after an election in etcd. All changes of limits share one key, so etcd takes them one at a time.
+What remains is a broker that is cut off while a limit is changed. Its seats then refuse, and its subscriptions wait at an expired message until it reaches etcd. To fence such
+an owner before the request succeeds would turn every change of a limit into a takeover, and would fail where it is the only broker.
 
-**Test.** `a_broker_without_etcd_drops_nothing` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
-The tests in `pulsar` whose names begin with `without_etcd` show what goes on meanwhile.
+**Cost.** One small read of etcd each second for each lane, once a cluster has had any limit, or without etcd one request to each seat. A change of a limit takes 3.3 s while a
+broker is dead or cut off, and always with `retention set` unless it only adds limits. It is refused in the moment after an election in etcd, and is answered with an error while
+two seats of a shard are down. All changes of limits share one key, so etcd takes them one at a time. The format `node-api` has the new request `/limits`.
+
+**Test.** `a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_meanwhile`, `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`,
+`a_change_waits_only_for_a_word_that_may_have_been_given` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
+The tests in `pulsar` whose names begin with `without_etcd` show what goes on without anybody's word.

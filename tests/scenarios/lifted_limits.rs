@@ -1,8 +1,13 @@
 //! A limit that has been lifted drops nothing, whether its broker has not heard of that or etcd has forgotten it.
 
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use crate::harness::{Cluster, Snapshot, assert_mentions, eventually};
+use pulsar_wire::{Command, Flow, Subscribe};
+
+use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1 --shards 1";
 const TTL: &str = "namespaces/public/default/messageTTL";
@@ -92,23 +97,84 @@ fn limits_hold_after_ordinary_cold_starts() {
     assert_expires(&cluster);
 }
 
-/// The broker cannot tell this from being cut off while the limit is lifted.
+/// A way to a port that can be cut. It has the connections that pass, or `None` while it is cut.
+struct Wire(Arc<Mutex<Option<Vec<TcpStream>>>>);
+
+impl Wire {
+    /// Returns it with the port at which it begins.
+    fn to(port: u16) -> (Self, u16) {
+        let (listener, passing) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(Some(Vec::new()))));
+        let wire = (Self(Arc::clone(&passing)), listener.local_addr().unwrap().port());
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Some(passing) = &mut *passing.lock().unwrap() else { continue };
+                let Ok(far) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                    thread::spawn(move || {
+                        (to.set_nodelay(true), io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))
+                    });
+                }
+                passing.push(near);
+            }
+        });
+        wire
+    }
+
+    fn cut(&self) {
+        self.0
+            .lock()
+            .unwrap()
+            .take()
+            .into_iter()
+            .flatten()
+            .for_each(|socket| drop(socket.shutdown(Shutdown::Both)));
+    }
+
+    fn mend(&self) {
+        *self.0.lock().unwrap() = Some(Vec::new());
+    }
+}
+
 #[test]
-fn a_broker_without_etcd_drops_nothing() {
-    let cluster = expiring();
+fn a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_meanwhile() {
+    let mut cluster = expiring();
+    let (wire, port) = Wire::to(cluster.node("meta-0").ports[0]);
+    cluster.configure("broker", &format!(r#"etcd=["http://127.0.0.1:{port}"]"#));
+    cluster.restart("broker");
     assert_expires(&cluster);
+    wire.cut();
+    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
+    produce_old(&cluster, "kept");
+    let stored = Instant::now();
+    eventually("housekeeping has looked", || stored.elapsed() > Duration::from_secs(9));
+    wire.mend();
+    assert_eq!(next(&cluster), "kept");
+}
+
+#[test]
+fn a_subscription_goes_on_past_an_expired_message_while_etcd_is_away() {
+    let cluster = expiring();
+    let mut consumer =
+        RawClient::connect(RawClient::connect(cluster.node("broker-0").ports[0]).owner_port("topic"));
+    let answer =
+        consumer.ask(Subscribe { topic: "topic".into(), subscription: "late".into(), ..Default::default() });
+    assert!(matches!(answer, Command::Success(_)), "{answer:?}");
     cluster.pause("meta");
     let paused = Instant::now();
-    eventually("its lease has ended", || paused.elapsed() > records::LIMITS_LEASE);
-    produce_old(&cluster, "kept");
-    eventually("housekeeping has looked", || {
-        paused.elapsed() > records::LIMITS_LEASE + Duration::from_secs(9)
+    eventually("etcd's last word has run out", || paused.elapsed() > records::LIMITS_LEASE);
+    produce_old(&cluster, "expired");
+    let mut flow = Vec::new();
+    pulsar_wire::encode(&Flow { consumer_id: 0, permits: 1 }.into(), None, &mut flow);
+    consumer.write(&flow);
+    let mut first = None;
+    eventually("a later message arrives", || {
+        cluster.produce("topic", &["fresh"]);
+        first = consumer.exchange(Command::Ping, None).unwrap().body;
+        first.is_some()
     });
-    cluster.pause("broker");
-    cluster.resume("meta");
-    eventually("the limit is lifted", || cluster.operate("retention set public/default --ttl none").0);
-    cluster.resume("broker");
-    assert_eq!(next(&cluster), "kept");
+    assert!(first.unwrap().bytes.ends_with(b"fresh"));
 }
 
 /// No broker runs when the limit is lifted, so no shard can remember that.

@@ -1,7 +1,8 @@
 //! Asking the metadata store, again and again, whether the limits that the lane has heard of are still current.
 //!
 //! A watch that is silent looks like one that has nothing to say. Without these answers, a lane that is cut off would
-//! go on dropping messages by a limit that has been lifted. The topics' `Licence` has the rule.
+//! go on dropping messages by a limit that has been lifted. The topics' `Licence` has the rule. While the store is out
+//! of reach, the driver has the seats answer in its place.
 
 use std::time::Duration;
 
@@ -96,7 +97,7 @@ impl LimitsCheck {
         self.question.take_if(|question| question.answer.is_some() && self.ask_at <= now.time);
         let is_due = self.ask_at <= now.time || !(self.has_failed || policies.licence.unjudged().is_empty());
         let has_limits = policies.has_retentions() || self.heard != Revision::ABSENT;
-        self.is_idle = has_limits && self.question.is_none() && cluster.directory.is_following();
+        self.is_idle = has_limits && self.question.is_none();
         if is_due && self.is_idle {
             self.is_idle = false;
             let seen: Vec<_> = policies.licence.unjudged().iter().copied().collect();

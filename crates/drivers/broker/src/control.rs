@@ -20,6 +20,7 @@ use web_console::Console;
 
 use crate::event_loop::EventLoop;
 use crate::handle::LaneHandle;
+use crate::limits::Seats;
 use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
 use crate::relays::Relays;
@@ -115,9 +116,14 @@ async fn start(
     catalogue.joined(membership.clone());
     let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
+    let seats = Arc::new(Seats::new(me.clone(), client.settings().replication.ack_quorum()));
     for lane in lanes {
-        let metadata =
-            Metadata { membership: membership.clone(), catalogue: catalogue.clone(), relays: relays.clone() };
+        let metadata = Metadata {
+            membership: membership.clone(),
+            catalogue: catalogue.clone(),
+            relays: relays.clone(),
+            seats: seats.clone(),
+        };
         lane.spawn(
             config,
             me.clone(),
@@ -139,6 +145,7 @@ async fn start(
             handle.send(changes.iter().cloned().map(Input::Change).collect());
         }
         desk.observe(&changes);
+        seats.observe(&changes);
         overview.observe(&changes);
         console.observe(&changes);
     });

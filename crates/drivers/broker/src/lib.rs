@@ -10,6 +10,7 @@ mod control;
 mod error;
 mod event_loop;
 mod handle;
+mod limits;
 mod memory;
 mod metrics;
 mod operator;

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use transport::{ConnectionId, Network, OutputChange};
 
 use crate::handle::{LaneHandle, SocketStats};
+use crate::limits::Seats;
 use crate::relays::Relays;
 
 /// Who is at the other end of a connection. A client's id is its connection's.
@@ -35,6 +36,8 @@ pub struct Metadata {
     pub catalogue: Service,
     /// For the questions that only another broker can answer.
     pub relays: Relays,
+    /// For the limits, while the store does not answer.
+    pub seats: Arc<Seats>,
 }
 
 /// The count of client connections. All lanes share it, as they share the process's file descriptors.
@@ -176,10 +179,14 @@ impl Peers for Ports<'_> {
 
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
         let lane = self.wiring.lane.clone();
-        self.wiring
-            .metadata
-            .membership
-            .request(request, move |reply| lane.send(vec![lane::Input::Meta(id, reply)]));
+        let reply = move |reply| lane.send(vec![lane::Input::Meta(id, reply)]);
+        let Metadata { membership, seats, .. } = &self.wiring.metadata;
+        match request {
+            MetaRequest::CheckLimits(to_judge) if to_judge.is_empty() && seats.replace_etcd() => {
+                seats.ask(reply)
+            }
+            request => membership.request(request, reply),
+        }
     }
 
     fn catalogue(&mut self, id: MetaId, question: Question) {

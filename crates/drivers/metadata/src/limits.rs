@@ -5,11 +5,11 @@
 //! a process that sees the store go backwards, and a shard or a storage node that remembers newer limits than the store
 //! has had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::meta::LimitsVersion;
-use ledger::{ClusterSettings, Revision, Versioned};
+use ledger::{ClusterSettings, Revision, ShardRecord, Versioned};
 use records::{LimitKinds, Retention};
 
 use crate::kv::{Op, Store, Txn, revision_of};
@@ -95,26 +95,45 @@ pub async fn changed(store: &impl Store) -> Result<Revision, Error> {
 }
 
 /// What to tell the caller if [`await_saved`] takes too long.
-pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes have noted that, so a restore of etcd \
-                             could undo it unnoticed; repeat this once they run";
+pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes have noted that, so the old ones \
+                             could still act; repeat this once they run";
 
-/// Returns once so many storage nodes have saved the limits' present version that no restore can undo it unnoticed.
+/// Returns once so many storage nodes have saved the limits' present version that no restore can undo it unnoticed, and
+/// that the others cannot tell any owner that an older one is current.
 pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
     let (mut wanted, mut pause) = (None, Duration::from_millis(2));
-    let reads = Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]);
-    loop {
-        if let Ok(read) = store.transact(reads.clone()).await {
-            let Some(changed) = read.reads[0].first() else { return };
-            let wanted = *wanted.get_or_insert(changed.revision.0);
-            let saved =
-                read.reads[1].iter().filter(|item| item.decode().is_ok_and(|saved: u64| saved >= wanted));
-            if saved.count() >= settings.replication.ack_quorum() {
-                return;
-            }
-        }
+    while !is_saved(store, &mut wanted, settings.replication.ack_quorum()).await.unwrap_or(false) {
         tokio::time::sleep(pause).await;
         pause = (pause * 3 / 2).min(Duration::from_millis(200));
     }
+}
+
+/// `wanted` is the version that the first look has found, since later changes need not be waited for.
+async fn is_saved(store: &impl Store, wanted: &mut Option<u64>, quorum: usize) -> Result<bool, Error> {
+    let read = store
+        .transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]))
+        .await?;
+    let Some(changed) = read.reads[0].first() else { return Ok(true) };
+    let wanted = *wanted.get_or_insert(changed.revision.0);
+    let saved = read.reads[1].iter().filter(|item| item.decode().is_ok_and(|saved: u64| saved >= wanted));
+    let saved: BTreeSet<_> = saved.map(|item| &item.key[key::LIMITS_SAVED.len()..]).collect();
+    if saved.len() < quorum {
+        return Ok(false);
+    }
+    let nodes = store.list(key::STORAGE.into()).await?;
+    let are_few =
+        |nodes: &mut dyn Iterator<Item = &str>| nodes.filter(|it| !saved.contains(it)).count() < quorum;
+    if are_few(&mut nodes.iter().map(|item| &item.key[key::STORAGE.len()..])) {
+        return Ok(true);
+    }
+    // A node that has long been down has no seats, and holds nothing up.
+    for item in store.list(key::SHARDS.into()).await? {
+        let seats = item.decode::<ShardRecord>()?.open.map(|open| open.seats).unwrap_or_default();
+        if !are_few(&mut seats.iter().flatten().map(|seat| seat.node.as_str())) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Carries out [`CheckLimits`](ledger::meta::MetaRequest::CheckLimits).

@@ -122,7 +122,7 @@ async fn serve(
         error = server.failed() => Err(error),
         fatal = etcd.fatal() => Err(metadata_failed(fatal)),
         // If etcd has gone backwards, the process must not end before `fatal` has begun a roll call.
-        Err(error) = async { tokio::try_join!(marker.run(&reconciling), limits.run(&config.name)) } => match error {
+        Err(error) = async { tokio::try_join!(marker.run(&reconciling), limits.run(&config.name, &status.word)) } => match error {
             Error::Metadata { source: metadata::Fatal::Backwards { .. }, .. } => Err(metadata_failed(etcd.fatal().await)),
             error => Err(error),
         },

@@ -3,16 +3,65 @@
 //!
 //! A change of the limits succeeds only once as many nodes have saved it as must sync an entry. After a restore no shard is
 //! opened until one of those has signed the roll call, and it has etcd judge what it has saved before that.
+//!
+//! A broker that cannot reach etcd asks its seats instead whether its limits are current, and may then drop messages by
+//! them for a moment. So a node tells etcd of a change only once the last such [word](Word) for older limits has run out.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use ledger::Revision;
 use ledger::meta::LimitsVersion;
+use records::LIMITS_LEASE;
 use storage_engine::limits_seen;
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Directory, Error};
+
+/// What the node tells brokers about the limits.
+#[derive(Default)]
+pub struct Word(Mutex<Spoken>);
+
+#[derive(Default)]
+struct Spoken {
+    /// The newest change that the node has heard of.
+    heard: Option<Revision>,
+    /// When it last said that this was the newest.
+    given_at: Option<Instant>,
+}
+
+impl Word {
+    /// Whether the node knows of no change after this one.
+    pub fn give(&self, changed: Revision) -> bool {
+        let mut spoken = self.spoken();
+        let is_current = spoken.heard == Some(changed);
+        if is_current {
+            spoken.given_at = Some(Instant::now());
+        }
+        is_current
+    }
+
+    /// Returns once no broker can still rely on what the node has said of other limits than these. An earlier run of the
+    /// node may have said it, unless that had `saved` these.
+    async fn replace(&self, changed: Revision, saved: Revision) {
+        let given_at = {
+            let mut spoken = self.spoken();
+            match spoken.heard.replace(changed) {
+                None => (changed != saved).then(Instant::now),
+                Some(before) => spoken.given_at.take_if(|_| before != changed),
+            }
+        };
+        if let Some(at) = given_at {
+            // The tenth allows for clocks that run at different rates.
+            sleep_until(at + LIMITS_LEASE + LIMITS_LEASE / 10).await;
+        }
+    }
+
+    fn spoken(&self) -> MutexGuard<'_, Spoken> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
 
 pub struct LimitsKeeper {
     directory: Arc<Directory>,
@@ -31,13 +80,14 @@ impl LimitsKeeper {
     }
 
     /// Saves each change, and tells etcd so. The file is made at once, so that a disk which fills up has it.
-    pub async fn run(mut self, node: &str) -> Result<Infallible, Error> {
+    pub async fn run(mut self, node: &str, word: &Word) -> Result<Infallible, Error> {
         let news = Arc::new(Notify::new());
         let notify = Arc::clone(&news);
         self.etcd.watch_limits(move || notify.notify_one());
         loop {
             news.notified().await;
             let (version, directory) = (self.ask().await?, self.directory.clone());
+            word.replace(version.changed, self.saved.unwrap_or_default().changed).await;
             if self.saved != Some(version) {
                 let writing = tokio::task::spawn_blocking(move || limits_seen::write(&*directory, version));
                 if !writing.await.expect("a panic ends the process")? {
@@ -62,5 +112,24 @@ impl LimitsKeeper {
 
     fn failed(&self, source: metadata::Fatal) -> Error {
         Error::Metadata { path: self.directory.path().into(), source }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_waits_only_for_a_word_that_may_have_been_given() {
+        let word = Word::default();
+        let waits = async |changed| {
+            let began = Instant::now();
+            word.replace(Revision(changed), Revision(1)).await;
+            began.elapsed() >= LIMITS_LEASE
+        };
+        assert!(!word.give(Revision(1)) && waits(2).await);
+        assert!(!word.give(Revision(1)) && !waits(3).await);
+        assert!(word.give(Revision(3)) && !waits(3).await && waits(4).await);
+        assert!(!word.give(Revision(3)));
     }
 }

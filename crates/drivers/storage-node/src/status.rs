@@ -1,8 +1,8 @@
-//! `/ready`, `/metrics`, `/caught-up`, and `/holdings` and `/admits-loss` for `cluster verify`.
+//! `/ready`, `/metrics`, `/caught-up`, `/limits` for brokers without etcd, and `/holdings` and `/admits-loss` for `cluster verify`.
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledger::Key;
+use ledger::{Key, Revision};
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
 use transport::status::axum::http::StatusCode;
@@ -11,17 +11,19 @@ use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
 use crate::hub::Hub;
+use crate::limits::Word;
 use crate::reconcile::Reconciling;
 use crate::{Directory, Server};
 
 pub struct NodeStatus {
+    pub word: Word,
     waiting_for: Mutex<&'static str>,
     serving: OnceLock<(Arc<Hub>, Arc<Directory>, Arc<Reconciling>)>,
 }
 
 impl Default for NodeStatus {
     fn default() -> Self {
-        Self { waiting_for: Mutex::new("etcd"), serving: OnceLock::new() }
+        Self { word: Word::default(), waiting_for: Mutex::new("etcd"), serving: OnceLock::new() }
     }
 }
 
@@ -37,6 +39,7 @@ impl NodeStatus {
     pub fn router(self: &Arc<Self>) -> Router {
         let own = Router::new()
             .route("/caught-up", get(caught_up))
+            .route("/limits/{changed}", get(limits))
             .route("/holdings/{key}", get(holdings))
             .route("/admits-loss/{key}", get(admits_loss));
         transport::status::router(self.clone()).merge(own.with_state(self.clone()))
@@ -54,6 +57,11 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
         "or some still name an earlier disk or incarnation of this node, or have an empty seat for it";
     let text = format!("not caught up: {} generations are behind, {reason}\n", progress.behind);
     (StatusCode::SERVICE_UNAVAILABLE, text)
+}
+
+/// Says whether the change of the limits at this revision is the last that the node knows of.
+async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>) -> StatusCode {
+    if status.word.give(Revision(changed)) { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }
 }
 
 /// Reads a whole generation from the disk, and lists each ledger's intact entries.

@@ -257,6 +257,7 @@ fn a_backlog_limit_hides_nothing_from_a_reader_that_the_retention_keeps() {
     assert_eq!((rig.received(B), rig.stored()), (vec![4, 5], vec![4, 5]));
 }
 
+/// Its seats answer for etcd only while they know of no change of the limits.
 #[test]
 #[should_panic(expected = "it waits for etcd")]
 fn known_issue_an_ordered_subscription_that_lags_by_its_time_to_live_carries_on_without_etcd() {
