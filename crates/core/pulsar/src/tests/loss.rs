@@ -55,6 +55,22 @@ fn lost_acks_mean_redelivery() {
 }
 
 #[test]
+fn an_owner_that_hears_of_lost_state_entries_saves_its_successor_a_salvage() {
+    let mut rig = half_acked();
+    rig.roll();
+    let state = entries(&mut rig, LedgerId::STATE);
+    state.fill(Payload::lost());
+    let lost = 0..state.len() as u64;
+    rig.log.closed[0].lost.entry(LedgerId::STATE).or_default().push(lost);
+    rig.report(Some(LogEvent::EntriesGivenUp));
+    rig.settle();
+    rig.claim(|_| true);
+    rig.settle();
+    assert!(rig.topics.is_ready(), "{:?}", rig.log.impasse);
+    assert_eq!(rig.unacked(), [2, 3]);
+}
+
+#[test]
 fn a_cursor_beyond_the_end_of_its_topic_acks_no_later_message() {
     let mut rig = half_acked();
     entries(&mut rig, LedgerId(1)).truncate(1);

@@ -198,6 +198,7 @@ fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 /// The resend of an entry that an operator has given up is the only copy left, and must not be taken for a duplicate.
 /// Nor may a last chunk be acknowledged whose earlier ones are gone.
 fn forget_lost_entries(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+    shard.writer.replace_lost(cx.log, cx.now.time);
     for generation in cx.log.closed() {
         for (&ledger, lost) in &generation.lost {
             let Some(topic) = shard.table.get_mut(ledger) else { continue };

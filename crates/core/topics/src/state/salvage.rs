@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use formats::{STATE_LEDGER, Unreadable};
-use ledger::{ClosedGeneration, LedgerId, Payload, ShardId};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId};
 use records::TopicName;
 use smol_str::SmolStr;
 
@@ -50,7 +50,7 @@ impl LostTopicNamer {
 /// The topics that any readable commit speaks of, with their subscriptions at the start.
 /// Fails if something that is not lost cannot be read, because skipping it would give it up too.
 pub fn gather<'a>(
-    entries: impl Iterator<Item = &'a Payload>,
+    entries: impl Iterator<Item = (GenerationId, &'a Payload)>,
     namer: LostTopicNamer,
 ) -> Result<Table, Unreadable> {
     let mut topics = BTreeMap::<LedgerId, Remains>::new();
@@ -106,37 +106,47 @@ pub fn gather<'a>(
 struct Beginning {
     bytes: Vec<u8>,
     is_whole: bool,
+    /// Where its generations' numbers first leap. The generations between may have been empty, or may be gone.
+    leap_at: Option<usize>,
 }
 
 impl Beginning {
+    /// What follows a leap is believed only if the commit is whole, and can be read to its last byte.
     fn records(&self) -> Result<Vec<(LedgerId, Record)>, Unreadable> {
-        let mut records = Vec::new();
-        let mut rest = self.bytes.as_slice();
-        while !rest.is_empty() {
-            match postcard::take_from_bytes(rest) {
-                Ok((record, after)) => {
-                    records.push(record);
-                    rest = after;
-                }
-                Err(postcard::Error::DeserializeUnexpectedEnd) if !self.is_whole => break,
-                Err(error) => return Err(STATE_LEDGER.undecodable(error)),
-            }
-        }
-        Ok(records)
+        let Some(leap_at) = self.leap_at else { return decode(&self.bytes, self.is_whole) };
+        let whole = self.is_whole.then(|| decode(&self.bytes, true).ok()).flatten();
+        whole.map_or_else(|| decode(&self.bytes[..leap_at], false), Ok)
     }
 }
 
+fn decode(mut rest: &[u8], is_whole: bool) -> Result<Vec<(LedgerId, Record)>, Unreadable> {
+    let mut records = Vec::new();
+    while !rest.is_empty() {
+        match postcard::take_from_bytes(rest) {
+            Ok((record, after)) => {
+                records.push(record);
+                rest = after;
+            }
+            Err(postcard::Error::DeserializeUnexpectedEnd) if !is_whole => break,
+            Err(error) => return Err(STATE_LEDGER.undecodable(error)),
+        }
+    }
+    Ok(records)
+}
+
 fn beginnings_of_commits<'a>(
-    entries: impl Iterator<Item = &'a Payload>,
+    entries: impl Iterator<Item = (GenerationId, &'a Payload)>,
 ) -> Result<Vec<Beginning>, Unreadable> {
     let mut commits = Vec::new();
     // While the last commit is unbroken: how many entries it has, and where its latest says that the snapshot begins.
     let mut unbroken: Option<(u64, Option<u64>)> = None;
-    for entry in entries.map(Header::unwrap) {
-        match entry {
+    let mut previous = GenerationId::default();
+    for (generation, entry) in entries {
+        let has_leapt = generation > std::mem::replace(&mut previous, generation).next();
+        match Header::unwrap(entry) {
             Ok((header, part)) => {
                 if header.first {
-                    commits.push(Beginning { bytes: Vec::new(), is_whole: false });
+                    commits.push(Beginning { bytes: Vec::new(), is_whole: false, leap_at: None });
                     unbroken = Some((1, header.snapshot_distance));
                 } else {
                     // A generation that is gone altogether leaves no lost entry behind, only a leap in the distances.
@@ -148,6 +158,9 @@ fn beginnings_of_commits<'a>(
                         unbroken.filter(follows).map(|(count, _)| (count + 1, header.snapshot_distance));
                 }
                 if let Some(commit) = commits.last_mut().filter(|_| unbroken.is_some()) {
+                    if has_leapt && !header.first {
+                        commit.leap_at.get_or_insert(commit.bytes.len());
+                    }
                     commit.bytes.extend_from_slice(part);
                     commit.is_whole = header.last;
                 }
@@ -250,8 +263,37 @@ mod tests {
             let begun = [entry(4, true, false, head), entry(distance, false, is_whole, tail)];
             let entries =
                 begun.into_iter().chain([entry(9, false, true, &[u8::MAX; 12])]).collect::<Vec<_>>();
-            assert!(gather(entries.iter(), namer).unwrap().find(&name).is_some());
+            let entries = [1, 1, 3].map(GenerationId).into_iter().zip(&entries);
+            assert!(gather(entries, namer).unwrap().find(&name).is_some());
         }
+    }
+
+    /// The names that are saved of entries in these generations, with these distances.
+    fn saved(parts: &[(u64, Option<u64>, &[u8])], is_finished: bool) -> Vec<String> {
+        let entry = |(index, &(generation, snapshot_distance, part))| {
+            let last = is_finished && index == parts.len() - 1;
+            (GenerationId(generation), Header { snapshot_distance, first: index == 0, last }.wrap(part))
+        };
+        let entries: Vec<_> = parts.iter().enumerate().map(entry).collect();
+        let entries = entries.iter().map(|(generation, entry)| (*generation, entry));
+        let mut table = gather(entries, LostTopicNamer { shard: ShardId(0), shards: 1 }).unwrap();
+        table.iter_mut().map(|topic| topic.name.to_string().rsplit('/').next().unwrap().into()).collect()
+    }
+
+    #[test]
+    fn a_gap_that_the_distances_do_not_show_makes_up_no_name_and_closes_no_shard() {
+        let mut commit = Vec::new();
+        for (ledger, name) in [(1, "freight"), (2, "invoices")] {
+            Record::Created(TopicName::parse(name).unwrap()).write(LedgerId(ledger), &mut commit);
+        }
+        let (head, tail) = commit.split_at(commit.len() - 3);
+        // A shard's first snapshot names no distance before its last entry.
+        assert_eq!(saved(&[(1, None, head), (3, None, b"xyz")], false), ["freight"]);
+        assert_eq!(saved(&[(1, None, head), (3, None, &[u8::MAX; 12])], false), ["freight"]);
+        assert_eq!(saved(&[(1, Some(4), head), (3, Some(5), &[u8::MAX; 12])], true), ["freight"]);
+        // Nothing is missing from these.
+        assert_eq!(saved(&[(1, None, head), (2, None, tail)], false), ["freight", "invoices"]);
+        assert_eq!(saved(&[(1, None, head), (3, Some(1), tail)], true), ["freight", "invoices"]);
     }
 
     #[test]

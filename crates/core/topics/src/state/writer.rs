@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use budget::Charge;
 use ledger::log::Log;
-use ledger::{LedgerId, Now, Payload, Position, ShardId, Time};
+use ledger::{ClosedGeneration, LedgerId, Now, Payload, Position, ShardId, Time};
 
 use super::snapshot::Snapshot;
 use crate::api::Events;
@@ -63,6 +63,8 @@ pub struct Writer {
     /// What has been written since that snapshot, all of which a new owner must read.
     gap_bytes: usize,
     snapshot_wanted: bool,
+    /// Entries that a successor would need are lost, so the next commit is a snapshot whatever has changed.
+    snapshot_needed: bool,
     /// When this owner last wrote one.
     snapshot_time: Option<Time>,
     /// When the [`RESPITE`] after it ends.
@@ -138,6 +140,22 @@ impl Writer {
             oldest.zip(log.closed().last()).is_some_and(|(oldest, last)| oldest <= last.id);
     }
 
+    /// Writes a snapshot at once if an operator has given up entries that a successor would read. Only this owner's
+    /// memory still has what they said.
+    pub fn replace_lost(&mut self, log: &impl Log, now: Time) {
+        let needed_from = self.snapshot_at.unwrap_or(0);
+        let is_needed = |generation: &ClosedGeneration| {
+            let link = self.chain.links().iter().find(|link| link.generation == generation.id)?;
+            let first = link.end - generation.ledgers.get(&LedgerId::STATE)?.entries;
+            Some(first + generation.lost.get(&LedgerId::STATE)?.last()?.end > needed_from)
+        };
+        let with_losses = log.closed().iter().filter(|closed| closed.lost.contains_key(&LedgerId::STATE));
+        if with_losses.filter_map(is_needed).any(|is_needed| is_needed) {
+            self.snapshot_needed = true;
+            self.commit_at = Some(now);
+        }
+    }
+
     pub fn deadline(&self) -> Time {
         self.commit_at.filter(|_| !self.in_flight).unwrap_or(Time::NEVER)
     }
@@ -187,7 +205,7 @@ impl Writer {
         while let Some(ledger) = self.unsaved.pop() {
             Record::write_progress(&mut table[ledger], &mut self.records);
         }
-        if self.records.is_empty() {
+        if self.records.is_empty() && !self.snapshot_needed {
             return;
         }
         let gap = self.gap_bytes + GENERATION_COST * self.chain.links().len().saturating_sub(1);
@@ -196,6 +214,7 @@ impl Writer {
         let has_rested = self.snapshot_time.is_none_or(|time| time + rest <= cx.now.time);
         let is_worth_it = (self.snapshot_wanted && has_rested) || gap > gap_max;
         let is_snapshot = self.snapshot_at.is_none()
+            || self.snapshot_needed
             || self.gap_bytes > gap_max
             || (is_worth_it && self.respite_until <= cx.now.time);
         let mut bytes = std::mem::take(&mut self.records);
@@ -205,6 +224,7 @@ impl Writer {
             self.snapshot_bytes = 0;
             self.gap_bytes = 0;
             self.snapshot_wanted = false;
+            self.snapshot_needed = false;
             cx.shared.stats.snapshots += 1;
         } else {
             self.gap_bytes += bytes.len() + ENTRY_COST;
@@ -226,7 +246,7 @@ impl Writer {
             if snapshot.write_slice(table, &mut self.unsaved, entry_bytes, &mut commit.bytes) {
                 commit.unfinished = None;
             }
-            self.commit_at = None;
+            self.commit_at.take_if(|_| !self.snapshot_needed);
             commit.answers = self.waiting.len();
         }
     }
