@@ -1,5 +1,7 @@
 //! `ledgerline standalone` keeps the promises with its one copy.
 
+use std::process::Output;
+
 use crate::harness::{Client, Cluster, Load, RawClient, assert_mentions, eventually, ledgerline, strace};
 
 #[test]
@@ -65,4 +67,36 @@ fn once_it_is_ready_it_serves_its_first_client_although_its_disk_is_slow() {
     cluster.start("standalone");
     RawClient::connect(cluster.node("standalone").ports[0])
         .attach_producer("persistent://public/default/scans");
+}
+
+#[test]
+fn after_a_damaged_byte_it_goes_on_once_an_operator_accepts_the_loss() {
+    let mut cluster = Cluster::standalone();
+    ["first", "spoilt", "third"].iter().for_each(|message| cluster.produce("scans", &[message]));
+    cluster.kill("standalone");
+    let dir = cluster.data_dir("standalone");
+    for path in std::fs::read_dir(dir.join("storage")).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        if let Some(at) = bytes.windows(6).position(|window| window == b"spoilt") {
+            bytes[at] = b'#';
+            std::fs::write(&path, bytes).unwrap();
+        }
+    }
+    let accept_loss = |flags: &[&str]| {
+        let output = ledgerline().args(["cluster", "accept-loss", "--dir"]).arg(&dir).args(flags).output();
+        let Output { status, stdout, stderr } = output.unwrap();
+        (status.success(), String::from_utf8([stdout, stderr].concat()).unwrap())
+    };
+    assert_mentions(&accept_loss(&["--yes"]).1, &["no standalone answers"]);
+
+    cluster.launch("standalone");
+    eventually("the loss is listed", || accept_loss(&[]).1.contains("has stopped"));
+    let (passed, listed) = accept_loss(&[]);
+    assert!(!passed);
+    assert_mentions(&listed, &["has stopped", "nothing was changed"]);
+    // One loss can hide the next.
+    let mut producer = cluster.client("produce").args(["scans", "last"]).spawn().unwrap();
+    eventually("the topic is served", || accept_loss(&["--yes"]).0 && producer.try_wait().unwrap().is_some());
+    assert!(producer.wait().unwrap().success());
+    assert_eq!(cluster.consume("scans -n 1"), ["first"]);
 }

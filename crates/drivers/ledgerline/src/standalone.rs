@@ -16,6 +16,7 @@ use toml::{Table, toml};
 use crate::cluster::RoleSetting;
 use crate::exposure::Exposure;
 use crate::interpret::interpret;
+use crate::maintenance::{METADATA_FILE, accept_loss};
 use crate::manifest::{Role, get};
 
 /// Few, because one broker owns them all, and must recover each at every start.
@@ -56,11 +57,14 @@ pub fn run(args: &Args) -> Result<()> {
     std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot create {}", args.dir.display()))?;
     let replication = Replication::new(1, 1, 1)?;
     let settings = ClusterSettings { id: ClusterId(rand::random()), shards: SHARDS, replication };
-    let metadata_file = args.dir.join("metadata");
+    let metadata_file = args.dir.join(METADATA_FILE);
     storage_node::drop_cached_pages(&metadata_file)
         .with_context(|| format!("cannot sync {}", metadata_file.display()))?;
     let metadata = Location::Embedded(Embedded::open(&metadata_file, settings)?);
     storage_node::sync_names(&args.dir).with_context(|| format!("cannot sync {}", args.dir.display()))?;
+    if let Err(error) = accept_loss::serve_standalone(&args.dir, metadata.clone()) {
+        tracing::warn!("`ledgerline cluster accept-loss` cannot reach this process: {error:#}");
+    }
     broker.etcd = metadata.clone();
     storage.etcd = metadata;
     // Tried now, or whoever holds the HTTP port could be taken for us, and called ready.

@@ -4,6 +4,8 @@
 //! that such a node should hold is listed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -12,10 +14,10 @@ use ledger::{
     ClosedGeneration, Holder, Key, LedgerId, NodeName, Ranges, Replication, ShardId, ShardRecord,
     StorageRecord, StorageState, Versioned,
 };
-use metadata::{Client, cluster, impasse, seats};
+use metadata::{Client, Location, cluster, impasse, seats};
 
 use super::copies::{self, Scrubbed};
-use super::{Access, listed};
+use super::{Access, embedded, listed};
 
 /// An owner that is running rolls within a second or two of a notice.
 const OWNERS_PATIENCE: Duration = Duration::from_secs(10);
@@ -46,61 +48,80 @@ struct Search {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    args.access.run(async |etcd| {
-        for reason in impasse::unreadable(&etcd).await? {
-            println!("This is not a loss, and will not be given up: {reason}.");
-        }
+    match args.access.dir.as_deref().filter(|dir| embedded::is_in(dir)) {
+        Some(dir) => embedded::ask(dir, args.yes),
+        None => args.access.run(async |etcd| carry_out(&etcd, args.yes, &mut std::io::stdout()).await),
+    }
+}
 
-        let Search { holes, silent, forgotten } = find_holes(&etcd).await?;
-        let impasses = impasse::pending(&etcd).await?;
-        for node in &silent {
-            println!("Only {node} may still have some entries. Bring it back, or see `ledgerline storage forget`.");
-        }
-        if holes.is_empty() && impasses.is_empty() {
-            let caveat = if silent.is_empty() { "" } else { " yet, but some entries are on no running node" };
-            println!("Nothing is known to be lost{caveat}.");
-            return Ok(());
-        }
-        holes.iter().for_each(Hole::describe);
-        for pending in &impasses {
-            println!("Shard {} has stopped, and would give up {}.", pending.shard, pending.gives_up);
-        }
-        if !forgotten.is_empty() {
-            println!(
-                "These forgotten nodes should have had some of the lost entries: {}. If one's disk still exists, \
+/// Takes this command's requests for as long as the standalone process that keeps its metadata in `dir` runs.
+pub fn serve_standalone(dir: &Path, metadata: Location) -> Result<()> {
+    embedded::serve(dir, async move |yes, out| carry_out(&metadata.connect(None).await?, yes, out).await)
+}
+
+async fn carry_out(etcd: &Client, yes: bool, out: &mut impl Write) -> Result<()> {
+    for reason in impasse::unreadable(etcd).await? {
+        writeln!(out, "This is not a loss, and will not be given up: {reason}.")?;
+    }
+
+    let Search { holes, silent, forgotten } = find_holes(etcd).await?;
+    let impasses = impasse::pending(etcd).await?;
+    for node in &silent {
+        writeln!(
+            out,
+            "Only {node} may still have some entries. Bring it back, or see `ledgerline storage forget`."
+        )?;
+    }
+    if holes.is_empty() && impasses.is_empty() {
+        let caveat = if silent.is_empty() { "" } else { " yet, but some entries are on no running node" };
+        writeln!(out, "Nothing is known to be lost{caveat}.")?;
+        return Ok(());
+    }
+    holes.iter().try_for_each(|hole| hole.describe(out))?;
+    for pending in &impasses {
+        writeln!(out, "Shard {} has stopped, and would give up {}.", pending.shard, pending.gives_up)?;
+    }
+    if !forgotten.is_empty() {
+        writeln!(
+            out,
+            "These forgotten nodes should have had some of the lost entries: {}. If one's disk still exists, \
                  start the node on it instead, and repair copies them back.",
-                listed(&forgotten)
-            );
-        }
-        if !args.yes {
-            bail!("nothing was changed; if no disk can be brought back, run this again with --yes");
-        }
-        let mut notices = BTreeMap::new();
-        for hole in holes {
-            notices.extend(hole.give_up(&etcd).await?.map(|notice| (hole.key.shard, notice)));
-        }
-        for pending in impasses {
-            impasse::accept(&etcd, pending).await?;
-        }
-        await_owners(&etcd, notices).await?;
-        println!("Accepted. One loss can hide the next, so run this again until it finds nothing.");
-        Ok(())
-    })
+            listed(&forgotten)
+        )?;
+    }
+    if !yes {
+        bail!("nothing was changed; if no disk can be brought back, run this again with --yes");
+    }
+    let mut notices = BTreeMap::new();
+    for hole in holes {
+        notices.extend(hole.give_up(etcd).await?.map(|notice| (hole.key.shard, notice)));
+    }
+    for pending in impasses {
+        impasse::accept(etcd, pending).await?;
+    }
+    await_owners(etcd, notices, out).await?;
+    writeln!(out, "Accepted. One loss can hide the next, so run this again until it finds nothing.")?;
+    Ok(())
 }
 
 /// Waits until each shard has opened a generation after its notice. Its owner then takes no resend for a duplicate of an
 /// entry that is gone. A shard that has stopped at another loss serves nobody until it has done so.
-async fn await_owners(etcd: &Client, notices: BTreeMap<ShardId, ShardRecord>) -> Result<()> {
+async fn await_owners(
+    etcd: &Client,
+    notices: BTreeMap<ShardId, ShardRecord>,
+    out: &mut impl Write,
+) -> Result<()> {
     let deadline = Instant::now() + OWNERS_PATIENCE;
     for (shard, notice) in notices {
         while seats::open_generation(etcd, shard).await? == notice.open
             && impasse::pending(etcd).await?.iter().all(|pending| pending.shard != shard)
         {
             if Instant::now() >= deadline {
-                println!(
+                writeln!(
+                    out,
                     "No broker has shown yet that it knows of the loss in shard {shard}. Until its next generation \
                      opens, do not send the lost messages again."
-                );
+                )?;
                 break;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -144,7 +165,7 @@ fn silent_nodes(found: &Scrubbed, nodes: &BTreeMap<NodeName, StorageRecord>) -> 
 }
 
 impl Hole {
-    fn describe(&self) {
+    fn describe(&self, out: &mut impl Write) -> Result<()> {
         let Key { shard, generation, .. } = self.key;
         for (ledger, ranges) in self.merged_with(Ranges::new()) {
             let entries: u64 = ranges.iter().map(|range| range.end - range.start).sum();
@@ -153,10 +174,12 @@ impl Hole {
                 LedgerId::STATE => ("its state ledger".to_owned(), "The shard will say if it needs them"),
                 _ => (format!("the topic with ledger {ledger}"), "Subscriptions and readers will skip them"),
             };
-            println!(
+            writeln!(
+                out,
                 "Shard {shard} has lost {entries} entries of {what}, from {generation}:{first} to {generation}:{last}. {effect}."
-            );
+            )?;
         }
+        Ok(())
     }
 
     fn merged_with(&self, mut lost: Ranges) -> Ranges {

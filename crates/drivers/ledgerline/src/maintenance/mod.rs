@@ -3,6 +3,7 @@
 pub mod accept_loss;
 mod copies;
 pub mod drain;
+mod embedded;
 pub mod forget;
 pub mod import_shards;
 mod reliance;
@@ -18,6 +19,7 @@ use ledger::StorageRecord;
 use metadata::Client;
 use transport::call;
 
+pub use self::embedded::METADATA_FILE;
 use crate::manifest::{Manifest, Role};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
