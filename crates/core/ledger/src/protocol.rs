@@ -91,7 +91,8 @@ pub enum Reply {
     Welcome(Welcome),
     /// The hello was refused, and why. The node then closes the connection.
     Unwelcome(String),
-    /// The outcomes of some appends, which may have come in different requests.
+    /// The outcomes of some appends, which may have come in different requests. A node that has stopped reading sends
+    /// an empty list unasked, which says that it is alive but behind.
     Appended(Vec<Appended>),
     /// The answer to one [`Fence`].
     Fenced(Fenced),

@@ -113,8 +113,7 @@ impl Timeouts {
         10 * self.slow()
     }
 
-    /// After this long without an answer, appends are sent again and the link is dropped. Sooner would feed an
-    /// overload.
+    /// After this long without a word, a link is dropped, and all that it carried is sent again.
     pub fn dead(self) -> Duration {
         4 * self.slow()
     }

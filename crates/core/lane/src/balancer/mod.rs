@@ -34,6 +34,8 @@ const PATIENCE: Duration = Duration::from_millis(2 * PERIOD_MILLIS).saturating_a
 const PLAN_LASTS: Duration = Duration::from_millis(3 * PERIOD_MILLIS);
 /// An overload that lasts for longer is the new state of things, and moves may be its cure.
 const SIT_OUT: Duration = Duration::from_millis(12 * PERIOD_MILLIS);
+/// After the disks were behind, the rates have forgotten that, and the draining of the queues, in this time.
+const DISKS_REST: Duration = Duration::from_millis(6 * PERIOD_MILLIS);
 /// A lane counts as overloaded if it was behind with its input at this many of a period's heartbeats.
 const OVERLOADED_TICKS: u32 = 3;
 
@@ -140,6 +142,11 @@ impl Balancer {
         let is_due = now >= self.next_plan && (!has_pending || now >= self.plan_expires);
         let Some(rates) = self.rates.as_ref().filter(|_| is_due) else { return };
         self.next_plan = now + PLAN_INTERVAL;
+        // The rates then show which shards the disks happened to serve, and a takeover would wait in their queues.
+        if env.nodes.behind(DISKS_REST, now) >= env.replication.ack_quorum() {
+            self.uneven_since = None;
+            return;
+        }
         let costs = costs(rates, directory, now);
         // A broker without any shard has just joined or come back, and that is no passing burst.
         let patience = if costs.values().any(Vec::is_empty) { PLAN_INTERVAL } else { PATIENCE };
@@ -176,4 +183,67 @@ fn costs(rates: &Rates, directory: &Directory, now: Time) -> ShardCosts {
         }
     }
     costs
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{
+        BrokerRecord, DiskId, Incarnation, Owner, Revision, ShardId, ShardRecord, StorageRecord,
+        StorageState, Versioned,
+    };
+
+    use super::*;
+
+    /// The second at which shards are first moved to a broker that has none, if these nodes are behind for a minute.
+    fn first_move(behind: &[&str]) -> Option<u64> {
+        let (now, incarnation) = (Now::default(), Incarnation(1));
+        let mut env = Env::new(now, Default::default(), Default::default(), Default::default(), 0);
+        let owner = Owner { name: "full".into(), incarnation };
+        let mut directory = Directory::new(owner.clone(), 8, Duration::ZERO);
+        for name in ["empty", "full"] {
+            let (host, build) = (name.into(), "".into());
+            let record =
+                BrokerRecord { incarnation, host, port: 1, lanes: 1, http_port: 0, leaving: false, build };
+            directory.set_broker(name.into(), Some(record), now.time);
+        }
+        for shard in (0..8).map(ShardId) {
+            let value = ShardRecord {
+                epoch: Default::default(),
+                owner: owner.clone(),
+                open: None,
+                written_by: Default::default(),
+                fork: None,
+                given_up_below: Default::default(),
+            };
+            directory.set_shard(shard, Versioned { revision: Revision(1), value }, now.time);
+        }
+        for &name in behind {
+            let record = StorageRecord {
+                address: name.into(),
+                http_port: 0,
+                disk: DiskId(1),
+                incarnation,
+                rack: None,
+                state: StorageState::Active,
+                standing: Default::default(),
+            };
+            env.nodes.set_record(name.into(), Some(record));
+        }
+        let mut balancer = Balancer::new(now);
+        balancer.on_reply(MetaReply::Loads(Vec::new()), now.time);
+        (0..200).find(|&second| {
+            env.now.time = now.time + Duration::from_secs(second);
+            behind.iter().filter(|_| second <= 60).for_each(|name| env.nodes.mark_behind(name, env.now.time));
+            balancer.plan(&directory, &mut env);
+            !env.meta_requests.is_empty()
+        })
+    }
+
+    #[test]
+    fn no_shard_is_moved_while_so_many_disks_are_behind_that_they_hold_up_publishes() {
+        assert_eq!(
+            [first_move(&[]), first_move(&["a"]), first_move(&["a", "b"])],
+            [Some(2), Some(2), Some(92)]
+        );
+    }
 }

@@ -56,6 +56,8 @@ pub struct Node {
     connection: u64,
     status: Status,
     slow_until: Time,
+    /// When it last said itself that its disk is behind.
+    behind_at: Option<Time>,
     /// By class: when each read that it has not answered was asked, oldest first.
     reads_out: [VecDeque<Time>; 3],
     /// The size of the part of a copy that each shard has on its way here, and when that stops counting.
@@ -244,6 +246,7 @@ impl Nodes {
                     connection: 0,
                     status: Status::default(),
                     slow_until: Time::default(),
+                    behind_at: None,
                     reads_out: Default::default(),
                     copies_out: Vec::new(),
                 };
@@ -290,6 +293,19 @@ impl Nodes {
             self.changed |= node.slow_until <= now;
             node.slow_until = now + self.timeouts.avoid_slow();
         }
+    }
+
+    /// The node says that it has stopped reading, because its disk is behind.
+    pub fn mark_behind(&mut self, name: &str, now: Time) {
+        self.mark_slow(name, now);
+        if let Some(node) = self.by_name.get_mut(name) {
+            node.behind_at = Some(now);
+        }
+    }
+
+    /// How many have said so `within` this time. Unlike slowness, that cannot be the fault of this lane.
+    pub fn behind(&self, within: Duration, now: Time) -> usize {
+        self.by_name.values().filter(|node| node.behind_at.is_some_and(|at| now - at < within)).count()
     }
 
     fn change(&mut self, name: &str, change: impl FnOnce(&mut Node)) {

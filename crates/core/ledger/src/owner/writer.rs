@@ -297,7 +297,8 @@ impl Writer {
         write_set.and(seats).len() >= self.replication.ack_quorum()
     }
 
-    /// Asks for a heartbeat, and notices the seats that keep appends waiting.
+    /// Asks for a heartbeat, and notices the seats that keep appends waiting. Those are not sent again: a connection
+    /// loses nothing without closing, and a repeat would only lengthen the queue of a disk that is behind.
     pub fn tick(&mut self, env: &mut Env) {
         self.heartbeat_due = true;
         for seat in 0..self.progress.len() {
@@ -306,10 +307,6 @@ impl Writer {
             let Some(place) = &self.generation.seats[seat] else { continue };
             if env.now.time - sent >= env.timeouts.slow() && self.seat_health(seat, env) != Health::Down {
                 env.nodes.mark_slow(&place.node, env.now.time);
-            }
-            if env.now.time - sent >= env.timeouts.dead() {
-                probe::reached("writer: resent after silence");
-                self.send_again(seat);
             }
         }
     }

@@ -200,3 +200,14 @@ fn a_seat_whose_node_has_restarted_is_sent_nothing_more_although_it_has_the_same
     cluster.append("old", "x");
     assert_eq!((cluster.stats("a").entries_appended, cluster.confirmed("old").len()), (0, 0));
 }
+
+#[test]
+fn a_slow_seat_is_sent_nothing_twice() {
+    let mut cluster = Cluster::serving();
+    cluster.hold("old", &[META]);
+    cluster.hold("a", &["old"]);
+    cluster.hold("b", &["old"]);
+    cluster.append("old", "x");
+    cluster.wait(9_000);
+    assert_eq!(cluster.stats("a").entries_appended, 1);
+}

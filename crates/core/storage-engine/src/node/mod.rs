@@ -16,7 +16,7 @@ use std::time::Duration;
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
 use ledger::replica::Replica;
 use ledger::witness::Witness;
-use ledger::{ClusterId, Seat, Time};
+use ledger::{ClusterId, Seat, Time, Timeouts};
 
 pub use self::open::Setup;
 use crate::archive::Archive;
@@ -41,6 +41,7 @@ pub struct Node {
     replica: Replica,
     watermarks: Watermarks,
     witness: Witness,
+    timeouts: Timeouts,
     journal: Journal,
     buffers: Buffers,
     archive: Arc<Archive>,
@@ -60,6 +61,8 @@ pub struct Node {
     flushing_for: Vec<(MaintenanceId, Key)>,
     outputs: VecDeque<Output>,
     announced_room: Room,
+    /// When it last read its write connections, or told them that it is behind.
+    in_touch_at: Time,
     /// When the commit that is under way began.
     committing_since: Option<Time>,
     /// The last commit found no room.
@@ -184,7 +187,7 @@ impl Node {
 
     /// When to call [`Node::tick`] next.
     pub fn deadline(&self) -> Time {
-        self.witness.deadline().min(self.space.deadline())
+        self.witness.deadline().min(self.space.deadline()).min(self.excuse_at())
     }
 
     /// Reports silent owners and measures the free space, as each falls due.
@@ -193,6 +196,11 @@ impl Node {
         self.witness.report(|to, suspicions| {
             self.outputs.push_back(Output::Reply(to, Reply::Suspicions(suspicions)))
         });
+        if self.excuse_at() <= now {
+            self.in_touch_at = now;
+            let writers = self.connections.iter().filter(|&(_, &class)| class == Class::Write);
+            self.outputs.extend(writers.map(|(&to, _)| Output::Reply(to, Reply::Appended(Vec::new()))));
+        }
         if self.space.start_measuring(now) {
             self.start(Work::Measure);
             self.buffers.retire(|key| key.generation < self.replica.newest(key.shard));
@@ -265,7 +273,18 @@ impl Node {
 
     fn advance(&mut self, now: Time) {
         self.now = now;
-        self.witness.advance(now, self.accepts_appends());
+        let is_reading = self.accepts_appends();
+        self.witness.advance(now, is_reading);
+        if is_reading {
+            self.in_touch_at = now;
+        }
+    }
+
+    /// A node that has stopped reading answers no ping, so it says unasked that it is behind. Otherwise its links would be
+    /// dropped, all that they carry would come again, and it would take the closes for the deaths of their brokers.
+    fn excuse_at(&self) -> Time {
+        let has_no_excuse = self.accepts_appends() || self.is_hung(self.now) || self.space.is_exhausted();
+        if has_no_excuse { Time::NEVER } else { self.in_touch_at + self.timeouts.slow() }
     }
 
     fn start(&mut self, work: Work) {

@@ -48,6 +48,22 @@ fn a_stuck_journal_holds_up_no_barrier_and_stops_the_intake() {
 }
 
 #[test]
+fn a_node_that_has_stopped_reading_says_that_it_is_behind_until_it_is_hung() {
+    let mut rig = Rig::new();
+    let end = rig.now + std::time::Duration::from_secs(60);
+    (0..200).for_each(|id| rig.send_append(KEY, entries(KEY, 1, id..id + 1), vec![], 0));
+    rig.settle_but(&[storage_engine::Queue::Journal]);
+    assert!(!rig.node.accepts_appends());
+    while rig.node.deadline() <= end {
+        rig.now = rig.now.max(rig.node.deadline());
+        rig.node.tick(rig.now);
+        rig.collect();
+        rig.settle_but(&[storage_engine::Queue::Journal]);
+    }
+    assert_eq!(rig.replies.iter().filter(|&reply| *reply == Reply::Appended(vec![])).count(), 19);
+}
+
+#[test]
 fn a_node_is_hung_from_twenty_seconds_into_a_commit_until_that_ends() {
     let mut rig = Rig::new();
     let began = rig.now;
