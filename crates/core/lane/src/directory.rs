@@ -20,6 +20,7 @@ const SEARCHED: usize = 8;
 /// A broker that has a record in the metadata store.
 #[derive(Debug)]
 pub struct Member {
+    pub name: NodeName,
     pub record: BrokerRecord,
     /// When the record last changed.
     pub since: Time,
@@ -168,8 +169,8 @@ impl Directory {
                 self.departed.remove(&name);
                 let name_hash = FxBuildHasher.hash_one(name.as_bytes());
                 self.members.insert(
-                    name,
-                    Member { record, since: now, accused_at: None, suspected_at: None, name_hash },
+                    name.clone(),
+                    Member { name, record, since: now, accused_at: None, suspected_at: None, name_hash },
                 );
             }
             None => {

@@ -34,5 +34,6 @@ pub use self::client_table::ClientTable;
 pub use self::config::{LaneConfig, Tuning};
 pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};
+pub use self::lookups::REFERRAL_LASTS;
 pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Referral, Response};
 pub use self::shards::{Counters, End, Fatal, Timeline};

@@ -7,8 +7,11 @@
 //! form a circle. The client first follows the records, each of which is newer than the last. If that leads to an owner
 //! that does not serve, it searches down the order of succession, which all brokers agree on. The last one holds it.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use budget::Charge;
-use ledger::{ShardId, Time};
+use ledger::{NodeName, ShardId, Time};
 use records::TopicName;
 use topics::ClientId;
 
@@ -19,6 +22,9 @@ use crate::shards::Shards;
 
 /// Far more than a waiting lookup takes, because each also costs time whenever a shard's record changes.
 const LOOKUP_BYTES: usize = 512;
+
+/// For how long a lane reports that it has sent a client to a broker.
+pub const REFERRAL_LASTS: Duration = Duration::from_secs(3);
 
 /// A lookup, by the client that made it.
 #[derive(Clone, Copy, Debug)]
@@ -31,9 +37,13 @@ pub struct Lookup {
     pub until: Time,
 }
 
-/// The lookups that wait, each with what its namespace pays meanwhile.
 #[derive(Debug, Default)]
-pub struct Lookups(Vec<(Lookup, ShardId, Charge)>);
+pub struct Lookups {
+    /// Each with what its namespace pays meanwhile.
+    waiting: Vec<(Lookup, ShardId, Charge)>,
+    /// The client that was last told to attach at each broker, and when.
+    referred: BTreeMap<NodeName, (ClientId, Time)>,
+}
 
 impl Lookups {
     pub fn begin(
@@ -46,25 +56,46 @@ impl Lookups {
     ) {
         let shard = cluster.shard_of(topic);
         if let Some(found) = destination(lookup, shard, shards, cluster) {
-            lookup.answer(Ok(found), out);
+            self.refer(lookup, shard, found, cluster, out);
             return;
         }
         match shards.shared.budgets.charge_waiting(topic.namespace(), LOOKUP_BYTES) {
-            Ok(charge) => self.0.push((lookup, shard, charge)),
+            Ok(charge) => self.waiting.push((lookup, shard, charge)),
             Err(refusal) => lookup.answer(Err(refusal.to_string()), out),
         }
     }
 
     pub fn retry(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
-        for (lookup, shard, charge) in std::mem::take(&mut self.0) {
+        self.referred.retain(|_, (_, at)| cluster.env.now.time - *at < REFERRAL_LASTS);
+        for (lookup, shard, charge) in std::mem::take(&mut self.waiting) {
             match destination(lookup, shard, shards, cluster) {
-                Some(found) => lookup.answer(Ok(found), out),
+                Some(found) => self.refer(lookup, shard, found, cluster, out),
                 None if lookup.until <= cluster.env.now.time => {
                     lookup.answer(Err("the topic has no owner yet; try again".into()), out);
                 }
-                None => self.0.push((lookup, shard, charge)),
+                None => self.waiting.push((lookup, shard, charge)),
             }
         }
+    }
+
+    /// The brokers to which clients have just been sent. A caller that has hung up only wanted to know.
+    pub fn referred_to(&self, shards: &Shards) -> Vec<NodeName> {
+        let awaited = self.referred.iter().filter(|(_, (client, _))| shards.routes.is_open(*client));
+        awaited.map(|(name, _)| name.clone()).collect()
+    }
+
+    fn refer(
+        &mut self,
+        lookup: Lookup,
+        shard: ShardId,
+        (broker, referral): (&Member, Referral),
+        cluster: &Cluster,
+        out: &mut impl Protocol,
+    ) {
+        if referral == Referral::Final {
+            self.referred.insert(broker.name.clone(), (lookup.client, cluster.env.now.time));
+        }
+        lookup.answer(Ok(Destination { address: broker.record.address_for(shard), referral }), out);
     }
 }
 
@@ -74,7 +105,12 @@ impl Lookup {
     }
 }
 
-fn destination(lookup: Lookup, shard: ShardId, shards: &Shards, cluster: &Cluster) -> Option<Destination> {
+fn destination<'a>(
+    lookup: Lookup,
+    shard: ShardId,
+    shards: &Shards,
+    cluster: &'a Cluster,
+) -> Option<(&'a Member, Referral)> {
     let directory = &cluster.directory;
     let known = directory.shard(shard);
     let (broker, referral) = if serves(shard, shards) || directory.is_following() {
@@ -87,7 +123,7 @@ fn destination(lookup: Lookup, shard: ShardId, shards: &Shards, cluster: &Cluste
     } else {
         (broker_for(shard, shards, cluster), Referral::Recorded)
     };
-    Some(Destination { address: broker?.record.address_for(shard), referral })
+    Some((broker?, referral))
 }
 
 /// Whether the newest record that this lane has seen makes it the shard's owner.

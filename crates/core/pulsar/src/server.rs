@@ -121,6 +121,11 @@ impl Server {
     #[inline]
     fn on_frame(&mut self, client: ClientId, frame: Frame, now: Now, out: &mut (impl Clients + Peers)) {
         let Some(session) = self.sessions.get_mut(client) else { return };
+        if session.is_connected
+            && matches!(frame.command, Command::Producer(_) | Command::Subscribe(_) | Command::GetSchema(_))
+        {
+            self.lane.client_arrived();
+        }
         if let Some(tokens) = &self.tokens {
             let judgement = tokens.judge(session, &frame.command, now.wall);
             if !matches!(judgement, Judgement::Allow) {

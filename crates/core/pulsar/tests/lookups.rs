@@ -13,7 +13,7 @@ use ledger::{
 };
 use message::Body;
 use pulsar::{Clients, Input, Server};
-use pulsar_wire::{Command, Connect, Lookup, LookupOutcome};
+use pulsar_wire::{Command, Connect, Lookup, LookupOutcome, Producer};
 use records::Change;
 use records::catalogue::Question;
 
@@ -195,4 +195,24 @@ fn a_claimer_that_never_heard_of_its_success_makes_no_circle_with_the_old_owner(
             assert_eq!(look_up(&mut brokers, first), None);
         }
     }
+}
+
+#[test]
+fn a_lane_reports_where_it_has_just_sent_a_client_and_whether_one_has_come_for_more_than_a_lookup() {
+    let brokers = &mut [Broker::new("a", "b")];
+    let referred_to = |broker: &Broker| broker.server.lane.stats().referred_to;
+    brokers[0].hear(Change::Following(true));
+    look_up(brokers, "a");
+    assert_eq!(referred_to(&brokers[0]), ["b"]);
+    brokers[0].wait(4);
+    assert!(referred_to(&brokers[0]).is_empty());
+
+    look_up(brokers, "a");
+    let [broker] = brokers;
+    assert_eq!(broker.server.lane.stats().client_heard, None);
+    broker.feed(Input::Client(CLIENT, Producer { topic: "t".into(), ..Default::default() }.into()));
+    broker.feed(Input::ClientClosed(CLIENT));
+    broker.wait(1);
+    assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::from_secs(1)));
+    assert!(referred_to(broker).is_empty());
 }

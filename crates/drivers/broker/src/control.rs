@@ -49,7 +49,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     admin_thread.spawn(admin_api::attend(desk.clone()));
     let relays = Relays::new(admin_thread.clone(), desk.clone());
     let admin = threads::serve_on(admin_thread, admin_api::router(desk.clone()));
-    let routes = transport::status::router(overview.clone()).merge(admin);
+    let routes = overview.router().merge(admin);
     let hosts = Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
     tokio::spawn(transport::status::serve(http, routes.merge(console.router(desk.clone())), hosts));
 
@@ -73,7 +73,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
         fatal = catalogue.client().fatal() => return Err(fatal.into()),
         Some(error) = failure.recv() => return Err(error),
         () = watchdog::until_a_lane_is_lost(|| overview.has_hung_lane()) => return Err(Error::HungLane),
-        never = aside::while_cut_off(&overview, &membership) => match never {},
+        never = aside::while_cut_off(config, &overview, &membership) => match never {},
         () = until_handed_over => {}
     }
     shutdown::leave(membership).await;

@@ -19,6 +19,8 @@ mod relays;
 mod shutdown;
 mod status;
 mod threads;
+mod unreached;
+mod vantage;
 mod watchdog;
 
 pub use config::Config;

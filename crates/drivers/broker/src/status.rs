@@ -1,14 +1,18 @@
 //! The broker as the control thread sees it: the lanes' reports, and its own place in the metadata.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use lane::LaneStats;
 use ledger::{ClusterSettings, Incarnation, NodeName};
 use records::Change;
-use transport::status::{Metrics, Status};
+use transport::status::axum::http::StatusCode;
+use transport::status::axum::routing::get;
+use transport::status::{Metrics, Router, Status};
 
 use crate::handle::{LaneHandle, Report};
+use crate::vantage::{self, Vantage};
 
 pub struct Overview {
     name: NodeName,
@@ -24,7 +28,8 @@ struct State {
     following: bool,
     registered: bool,
     leaving: bool,
-    /// The other brokers that could take this one's shards, each with the URL at which it says whether it is ready.
+    is_doubted: bool,
+    /// The other brokers that could take this one's shards, each with the origin of its HTTP port.
     heirs: BTreeMap<NodeName, String>,
 }
 
@@ -53,9 +58,7 @@ impl Overview {
                     state.registered = record.as_ref().map(|record| record.incarnation) == state.incarnation;
                 }
                 Change::Broker(name, Some(record)) if !record.leaving => {
-                    state
-                        .heirs
-                        .insert(name.clone(), format!("http://{}:{}/ready", record.host, record.http_port));
+                    state.heirs.insert(name.clone(), format!("http://{}:{}", record.host, record.http_port));
                 }
                 Change::Broker(name, _) => {
                     state.heirs.remove(name);
@@ -79,7 +82,39 @@ impl Overview {
         let state = self.state();
         let is_cut_off =
             state.lanes.iter().any(|lane| lane.report().lane.storage_nodes_up < state.ack_quorum);
-        state.heirs.values().filter(|_| is_cut_off).cloned().collect()
+        state.heirs.values().filter(|_| is_cut_off).map(|origin| format!("{origin}/ready")).collect()
+    }
+
+    pub fn heirs(&self) -> Vec<(NodeName, String)> {
+        self.state().heirs.clone().into_iter().collect()
+    }
+
+    pub fn set_doubted(&self, is_doubted: bool) {
+        self.state().is_doubted = is_doubted;
+    }
+
+    /// `None` while this broker is not ready.
+    pub fn vantage(&self) -> Option<Vantage> {
+        self.ready().ok()?;
+        let reports = self.reports();
+        let lanes = || reports.iter().map(|report| &report.lane);
+        let unread = reports.iter().any(|it| it.sockets.throttled_clients > 0).then_some(Duration::ZERO);
+        Some(Vantage {
+            name: self.name.clone(),
+            client_heard: lanes().filter_map(|lane| lane.client_heard).chain(unread).min(),
+            referred_to: lanes().flat_map(|lane| &lane.referred_to).cloned().collect(),
+            is_doubted: self.state().is_doubted,
+        })
+    }
+
+    /// The routes at which the broker says how it is.
+    pub fn router(self: &Arc<Self>) -> Router {
+        let overview = Arc::clone(self);
+        let answer = async move || {
+            let json = |vantage| serde_json::to_string(&vantage).expect("it has only plain fields");
+            overview.vantage().map(json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+        };
+        transport::status::router(self.clone()).route(vantage::PATH, get(answer))
     }
 
     pub fn has_hung_lane(&self) -> bool {

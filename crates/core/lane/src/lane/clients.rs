@@ -31,6 +31,12 @@ impl Lane {
         }
     }
 
+    /// Notes that a client has done what it only does where a lookup has sent it, even if that is then refused.
+    #[inline]
+    pub fn client_arrived(&mut self) {
+        self.client_heard_at = Some(self.cluster.env.now.time);
+    }
+
     /// The `host:port` at which clients reach this lane, if its broker is registered.
     pub fn address(&self) -> Option<String> {
         let broker = &self.cluster.directory.member(self.cluster.directory.me())?.record;
@@ -89,6 +95,7 @@ impl Lane {
     /// Passes a request of a producer or a consumer to its topic.
     #[inline]
     pub fn request(&mut self, address: Address, request: Request, out: &mut impl Protocol) {
+        self.client_arrived();
         if let Request::Close(_) = request {
             self.shards.shared.errands.forget(address);
         }

@@ -54,6 +54,8 @@ pub struct Lane {
     catalogue: Catalogue,
     lookups: Lookups,
     limits: LimitsCheck,
+    /// When a client last attached here, or tried to, or used what it had attached.
+    client_heard_at: Option<Time>,
     /// When to do the periodic work, which is once in each heartbeat.
     next_tick: Time,
     /// When to tell the storage nodes which shards this lane is a successor for, so that they report those owners'
@@ -85,6 +87,7 @@ impl Lane {
             catalogue: Catalogue::new(tuning),
             lookups: Lookups::default(),
             limits: LimitsCheck::default(),
+            client_heard_at: None,
             next_tick: now.time + tuning.timeouts.heartbeat(),
             next_watch: Time::NEVER,
             meta_waiters: FxHashMap::default(),

@@ -25,6 +25,10 @@ pub struct LaneStats {
     pub refusal: Option<String>,
     /// Its open client connections.
     pub clients: usize,
+    /// How long ago a client last attached, or tried to, or used what it had attached.
+    pub client_heard: Option<Duration>,
+    /// The brokers to which it has sent a client within [`REFERRAL_LASTS`](crate::REFERRAL_LASTS).
+    pub referred_to: Vec<ledger::NodeName>,
     /// The storage nodes that it is connected to.
     pub storage_nodes_up: usize,
     /// What it has appended and not had confirmed.
@@ -62,6 +66,8 @@ impl Lane {
             absent_nodes: shards.alerts.absent.clone(),
             refusal: self.links.refusal().map(str::to_owned),
             clients: shards.routes.clients(),
+            client_heard: self.client_heard_at.map(|at| self.cluster.env.now.time - at),
+            referred_to: self.lookups.referred_to(shards),
             storage_nodes_up: self.cluster.env.nodes.connected(),
             unconfirmed_bytes: shards.room.unconfirmed_bytes(),
             following: self.cluster.directory.is_following(),
