@@ -5,12 +5,15 @@
 //! and an owner keeps its shards through an outage of storage, after which it can roll where a successor might have to wait.
 //! A broker that stands aside claims nothing, so no shard moves in a circle.
 //!
-//! A broker that clients cannot reach does the same, by the rule in `unreached.rs`.
+//! A broker does the same if it cannot read a backlog that a better connected one could. So does one that clients cannot reach,
+//! by the rule in `unreached.rs`.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use ledger::NodeName;
 use metadata::Membership;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -42,7 +45,11 @@ pub async fn while_cut_off(config: &Config, overview: &Overview, membership: &Me
     let no_clients = format!(
         "the clients that are sent to {host}:{port} do not arrive; check `advertise` and the firewall"
     );
+    let wanted = Cell::default();
+    let another_could_read = async || is_outreached(&neighbourhood, overview.awaited_nodes(), &wanted).await;
+    let no_holders = "it reaches none of the storage nodes that hold some backlog";
     tokio::select! {
+        never = follow(another_could_read, |it| stand_aside(it, no_holders)) => never,
         never = follow(another_could_serve, |it| stand_aside(it, "it reaches too few storage nodes")) => never,
         never = unreached::follow(&neighbourhood, |it| stand_aside(it, &no_clients)) => never,
     }
@@ -90,6 +97,23 @@ async fn follow(
     }
 }
 
+/// Whether an heir could serve a read that waits here for the `awaited` nodes. The reads leave with their shards, so the
+/// nodes stay `wanted` for as long as that holds.
+async fn is_outreached(
+    world: &impl Surroundings,
+    mut awaited: BTreeSet<NodeName>,
+    wanted: &Cell<BTreeSet<NodeName>>,
+) -> bool {
+    awaited.extend(wanted.take());
+    let Some(own) = world.own().filter(|_| !awaited.is_empty()) else { return false };
+    let is_outreached =
+        world.heirs().await.iter().any(|heir| !heir.is_doubted && heir.outreaches(&own, &awaited));
+    if is_outreached {
+        wanted.set(awaited);
+    }
+    is_outreached
+}
+
 async fn is_any_ready(urls: Vec<String>) -> bool {
     let ask = |url: String| async move { transport::call::get(&url, ANSWER_PATIENCE).await.is_ok() };
     let mut answers: JoinSet<bool> = urls.into_iter().map(ask).collect();
@@ -116,5 +140,45 @@ mod tests {
         let followed = follow(another_could_serve, |is_aside| changes.push((seconds(), is_aside)));
         _ = timeout(Duration::from_secs(100), followed).await;
         assert_eq!(changes, [(35, true), (50, false)]);
+    }
+
+    /// The storage nodes that this broker and its heir do not reach, one letter for each.
+    struct Down(&'static str, &'static str);
+
+    fn nodes(letters: &str) -> BTreeSet<NodeName> {
+        letters.chars().map(|letter| letter.to_string().into()).collect()
+    }
+
+    impl Surroundings for Down {
+        fn own(&self) -> Option<Vantage> {
+            Some(Vantage { storage_nodes_down: nodes(self.0), ..Vantage::default() })
+        }
+
+        async fn heirs(&self) -> Vec<Vantage> {
+            vec![Vantage { storage_nodes_down: nodes(self.1), ..Vantage::default() }]
+        }
+
+        async fn reaches_itself(&self) -> bool {
+            true
+        }
+
+        fn set_doubted(&self, _: bool) {}
+    }
+
+    #[tokio::test]
+    async fn a_backlog_is_left_only_to_a_broker_that_reaches_a_holder_and_all_that_this_one_does() {
+        let wanted = Cell::default();
+        for (down, awaited, is_left, why) in [
+            (Down("abc", ""), "", false, "no read waits"),
+            (Down("abc", "abc"), "abc", false, "the holders are down for all"),
+            (Down("abcd", "abc"), "abc", false, "the heir's further node is no holder"),
+            (Down("abc", "def"), "abc", false, "the heir might pass the shards back"),
+            (Down("abc", "ab"), "abc", true, "the heir reaches a holder"),
+            (Down("abc", "ab"), "", true, "the read has left with its shard"),
+            (Down("ab", "ab"), "", false, "the link is back"),
+            (Down("abc", ""), "", false, "that read is forgotten"),
+        ] {
+            assert_eq!(is_outreached(&down, nodes(awaited), &wanted).await, is_left, "{why}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The broker as the control thread sees it: the lanes' reports, and its own place in the metadata.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -89,6 +89,11 @@ impl Overview {
         self.state().heirs.clone().into_iter().collect()
     }
 
+    /// The storage nodes that are out of reach, and without which some read cannot go on.
+    pub fn awaited_nodes(&self) -> BTreeSet<NodeName> {
+        self.reports().into_iter().flat_map(|report| report.lane.storage_nodes_awaited).collect()
+    }
+
     pub fn set_doubted(&self, is_doubted: bool) {
         self.state().is_doubted = is_doubted;
     }
@@ -104,6 +109,7 @@ impl Overview {
             client_heard: lanes().filter_map(|lane| lane.client_heard).chain(unread).min(),
             referred_to: lanes().flat_map(|lane| &lane.referred_to).cloned().collect(),
             is_doubted: self.state().is_doubted,
+            storage_nodes_down: lanes().flat_map(|lane| &lane.storage_nodes_down).cloned().collect(),
         })
     }
 

@@ -24,6 +24,17 @@ pub struct Vantage {
     pub referred_to: BTreeSet<NodeName>,
     /// A client has been sent to it, and none has come since.
     pub is_doubted: bool,
+    /// The storage nodes to which some lane has no link.
+    pub storage_nodes_down: BTreeSet<NodeName>,
+}
+
+impl Vantage {
+    /// Whether this broker reaches every storage node that the other does, and one of the `wanted` besides. No chain of
+    /// brokers that outreach each other can close.
+    pub fn outreaches(&self, other: &Self, wanted: &BTreeSet<NodeName>) -> bool {
+        self.storage_nodes_down.is_subset(&other.storage_nodes_down)
+            && other.storage_nodes_down.difference(&self.storage_nodes_down).any(|node| wanted.contains(node))
+    }
 }
 
 /// Asks some of these brokers, each at its origin, and returns the answers of those that are ready.

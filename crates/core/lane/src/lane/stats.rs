@@ -1,5 +1,6 @@
 //! What a lane reports about itself.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use topics::admin::{Outcome, RequestId};
@@ -31,6 +32,10 @@ pub struct LaneStats {
     pub referred_to: Vec<ledger::NodeName>,
     /// The storage nodes that it is connected to.
     pub storage_nodes_up: usize,
+    /// Those that it is not connected to.
+    pub storage_nodes_down: Vec<ledger::NodeName>,
+    /// Those of them without which some read cannot go on.
+    pub storage_nodes_awaited: BTreeSet<ledger::NodeName>,
     /// What it has appended and not had confirmed.
     pub unconfirmed_bytes: usize,
     /// Whether its view of the metadata is current.
@@ -58,6 +63,7 @@ impl Lane {
     pub fn stats(&self) -> LaneStats {
         let shards = &self.shards;
         let out_of_room = shards.room.is_out().then(|| OUT_OF_ROOM.to_owned());
+        let down = self.cluster.env.nodes.iter().filter(|(_, node)| node.occupant().is_none());
         LaneStats {
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
@@ -69,6 +75,8 @@ impl Lane {
             client_heard: self.client_heard_at.map(|at| self.cluster.env.now.time - at),
             referred_to: self.lookups.referred_to(shards),
             storage_nodes_up: self.cluster.env.nodes.connected(),
+            storage_nodes_down: down.map(|(name, _)| name.clone()).collect(),
+            storage_nodes_awaited: shards.alerts.awaited.clone(),
             unconfirmed_bytes: shards.room.unconfirmed_bytes(),
             following: self.cluster.directory.is_following(),
             failover_delay: self.failover.slowness.allowance(self.cluster.env.now.time),

@@ -1,6 +1,6 @@
 //! The shards that are stuck, and what an operator can do about each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::owner::Env;
 use ledger::{NodeName, ShardId, Time, roll_call};
@@ -14,6 +14,8 @@ pub struct Alerts {
     roll_call_since: Option<Time>,
     /// The nodes that it waits for, once that has taken long enough for an alert.
     pub absent: Vec<NodeName>,
+    /// The storage nodes that are out of reach, and without which some read cannot go on.
+    pub awaited: BTreeSet<NodeName>,
 }
 
 impl Alerts {
@@ -26,6 +28,8 @@ impl Alerts {
         for (shard, alert) in self.shards.iter().filter(|&(shard, alert)| earlier.get(shard) != Some(alert)) {
             tracing::error!("shard {shard} is stuck: {alert}");
         }
+        let logs = table.iter().filter_map(|owned| Some(&owned.open()?.log));
+        self.awaited = logs.flat_map(|log| log.awaited_holders()).cloned().collect();
         self.review_roll_call(env);
     }
 

@@ -98,6 +98,11 @@ impl Reader {
         })
     }
 
+    /// The holders for which reads wait that have had nobody to ask.
+    pub fn awaited_holders(&self) -> impl Iterator<Item = &NodeName> {
+        self.reads.values().flat_map(|read| &read.stranded).flat_map(|(_, holders)| holders)
+    }
+
     pub fn take_wants_fresh_holders(&mut self) -> bool {
         std::mem::take(&mut self.wants_fresh_holders)
     }

@@ -87,6 +87,11 @@ impl ShardLog {
         self.reader.alert(now, patience)
     }
 
+    /// The holders that are out of reach, and without which some read cannot go on.
+    pub fn awaited_holders(&self) -> impl Iterator<Item = &NodeName> {
+        self.reader.awaited_holders()
+    }
+
     /// Whether the swap that closes the open generation is under way. Nothing is sent or confirmed meanwhile.
     pub fn is_rolling(&self) -> bool {
         self.roller.is_swapping()
