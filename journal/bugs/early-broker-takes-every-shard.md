@@ -1,0 +1,10 @@
+# The first broker after a power cut takes every shard
+
+**Report.** At `7f87cef`, a broker that started 60 s before the others claimed every shard, was swamped, and made the outage last 135 s.
+
+**The long outage was not reproduced.** In the case `hangs/early-broker`, one broker of six starts 30 s early under 15,000 topics, and may run for only a tenth of the time.
+It takes all 120 shards. But the balancer gives shards to a broker that has none within seconds, and the whole load was carried again 9 s after the others had started.
+
+**The claiming stays.** A broker cannot tell others that are booting from others that are dead. One attempt let it take only three times its share at first. When
+the others did not come, 52 of 120 topics then waited for over 45 s, which `hangs/lone-broker` now guards against. A broker that inherits far more topics than in that case loads them slowly,
+which is [a known issue](../../docs/known-issues.md#sick-machines) of its own.
