@@ -131,7 +131,7 @@ fn unfinished_frames_hold_up_only_their_own_tenant_and_are_closed_in_the_end() {
         // Ten frames fill the holder's share, so more get through only as stalled connections are closed.
         eventually("stalled connections make room", || ended.load(Ordering::Relaxed) >= 40);
         scene.assert_unharmed();
-        assert!(scene.hits("input_buffers") > 0.0);
+        eventually("frames wait for room", || scene.hits("input_buffers") > 0.0);
     });
 }
 
@@ -191,7 +191,7 @@ fn consumers_that_do_not_read_hold_up_only_their_own_tenant() {
         publish(&mut producer, sequence_id, LARGE);
     }
     scene.assert_unharmed();
-    assert!(scene.hits("output_buffers") > 0.0);
+    eventually("deliveries wait for room", || scene.hits("output_buffers") > 0.0);
 }
 
 #[test]

@@ -24,6 +24,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    crate::process::return_large_buffers_at_once();
     Ok(::broker::run(args.sources.load(defaults(), args)?)?)
 }
 

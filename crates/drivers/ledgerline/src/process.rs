@@ -48,6 +48,14 @@ fn raise_open_file_limit() {
     }
 }
 
+/// The allocator keeps freed memory for seconds, and for good in an idle process. The buffers of large messages leave
+/// holes that the next ones do not fit, so a broker with slow consumers would hold three times what it has counted.
+pub fn return_large_buffers_at_once() {
+    // Just above the allocator's largest page, so that smaller buffers are reused as before.
+    const LARGE_KIB: std::ffi::c_long = 4096 + 64;
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, LARGE_KIB);
+}
+
 /// A node that outlived one of its threads could give wrong answers. Release builds abort anyway;
 /// this makes the builds that tests run behave the same.
 fn abort_on_panic() {
@@ -71,4 +79,25 @@ pub fn install_credentials() -> anyhow::Result<()> {
         transport::credentials::install(dir.as_ref())?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    #[test]
+    fn the_buffer_of_a_large_message_leaves_memory_when_it_is_freed() {
+        const PAGES: usize = 1280;
+        super::return_large_buffers_at_once();
+        let page_bytes = rustix::param::page_size();
+        let (page_map, mut entries) = (std::fs::File::open("/proc/self/pagemap").unwrap(), [0; 8 * PAGES]);
+        let buffer = std::hint::black_box(vec![1_u8; PAGES * page_bytes]);
+        let first_page = buffer.as_ptr().addr() / page_bytes;
+        drop(buffer);
+        page_map.read_exact_at(&mut entries, 8 * first_page as u64).unwrap();
+        let is_resident = |entry: &&[u8; 8]| u64::from_ne_bytes(**entry) >> 63 == 1;
+        let resident = entries.as_chunks().0.iter().filter(is_resident).count();
+        // Another thread may have taken part of it since.
+        assert!(resident < PAGES, "all its pages are still resident");
+    }
 }
