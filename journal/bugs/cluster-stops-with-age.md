@@ -12,3 +12,9 @@ members run this build. Those lists count as long reads, which have their own qu
 **Cost.** Only the disk now bounds etcd. A start with 1,024 shards takes 128 requests for their histories, two at a time, where it took nine.
 
 **Test.** `an_alarm_that_was_raised_under_a_quota_is_lifted` and `the_histories_of_many_shards_are_not_read_in_one_answer`.
+
+**A failure whose cause was not found.** The first of these tests failed once in CI, whose output did not say why. It then filled an etcd with a quota of 1 MB, through a wrapper
+and two restarts. About 700 further runs passed, on fast and slow disks, on one core and on an overloaded machine. Two things could have failed that are not the product's:
+etcd maps its file anew as it grows under so small a quota, and another test's child process can keep a stopped member's port for a moment. So the test now raises the alarm by
+the request that etcd itself makes at its quota, and demands that a write is refused for that very reason, and the harness waits for the port. It still fails without the fix.
+The case `metadata/etcd-quota` fills a real quota. `make test` now ends with the reason of each failure.

@@ -132,6 +132,9 @@ impl Members {
                 [NonBlockingLockExclusive, Unlock].into_iter().all(|step| flock(&folder, step).is_ok())
             };
             eventually("its folder is free", is_unlocked).await;
+            // Such a child shares its listener too, and may close that later than the lock.
+            let is_closed = async || std::net::TcpStream::connect(self.address(member, 1)).is_err();
+            eventually("its own port is free", is_closed).await;
         }
     }
 

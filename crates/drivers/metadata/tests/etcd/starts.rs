@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use metadata::Endpoints;
 use metadata::kv::{Op, Store, Txn};
 
@@ -50,17 +51,20 @@ async fn members_try_their_disks_again_after_all_were_full() {
 #[tokio::test]
 async fn an_alarm_that_was_raised_under_a_quota_is_lifted() {
     let mut members = Members::start(1).await;
-    wrap_etcd(&mut members, r#"exec "$etcd" "$@" --quota-backend-bytes=1000000"#).await;
-    members.kill([0]).await;
-    members.restart([0]).await;
     let etcd = Endpoints::new(&[members.url(0)]).await.unwrap();
-    let ballast = Txn::of([Op::Put { key: "/ballast".into(), value: vec![0; 300_000], lease: None }]);
+    // This is the request that etcd makes of itself at its quota.
+    let raise = |mut member: etcd_client::Client| async move {
+        let mut options = AlarmOptions::new();
+        options.with_member(member.status().await?.header().unwrap().member_id());
+        member.alarm(AlarmAction::Activate, AlarmType::Nospace, Some(options)).await
+    };
+    eventually("the alarm is raised", async || etcd.call(raise).await.is_ok()).await;
+    let write = Txn::of([Op::Put { key: "/small".into(), value: Vec::new(), lease: None }]);
     eventually("etcd refuses even a small write", async || {
-        etcd.transact(ballast.clone()).await.is_err() && !etcd.can_write().await
+        etcd.transact(write.clone()).await.is_err_and(|error| error.to_string().contains("space exceeded"))
     })
     .await;
     members.kill([0]).await;
-    members.etcd_binary = None;
     members.restart([0]).await;
     claim(&members.client().await, 0).await;
 }
