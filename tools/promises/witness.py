@@ -11,7 +11,7 @@ sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/cases/common"))
 import wire
 from wire import ACK, FLOW, MESSAGE, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUBSCRIBE, SUCCESS, frame
 
-REDELIVER, SEEK, LAST_ID, LAST_ID_ANSWER, ACK_RECEIPT = 20, 28, 29, 30, 38
+CLOSE_CONSUMER, REDELIVER, SEEK, LAST_ID, LAST_ID_ANSWER, ACK_RECEIPT = 16, 20, 28, 29, 30, 38
 ANSWERS = {SUCCESS: "success", PRODUCER_SUCCESS: "success", SEND_RECEIPT: "receipt", MESSAGE: "message", LAST_ID_ANSWER: "last", ACK_RECEIPT: "saved"}
 FROM_MEMORY = ("the last ID", "new permits", "a redelivery")
 SHARED = 1
@@ -85,12 +85,18 @@ class Witness(contextlib.ExitStack):
     def read(self, topic, subscription, is_expected):
         """What a subscription is sent, or a reader if there is no name. A subscription that was lost begins at the end."""
         request = subscribe(topic, subscription or "reader", durable=bool(subscription), earliest=not subscription)
-        with self.attach(topic, request, SUCCESS) as consumer:
-            labels = consumer.consume(1000, 1)
-            for _ in range(15):
-                if not is_expected([label.decode() for label in labels]):
-                    labels += consumer.consume(1, 1)
-            return [label.decode() for label in labels]
+        for _ in range(10):
+            with self.attach(topic, request, SUCCESS) as consumer, contextlib.suppress(ConnectionError):
+                consumer.write(frame(FLOW, (1, 1), (2, 1000)))
+                replies = []
+                for seconds_left in reversed(range(16)):
+                    replies += consumer.read_for(1)
+                    labels = [reply.payload.decode() for reply in replies if reply.kind == MESSAGE]
+                    if any(reply.kind == CLOSE_CONSUMER for reply in replies):
+                        break
+                    if is_expected(labels) or not seconds_left:
+                        return labels
+        raise wire.Refused("the consumer is sent away again and again")
 
     def prepare_questions(self, topic):
         """Attaches to a topic's owner. Returns that broker, and by name each question with the connection to ask it on."""
