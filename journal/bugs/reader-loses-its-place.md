@@ -14,9 +14,7 @@ No client says that it is returning, so a place belongs to the token's subject, 
 also come on the same connection, or with a somewhat higher request id than before, which an application that restarts does not. pulsar-rs
 counts requests by connection, so it is put forward only if the client has drawn one of its two names at random.
 
-**What the first fix got wrong.** Go counts requests from one in every run. An application that chose both names, restarted, and made one more request before it
-subscribed, was given its last run's start: at the latest it read everything again, and after a seek it skipped. But a reader whose application has taken a
-message never names its old start again, so its first ack now replaces that start in its place. That costs one more commit for each attach of a Go reader.
+**What the first fix got wrong.** It [took a Go application that had restarted for its last run](a-go-restart-was-taken-for-a-return.md).
 Names such as `sub_myReader` passed for ones that pulsar-rs had drawn, so a restart skipped what the last run had read. They now count as chosen, as do 1.5% of
 the drawn ones. The consumer's name is drawn too and now counts, so a reader that has chosen only its subscription's name no longer begins again after a takeover.
 
@@ -27,12 +25,11 @@ subscriptions, unless all are attached, and the longest absence makes room. A na
 writes its place every five seconds, and pulsar-rs's as often as a durable consumer.
 
 **What cannot be told apart.** An application on pulsar-rs that restarts under two chosen names sends the very bytes of a reader that reconnects.
-One wants the start that it names and the other its place, so both get whichever is earlier. The same goes for a Go application with two chosen names whose last run
-ended without closing its reader or taking a message, if its request id happens to be higher. It is taken for that reader, since a true one would otherwise skip.
+One wants the start that it names and the other its place, so both get whichever is earlier.
 
 **Still open: pulsar-rs repeats its queue.** It keeps what it has queued when it reconnects, names no place, and acks a message only when its application takes it. After a
 broken connection, a message that is queued and one that was lost on the way look the same for as long as the application is busy, so both must be sent again. After an
 unload all that was sent has arrived, and could be passed over. That has not been tried: a consumer that is not durable sends the same bytes, and may yet give those back.
 
 **Tests.** `pulsar/src/tests/places.rs` and the case `topics/go-reader-restarts`. `clients/rust-reader-with-a-queue` is expected to fail.
-`known_issue_a_go_application_that_restarts_before_its_first_message_starts_where_it_asks` is too. The simulator used to demand the gap, and now holds a reader of the latest to its first attach.
+The simulator used to demand the gap, and now holds a reader of the latest to its first attach.

@@ -175,12 +175,28 @@ def go_reader_seeks_back(site):
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))
 
 
-@case
-def go_reader_restarts(site):
+def go_restart(site, first_run):
     cluster = Cluster(site)
     actions = {"publish": lambda: cluster.publish(numbers(3)), "more": lambda: cluster.publish(["new"])}
-    first = go(cluster, "reader-before-a-restart", **actions)
+    first = go(cluster, first_run, **actions)
     return go(cluster, "reader-after-a-restart", **actions) if first[0] else first
+
+
+@case
+def go_reader_restarts(site):
+    return go_restart(site, "reader-before-a-restart")
+
+
+@case
+def go_idle_reader_restarts(site):
+    return go_restart(site, "idle-reader-before-a-restart")
+
+
+@case
+def go_named_reader_at_latest(site):
+    cluster = Cluster(site)
+    publish, more = lambda: cluster.publish(numbers(3)), lambda: cluster.publish(["new"])
+    return go(cluster, "named-reader-at-latest", publish=publish, more=more, kill=lambda: cluster.end(cluster.owner()))
 
 
 @case

@@ -8,8 +8,10 @@ use crate::commands::*;
 
 const TYPE_TAG: u64 = 1;
 const SEND: u32 = 6;
+const SUCCESS: u32 = 13;
 const PING: u32 = 18;
 const PONG: u32 = 19;
+const CONSUMER_STATS_RESPONSE: u32 = 26;
 
 /// Declares the enum, its conversions and its codec from one table, so that they cannot disagree.
 macro_rules! commands {
@@ -29,6 +31,9 @@ macro_rules! commands {
             /// A send whose body failed its checksum and was dropped. Answer it, in its turn, with
             /// [`ServerError::Checksum`]. The frames after it are unharmed.
             DamagedSend(SendMessage),
+            /// A [`Success`] for a subscribe, with statistics beside it. Go's client takes the name in those for
+            /// its consumer's, and gives that when it subscribes again.
+            Renamed(Box<ConsumerStatsResponse>),
             /// A type that Ledgerline does not implement. Answer it with [`refuse_unsupported`];
             /// without a request id, closing the connection is the only way to say no.
             Unsupported {
@@ -71,6 +76,11 @@ macro_rules! commands {
                     $(Self::$name(fields) => write($kind, fields, out),)*
                     $(Self::$boxed_name(fields) => write($boxed_kind, fields, out),)*
                     Self::DamagedSend(fields) => write(SEND, fields, out),
+                    Self::Renamed(stats) => {
+                        put_length(CONSUMER_STATS_RESPONSE.into(), prost::Message::encoded_len(stats), out);
+                        prost::Message::encode_raw(stats, out);
+                        write(SUCCESS, &Success { request_id: stats.request_id }, out)
+                    }
                     Self::Unsupported { kind, request_id: None } => write(*kind, &(), out),
                     Self::Unsupported { kind, request_id: Some(request_id) } => {
                         write(*kind, &Success { request_id: *request_id }, out)
@@ -139,10 +149,11 @@ impl Command {
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut kind = None;
         let mut content = None;
+        let mut beside = None;
         for field in Fields::new(bytes) {
             match field? {
                 (TYPE_TAG, Value::Number(number)) => kind = u32::try_from(number).ok(),
-                (tag, Value::Bytes(fields)) => content = Some((tag, fields)),
+                (tag, Value::Bytes(fields)) => beside = content.replace((tag, fields)),
                 _ => {}
             }
         }
@@ -152,8 +163,13 @@ impl Command {
             None if kind == PING || kind == PONG => &[],
             _ => return Err(DecodeError::Malformed("the command's fields do not match its type")),
         };
-        let command =
-            Self::from_fields(kind, fields).map_err(|source| DecodeError::Fields { kind, source })?;
+        let command = match beside {
+            Some((tag, stats)) if kind == SUCCESS && tag == u64::from(CONSUMER_STATS_RESPONSE) => {
+                prost::Message::decode(stats).map(Self::Renamed)
+            }
+            _ => Self::from_fields(kind, fields),
+        };
+        let command = command.map_err(|source| DecodeError::Fields { kind, source })?;
         if command.has_unknown_mode() {
             return Err(DecodeError::Malformed("the subscription type, access mode or ack type is unknown"));
         }

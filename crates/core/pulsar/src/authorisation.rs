@@ -141,6 +141,7 @@ impl Authorisation {
             Command::Connected(_)
             | Command::AuthChallenge(_)
             | Command::Success(_)
+            | Command::Renamed(_)
             | Command::Error(_)
             | Command::ProducerSuccess(_)
             | Command::SendReceipt(_)

@@ -12,6 +12,8 @@ const GO: &str = "Pulsar-Go-";
 const GO_BEFORE_0_17: [&str; 2] = ["Pulsar Go ", "Pulsar-Go-v0.16."];
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
+/// What the broker appends to the name of a reader that takes a name, and removes again when that reader returns.
+pub const RETURNING: &str = "#ledgerline-returning";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 const FIRST_CPP_THAT_IGNORES_TRY_AGAIN: [u32; 2] = [4, 1];
 
@@ -76,6 +78,7 @@ impl Dialect {
                 attaches_twice: true,
                 overtakes_sends: true,
                 misplaces_readers: true,
+                takes_a_name: true,
                 dies_of_a_refused_send: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,

@@ -16,6 +16,7 @@ use topics::{
     RefusalKind,
 };
 
+use crate::dialect::RETURNING;
 use crate::expected::Expected;
 use crate::port::Clients;
 use crate::returning::Returning;
@@ -104,6 +105,12 @@ impl<C: Clients> Events for Wire<'_, C> {
                     returning.on_answer(id);
                 }
                 Success { request_id }.into()
+            }
+            Event::Marked(request_id, name) => {
+                let consumer_name = format!("{name}{RETURNING}");
+                Command::Renamed(
+                    ConsumerStatsResponse { request_id, consumer_name, ..Default::default() }.into(),
+                )
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
             Event::LastId(request_id, last) => last_id_response(request_id, &last).into(),

@@ -14,7 +14,7 @@ use topics::{
     SubscriptionKind,
 };
 
-use crate::dialect::are_random_names;
+use crate::dialect::{RETURNING, are_random_names};
 use crate::events::schema_response;
 use crate::expected::Expected;
 
@@ -239,6 +239,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         .as_ref()
         .filter(|_| matches!(kind, SubscriptionKind::Exclusive | SubscriptionKind::KeyShared));
     let chosen = keys.filter(|keys| keys.mode() == KeySharedMode::Sticky || !keys.hash_ranges.is_empty());
+    let unmarked = request.consumer_name.strip_suffix(RETURNING);
     let options = ConsumerOptions {
         kind,
         durable: request.durable(),
@@ -255,7 +256,8 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         allows_disorder: kind == SubscriptionKind::KeyShared
             && keys.is_some_and(|keys| keys.allow_out_of_order),
         has_random_name: are_random_names(&request.subscription, &request.consumer_name),
-        name: request.consumer_name,
+        is_marked: unmarked.is_some(),
+        name: unmarked.unwrap_or(&request.consumer_name).into(),
         subscription: request.subscription,
         subscription_properties: pairs(request.subscription_properties).collect(),
     };

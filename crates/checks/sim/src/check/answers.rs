@@ -65,6 +65,16 @@ impl Checker {
             }
             Command::ReachedEndOfTopic(end) => self.on_end_of_topic(line, end.consumer_id),
             Command::Success(success) => self.on_outcome(line, success.request_id, true),
+            Command::Renamed(stats) => {
+                if let Some(&(_, Asked::Subscribe { consumer_id })) =
+                    self.asked.get(&(socket, stats.request_id))
+                    && let Some(career) =
+                        self.careers.get_mut(&(self.attachments[&(socket, consumer_id)].topic, consumer_id))
+                {
+                    career.given_name = Some(stats.consumer_name.clone());
+                }
+                self.on_outcome(line, stats.request_id, true)
+            }
             Command::Error(error) => self.on_outcome(line, error.request_id, false),
             Command::AckResponse(response) => {
                 self.on_outcome(line, response.request_id, response.error.is_none())

@@ -25,6 +25,8 @@ pub struct Career {
     first_requested_at: Option<Step>,
     /// Since when it has been attached without closing.
     pub attached_since: Option<Step>,
+    /// The name that came with the answer to its last attach.
+    pub given_name: Option<String>,
     /// The starts that it has named.
     starts: BTreeSet<(i64, i64)>,
     /// The furthest entry that it has acked.
@@ -35,6 +37,10 @@ impl Career {
     /// `repeats` is for pulsar-rs, whose reader names its old start when it wants to go on after its acks.
     pub fn resume(&mut self, attachment: &mut Attachment, subscribe: &Subscribe, repeats: bool) {
         attachment.first_requested_at = *self.first_requested_at.get_or_insert(attachment.requested_at);
+        // It has not heard that answer. Go's client then fails to create the reader, so this is a new one.
+        if self.given_name.take().is_some_and(|name| name != subscribe.consumer_name) {
+            self.attached_since = None;
+        }
         attachment.first_attached_at = self.attached_since;
         let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
         if let (Start::At(start), Some(acked)) =

@@ -105,6 +105,7 @@ impl Checker {
             Command::ProducerSuccess(success) => request(success.request_id),
             Command::GetLastMessageIdResponse(response) => request(response.request_id),
             Command::Success(success) => request(success.request_id),
+            Command::Renamed(stats) => request(stats.request_id),
             Command::AckResponse(response) => request(response.request_id),
             _ => None,
         }

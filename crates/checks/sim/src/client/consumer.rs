@@ -59,6 +59,8 @@ struct Held {
 
 pub struct Consumer {
     plan: ConsumerPlan,
+    /// The name that a broker has given it.
+    name: Option<String>,
     epoch: u64,
     queue: VecDeque<Held>,
     /// Taken from the queue and not acked.
@@ -95,6 +97,7 @@ impl Consumer {
         let at_latest = plan.starts_at == InitialPosition::Latest;
         Self {
             plan,
+            name: None,
             epoch: 0,
             queue: VecDeque::new(),
             neglected: Vec::new(),
@@ -137,7 +140,7 @@ impl Consumer {
             sub_type: self.plan.kind.into(),
             consumer_id,
             request_id,
-            consumer_name: format!("consumer-{consumer_id}"),
+            consumer_name: self.name.clone().unwrap_or_else(|| format!("consumer-{consumer_id}")),
             durable: Some(!is_reader),
             start_message_id: is_reader.then_some(self.start),
             initial_position: self.plan.starts_at.into(),
@@ -149,7 +152,10 @@ impl Consumer {
         request.into()
     }
 
-    pub(super) fn on_attached(&mut self, session: &mut Session) -> Wish {
+    pub(super) fn on_attached(&mut self, session: &mut Session, answer: &Command) -> Wish {
+        if let Command::Renamed(stats) = answer {
+            self.name = Some(stats.consumer_name.clone());
+        }
         self.queue.clear();
         self.neglected.clear();
         self.acked_through = (-1, -1);

@@ -36,6 +36,7 @@ pub fn request_of(command: &Command) -> Option<u64> {
         Command::LookupResponse(response) => response.request_id,
         Command::ProducerSuccess(success) => success.request_id,
         Command::Success(success) => success.request_id,
+        Command::Renamed(stats) => stats.request_id,
         Command::Error(error) => error.request_id,
         Command::GetLastMessageIdResponse(response) => response.request_id,
         _ => return None,

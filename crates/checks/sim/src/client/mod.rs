@@ -239,7 +239,7 @@ impl Client {
                 self.handlers[index].backoff = BACKOFF_MIN;
                 self.act(env, index, socket, |role, session| match role {
                     Role::Producer(producer) => producer.on_attached(session, &command),
-                    Role::Consumer(consumer) => consumer.on_attached(session),
+                    Role::Consumer(consumer) => consumer.on_attached(session, &command),
                 });
             }
             (Phase::Attached { .. }, Command::CloseProducer(close)) => {

@@ -33,6 +33,17 @@ fn read(rig: &mut Rig, client: ClientId, request: Subscribe) -> Vec<u64> {
     rig.received(client)
 }
 
+/// Attaches a reader of Go's, and returns the name that its client gives from then on.
+fn go_reader(rig: &mut Rig, client: ClientId, request: Subscribe) -> String {
+    let name = match &rig.ask(client, request.clone())[..] {
+        [Command::Renamed(stats)] => stats.consumer_name.clone(),
+        [Command::Success(_)] => request.consumer_name,
+        other => panic!("{other:?}"),
+    };
+    rig.flow(client, 100);
+    name
+}
+
 fn take(rig: &mut Rig, client: ClientId, ids: &[MessageId]) -> Vec<u64> {
     rig.tell(client, Ack { request_id: None, ..ack(ids) });
     rig.wait(100);
@@ -210,25 +221,19 @@ fn gos_reader_gets_one_entry_at_a_time_until_its_application_has_taken_one() {
 
 #[test]
 fn gos_reader_is_asked_twice_where_it_goes_on() {
-    for (subscription, is_refused) in [("reader-qwxyz", true), ("audit", false)] {
-        let request = |request_id, start| Subscribe {
+    for subscription in ["reader-qwxyz", "audit"] {
+        let request = |name: &str, request_id, start| Subscribe {
             subscription: subscription.into(),
-            consumer_name: "kjhgf".into(),
+            consumer_name: name.into(),
             ..nth(request_id, start)
         };
         let mut rig = rig_for(GO);
         let ids = rig.fill(5);
-        read(&mut rig, A, request(1, MessageId::EARLIEST));
+        let name = go_reader(&mut rig, A, request("kjhgf", 1, MessageId::EARLIEST));
         take(&mut rig, A, &ids[..1]);
         rig.crash();
-        let heard = rig.ask(B, request(2, ids[1]));
-        if is_refused {
-            assert_eq!(error_in(&heard), Some(ServerError::ServiceNotReady));
-        } else {
-            rig.flow(B, 100);
-            assert!(matches!(rig.heard(B)[..], [Command::CloseConsumer(_)]));
-        }
-        assert_eq!(read(&mut rig, B, request(3, ids[0])), [0]);
+        assert_eq!(error_in(&rig.ask(B, request(&name, 2, ids[1]))), Some(ServerError::ServiceNotReady));
+        assert_eq!(read(&mut rig, B, request(&name, 3, ids[0])), [0]);
     }
 }
 
@@ -246,25 +251,34 @@ fn a_go_application_that_restarts_is_not_taken_for_a_reader_that_has_read_on() {
         assert_eq!(read(&mut rig, A, named(3, start)), [1]);
         take(&mut rig, A, &ids[..1]);
         rig.crash();
-        // It is let in and sent away once, as if it might be returning.
         rig.consume(B, named(4, start), 100);
-        rig.heard(B);
-        rig.consume(B, named(5, start), 100);
         rig.fill(1);
         assert_eq!(rig.received(B), [first]);
     }
 }
 
 #[test]
-#[should_panic(expected = "it was given the last run's place")]
-fn known_issue_a_go_application_that_restarts_before_its_first_message_starts_where_it_asks() {
+fn a_go_application_that_restarts_before_its_first_message_starts_where_it_asks() {
     let mut rig = rig_for(GO);
-    read(&mut rig, A, nth(1, MessageId::LATEST));
+    go_reader(&mut rig, A, nth(1, MessageId::LATEST));
     rig.disconnect(A);
     rig.fill(1);
-    rig.consume(B, nth(2, MessageId::LATEST), 100);
-    rig.heard(B);
-    assert!(read(&mut rig, B, nth(3, MessageId::LATEST)).is_empty(), "it was given the last run's place");
+    go_reader(&mut rig, B, nth(2, MessageId::LATEST));
+    rig.fill(1);
+    assert_eq!(rig.received(B), [1], "it was given the last run's place");
+}
+
+#[test]
+fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
+    let mut rig = rig_for(GO);
+    let name = go_reader(&mut rig, A, nth(1, MessageId::LATEST));
+    let again = |request_id| Subscribe { consumer_name: name.clone(), ..nth(request_id, MessageId::LATEST) };
+    rig.fill(1);
+    for (client, request_id) in [(B, 2), (C, 4)] {
+        rig.crash();
+        assert_eq!(error_in(&rig.ask(client, again(request_id))), Some(ServerError::ServiceNotReady));
+        assert_eq!(read(&mut rig, client, again(request_id + 1)), [0]);
+    }
 }
 
 #[test]

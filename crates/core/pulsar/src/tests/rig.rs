@@ -295,7 +295,7 @@ impl Rig {
     /// Attaches a consumer and gives it permits.
     pub fn consume(&mut self, client: ClientId, request: Subscribe, permits: u32) {
         let heard = self.ask(client, request);
-        assert!(matches!(heard[0], Command::Success(_)), "{heard:?}");
+        assert!(matches!(heard[0], Command::Success(_) | Command::Renamed(_)), "{heard:?}");
         self.flow(client, permits);
     }
 

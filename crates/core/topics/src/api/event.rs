@@ -45,6 +45,8 @@ pub enum Event<'a> {
     ProducerQueued(u64),
     /// A consumer's attach, seek or unsubscribe is durable.
     Done(u64),
+    /// The attach of a reader with this name is durable, and its client is to mark every later one as a return.
+    Marked(u64, &'a str),
     /// A close has taken effect.
     Closed(u64),
     /// An attach, a seek, an unsubscribe or a request for the last id was refused.

@@ -16,24 +16,11 @@ use crate::subscription::{ACK_SET_WORDS_MAX, Opening};
 use crate::topic::{Intake, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
-pub fn flow(
-    shard: &mut Shard,
-    handle: Handle,
-    key: SubscriptionKey,
-    permits: u32,
-    cx: &mut Context<impl Log, impl Events>,
-) {
+pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u32) {
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
     if !consumer.welcomed && consumer.habits.starts_afresh_when_attached {
-        return;
-    }
-    if let Some(Opening::AskAgain) = consumer.opening {
-        if consumer.welcomed {
-            let address = consumer.address;
-            detach::evict(shard, address, cx);
-        }
         return;
     }
     consumer.has_begun = consumer.welcomed;
@@ -150,9 +137,6 @@ fn apply_ack(
     }
     if !durable {
         readers::note_ack(shard, key, handle, cx);
-        if !ack.is_unreadable {
-            readers::note_first_message(shard, key, handle, cx);
-        }
     }
     if is_any_dropped {
         probe::reached("ack: refused for want of memory");

@@ -133,7 +133,11 @@ pub fn welcome_consumer(
         let second_attach = SecondAttach::new(cx.now.time, subscription.awaits_return());
         subscription.consumer(handle).second_attach = Some(second_attach.into());
     }
-    cx.events.emit(address, Event::Done(request_id));
+    let answer = match subscription.consumer(handle) {
+        Consumer { needs_mark: true, name, .. } => Event::Marked(request_id, name),
+        _ => Event::Done(request_id),
+    };
+    cx.events.emit(address, answer);
     if subscription.kind == SubscriptionKind::Failover {
         cx.events.emit(address, Event::Active(subscription.active() == Some(handle)));
     }

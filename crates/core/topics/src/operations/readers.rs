@@ -3,7 +3,7 @@
 //! A reader that asks for the same start as the last time has learnt nothing since, so it goes on from its saved
 //! place. But no client says that it is returning, and an application that restarts may use its old names. A
 //! stranger that is put back would get messages that it did not ask for, and one that is put forward would miss some.
-//! So the second takes better evidence than the first.
+//! So the second takes better evidence than the first. Only Go's client can be made to say it, by a mark in its name.
 
 use std::time::Duration;
 
@@ -47,9 +47,15 @@ impl<'a> Arrival<'a> {
             match self.habits.repeats_first_subscribe {
                 _ if place.client == Some(self.attach.address.client) => true,
                 true => self.request.has_random_name || place.away < RECONNECTION,
+                false if self.needs_mark() => false,
                 false => (1..REQUESTS_BETWEEN_MAX).contains(&requests),
             }
         })
+    }
+
+    /// Whether it would have a mark, if it had been attached before.
+    fn needs_mark(&self) -> bool {
+        self.habits.takes_a_name && !self.request.has_random_name && !self.request.is_marked
     }
 
     /// Whether it may take over a subscription that was kept for the reader that sought. A client that repeats its
@@ -60,8 +66,8 @@ impl<'a> Arrival<'a> {
 
     /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly.
     pub fn check_drained(&self, topic: &mut Topic) -> Result<(), Refusal> {
-        if self.may_be_misplaced(topic)
-            && self.place(topic).is_some_and(|place| self.surely_owns(place))
+        if self.opens_slowly(topic)
+            && self.place(topic).is_some_and(|place| !place.is_drained && self.surely_owns(place))
             && let Some(place) = topic.places.get_mut(self.key)
         {
             place.is_drained = true;
@@ -71,11 +77,9 @@ impl<'a> Arrival<'a> {
     }
 
     fn surely_owns(&self, place: &Place) -> bool {
-        place.client == Some(self.attach.address.client) || self.request.has_random_name
-    }
-
-    fn may_be_misplaced(&self, topic: &Topic) -> bool {
-        self.opens_slowly(topic) && self.place(topic).is_some_and(|place| !place.is_drained)
+        place.client == Some(self.attach.address.client)
+            || self.request.has_random_name
+            || self.request.is_marked
     }
 
     fn opens_slowly(&self, topic: &Topic) -> bool {
@@ -112,15 +116,12 @@ impl<'a> Arrival<'a> {
         let floor = shard.table.subscription(key).0.cursor.floor();
         let topic = &mut shard.table[key.ledger];
         let start = self.request.start;
-        // A refusal would end a first subscribe, so one that may be a new reader is let in, and then sent away.
-        let is_provisional = self.may_be_misplaced(topic);
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
+        consumer.needs_mark = self.needs_mark();
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
-            if is_provisional {
-                consumer.opening = Some(Opening::AskAgain);
-            } else if self.opens_slowly(topic) {
+            if self.opens_slowly(topic) {
                 // It discards what comes before its id, even after a seek to an earlier time.
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
@@ -144,7 +145,7 @@ impl<'a> Arrival<'a> {
             began_at_id,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
-            is_drained: is_provisional,
+            is_drained: false,
             charge: Some(account.charge(PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
@@ -191,28 +192,6 @@ pub fn note_ack(
 ) {
     let picks = |consumer: &Consumer| consumer.handle == handle && consumer.is_forgetful;
     edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
-}
-
-/// Once its application has taken a message, a reader that opens slowly never asks for its old start again. So whoever
-/// does is an application that has restarted, and must get the start that it names.
-pub fn note_first_message(
-    shard: &mut Shard,
-    key: SubscriptionKey,
-    handle: Handle,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    let (subscription, chain) = shard.table.subscription(key);
-    let Consumer { place, opening, .. } = *subscription.consumer(handle);
-    if let (Some(reader), Some(Opening::OneAtATime { proof, sent: Some(sent), .. })) = (place, opening)
-        && (proof..subscription.cursor.floor()).contains(&sent)
-        && sent >= chain.start().offset
-        && let taken = chain.id_before(sent + 1)
-        && let Some(place) = shard.table[key.ledger].places.edit(reader)
-    {
-        place.asked = Some(StartAt::Id(taken));
-        place.origin = sent;
-        shard.writer.touch(key.ledger, cx.now);
-    }
 }
 
 /// Call it before the consumers that `leaves` picks are removed.

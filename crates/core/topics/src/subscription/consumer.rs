@@ -59,6 +59,8 @@ pub struct Consumer {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
+    /// Whether it is a reader that only a mark can tell from a later one with the same names.
+    pub needs_mark: bool,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
     pub has_begun: bool,
     /// What its first deliveries wait for.
@@ -109,6 +111,7 @@ impl Consumer {
             allows_disorder: request.allows_disorder,
             place: None,
             is_forgetful: false,
+            needs_mark: false,
             has_begun: false,
             opening: None,
             parcel: None,

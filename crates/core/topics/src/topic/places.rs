@@ -20,7 +20,7 @@ pub const PLACE_BYTES: usize = 2 * size_of::<Place>() + 48 * STORED_BYTE;
 /// What is known of one reader.
 #[derive(Debug)]
 pub struct Place {
-    /// Where it last asked to start, or a message that it is known to have taken since. `None` after a seek whose outcome it cannot name.
+    /// Where it last asked to start. `None` after a seek whose outcome it cannot name.
     pub asked: Option<StartAt>,
     /// The id of the request in which it asked.
     pub request_id: u64,
