@@ -1,11 +1,11 @@
 # Go's client discards messages after a seek
 
-**This is open.** Both forms come from one filter in the client, release 0.21. It discards, and acks, every message whose ID is not above its *start ID*.
+**This is open.** It comes from a filter in the client, release 0.21. It discards, and acks, every message whose ID is not above its *start ID*.
 
 **A consumer that has once sought to an ID** has a start ID from then on. Whenever it reconnects with entries queued, it sets that to just before its
 queue's first entry. So it discards the entry that it held apart from the queue, and every earlier one that comes again. It got 99 of 100 messages.
 
-**A reader that seeks back to a time** keeps the start ID of its last attach, and discards what lies before that, unless its application calls `HasNext` first.
+[A reader that seeks back to a time](go-reader-skipped-after-a-seek-back.md) met the same filter.
 
 **Why no broker can undo it.** The start ID changes in four places: at a seek to an ID, and in a reader's `HasNext`, which only the application can cause; to the
 last message that a reader's application took, which a consumer never notes and a seek forgets; and to just before a queued message, which has passed the filter and so is
@@ -15,12 +15,12 @@ under another ID, which would break the promise that IDs rise and name one messa
 **Why it cannot be prevented.** The consumer's start ID stays put only if its queue is empty at each reconnection, which a crash can bring at any moment. Only an ack shows
 that the application has taken an entry, so the consumer could have just one unacked entry at a time. That is ten a second with the client's grouping of acks, and
 none for an application that acks in groups. Nor can the broker ignore the filter's acks, which look like the late acks of messages that the application has
-handled; and this consumer would discard the message again. The reader's seek could be refused, but it works for applications that call `HasNext`.
+handled; and this consumer would discard the message again.
 
 Two more ways were weighed. The filter is off while the start ID is "the latest", and a made-up message at the head of the queue could set it so. But the client would
 hand that message to its application. And a consumer's seek to an ID could be refused, which is the only way to keep it without a start ID. That would take seeking
 from every Go consumer, among them all that seek and then keep up.
 
-**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time. Call `HasNext` at once after a reader's seek to a time.
+**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time.
 
-**Test.** The cases `topics/go-consumer-after-seek` and `topics/go-reader-seeks-back` are expected to fail.
+**Test.** The case `topics/go-consumer-after-seek` is expected to fail.

@@ -175,6 +175,12 @@ def go_reader_seeks_back(site):
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))
 
 
+@case
+def go_reader_seeks_back_and_asks(site):
+    cluster = Cluster(site)
+    return go(cluster, "reader-seeks-back-and-asks", publish=lambda: cluster.publish(numbers(100)))
+
+
 def go_restart(site, first_run):
     cluster = Cluster(site)
     actions = {"publish": lambda: cluster.publish(numbers(3)), "more": lambda: cluster.publish(["new"])}

@@ -281,6 +281,42 @@ fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
     }
 }
 
+/// Go's reader has begun at the third of four messages, and has sought to a time before them all.
+fn sought_back() -> (Rig, Vec<MessageId>, impl Fn(u64, MessageId) -> Subscribe) {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(4);
+    let name = go_reader(&mut rig, A, nth(1, ids[2]));
+    rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    (rig, ids, move |request_id, start| Subscribe { consumer_name: name.clone(), ..nth(request_id, start) })
+}
+
+#[test]
+fn gos_reader_that_seeks_back_is_sent_nothing_until_it_would_keep_it() {
+    let (mut rig, ids, again) = sought_back();
+    rig.consume(A, again(2, ids[2]), 100);
+    rig.wait(1_000);
+    assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]), "it would discard these");
+    rig.crash();
+    rig.ask(B, again(3, ids[2]));
+    rig.consume(B, again(4, ids[2]), 100);
+    let heard = rig.ask(B, pulsar_wire::GetLastMessageId::default());
+    let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+    rig.wait(1_000);
+    rig.heard(B);
+    assert_eq!(read(&mut rig, B, again(5, answer.mark_delete_position.unwrap())), [0]);
+}
+
+#[test]
+fn gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so() {
+    let (mut rig, ids, again) = sought_back();
+    for request_id in 2..32 {
+        assert_eq!(read(&mut rig, A, again(request_id, ids[2])), [0; 0], "it would discard these");
+        rig.wait(1_000);
+        rig.heard(A);
+    }
+    assert_eq!(error_in(&rig.ask(A, again(32, ids[2]))), Some(ServerError::NotAllowed));
+}
+
 #[test]
 fn gos_reader_gets_past_a_first_entry_that_it_cannot_decrypt() {
     let mut rig = rig_for(GO);

@@ -29,6 +29,8 @@ pub struct Habits {
     pub repeats_first_subscribe: bool,
     /// A reader that reconnects with entries queued asks to start one entry too late, but not if it has to ask again.
     pub misplaces_readers: bool,
+    /// After a seek to a time, a reader still discards what is not beyond its old start, until it asks for the last id.
+    pub keeps_start_after_seek: bool,
     /// A consumer can be given a name with the answer to its attach, and so be made to say when it is reconnecting.
     pub takes_a_name: bool,
     /// A reader that discards the entry at which it starts does not give that entry's permit back.

@@ -5,7 +5,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::readers::Arrival;
-use super::{bookmarks, create, detach, epochs};
+use super::{bookmarks, create, detach, epochs, unload};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
     StartAt, SubscriptionKind,
@@ -13,7 +13,7 @@ use crate::api::{
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
-use crate::subscription::{Consumer, KeyRanges, Properties, STORED_BYTE, Search, SecondAttach, Subscription};
+use crate::subscription::{Consumer, KeyRanges, Opening, Properties, STORED_BYTE, Search, SecondAttach, Subscription};
 use crate::topic::{Obstacle, Topic};
 
 /// Stops delivering to a consumer whose client has repeated its attach, and so has dropped what it was sent before.
@@ -40,6 +40,7 @@ pub fn admit_consumer(
     let reader = Arrival::of(attach, request, cx.shared);
     if let Some(reader) = &reader {
         let topic = &mut shard.table[ledger];
+        reader.check_start(topic, cx.now.time)?;
         reader.check_drained(topic)?;
         let is_kept = |it: &&Subscription| !it.durable && it.consumers.is_empty() && !it.is_shared();
         if let Some(kept) = topic.subscriptions.named(&request.subscription).filter(is_kept)
@@ -140,6 +141,9 @@ pub fn welcome_consumer(
     cx.events.emit(address, answer);
     if subscription.kind == SubscriptionKind::Failover {
         cx.events.emit(address, Event::Active(subscription.active() == Some(handle)));
+    }
+    if let Some(Opening::AskAgain) = subscription.consumer(handle).opening {
+        unload::evict_after_quiet(shard, key, |other| other == address, cx.now.time);
     }
     shard.agenda.wake(key.ledger);
 }

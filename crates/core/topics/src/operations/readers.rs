@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use ledger::LedgerId;
 use ledger::log::Log;
+use ledger::{LedgerId, Time};
 
 use crate::api::{Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt};
 use crate::entries::Offset;
@@ -21,6 +21,8 @@ use crate::topic::{PLACE_BYTES, Place, Topic};
 
 /// A client's request ids rise by less than this between two attaches. Java's begin at a random number.
 const REQUESTS_BETWEEN_MAX: u64 = 1 << 48;
+/// How long a reader that would discard its messages is given to name an earlier start.
+const START_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A reader that asks to attach.
 pub struct Arrival<'a> {
@@ -76,6 +78,29 @@ impl<'a> Arrival<'a> {
         Ok(())
     }
 
+    /// Whether it has sought to a time, and would discard the first entries there because it has kept a later start.
+    fn would_discard(&self, topic: &Topic) -> bool {
+        let (StartAt::Id(id), Some(place)) = (self.request.start, self.place(topic)) else { return false };
+        let chain = &topic.entries.chain;
+        let kept_from = chain.find(id.ledger, id.entry).map_or_else(|next| next, |named| named + 1);
+        self.habits.keeps_start_after_seek
+            && place.asked.is_none()
+            && id != MessageId::LATEST
+            && place.origin.max(chain.start().offset) < kept_from
+    }
+
+    /// Ends a reader that keeps naming such a start. An error is all that can tell its application.
+    pub fn check_start(&self, topic: &Topic, now: Time) -> Result<(), Refusal> {
+        let since = self.place(topic).and_then(|place| place.discards_since);
+        if self.would_discard(topic) && since.is_some_and(|since| since + START_PATIENCE <= now) {
+            return Err(RefusalKind::NotAllowed.because(
+                "this reader has sought to a time before its start, and its client would discard those messages; \
+                 call HasNext after such a seek, or seek to a message id",
+            ));
+        }
+        Ok(())
+    }
+
     fn surely_owns(&self, place: &Place) -> bool {
         place.client == Some(self.attach.address.client)
             || self.request.has_random_name
@@ -116,13 +141,16 @@ impl<'a> Arrival<'a> {
         let floor = shard.table.subscription(key).0.cursor.floor();
         let topic = &mut shard.table[key.ledger];
         let start = self.request.start;
+        let earlier = self.place(topic).and_then(|place| place.discards_since);
+        let discards_since = self.would_discard(topic).then(|| earlier.unwrap_or(cx.now.time));
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
         consumer.needs_mark = self.needs_mark();
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
-            if self.opens_slowly(topic) {
-                // It discards what comes before its id, even after a seek to an earlier time.
+            if discards_since.is_some() {
+                consumer.opening = Some(Opening::AskAgain);
+            } else if self.opens_slowly(topic) {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
             } else if self.habits.keeps_permit_of_start {
@@ -137,7 +165,7 @@ impl<'a> Arrival<'a> {
             topic.places.forget_oldest();
         }
         let place = Place {
-            asked: Some(start),
+            asked: discards_since.is_none().then_some(start),
             request_id: self.attach.request_id,
             origin: floor,
             floor,
@@ -145,7 +173,8 @@ impl<'a> Arrival<'a> {
             began_at_id,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
-            is_drained: false,
+            is_drained: discards_since.is_some(),
+            discards_since,
             charge: Some(account.charge(PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
@@ -242,6 +271,7 @@ pub fn note_seek(
     place.origin = offset;
     place.floor = offset;
     place.is_drained = true;
+    place.discards_since = None;
     shard.writer.touch(ledger, cx.now);
 }
 

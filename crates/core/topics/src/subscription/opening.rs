@@ -25,6 +25,8 @@ const ACK_PATIENCE: Duration = Duration::from_secs(1);
 /// What a reader's first deliveries wait for.
 #[derive(Clone, Copy, Debug)]
 pub enum Opening {
+    /// It would discard them. So it gets none, and is soon told to attach again.
+    AskAgain,
     /// Each entry from `wanted` on must be acked before the next is sent. The ack of one from `proof` on ends that.
     OneAtATime { wanted: Offset, proof: Offset, sent: Option<Offset> },
     /// The client may discard the entry at `start`, and is taken to have done so if nothing has come of it `until` then.
@@ -86,7 +88,7 @@ impl Subscription {
             Opening::MayDiscard { start, until } if offset == *start && entry.summary.messages() == 1 => {
                 *until = Some(now + ACK_PATIENCE)
             }
-            Opening::OneAtATime { .. } | Opening::MayDiscard { .. } => {}
+            Opening::AskAgain | Opening::OneAtATime { .. } | Opening::MayDiscard { .. } => {}
         }
     }
 }

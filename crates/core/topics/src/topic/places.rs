@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use budget::{Account, Charge};
+use ledger::Time;
 
 use crate::api::{ClientId, MessageId, StartAt};
 use crate::entries::Offset;
@@ -38,6 +39,8 @@ pub struct Place {
     pub client: Option<ClientId>,
     /// Whether its client has nothing queued, because it has sought, or has been refused, since its last delivery.
     pub is_drained: bool,
+    /// Since when it has named a start that would make it discard what it has sought to.
+    pub discards_since: Option<Time>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<Charge>,
 }
@@ -187,6 +190,7 @@ impl Place {
             subscription: None,
             client: None,
             is_drained: false,
+            discards_since: None,
             charge: None,
         }
     }

@@ -1,0 +1,19 @@
+# Go's reader skipped messages after a seek back to a time
+
+**How it showed.** A reader that had begun after message 49 sought to a time before them all, and began at message 50. One that called `HasNext` did the same,
+unless that call beat the first deliveries.
+
+**Cause.** The client discards, and acks, whatever is not above its start ID. A seek to a time leaves that ID as it was, and a reconnection raises it. Only
+the application's next `HasNext` lowers it to the place of the seek. [Nothing that a broker sends can](go-discards-after-a-seek.md).
+
+**Fix.** The reader names its start ID whenever it subscribes, so the broker sees that it would discard (`would_discard` in `operations/readers.rs`). It then lets the
+reader in, so that it can ask, sends it nothing, and has it subscribe again after 400 ms. Deliveries begin once it names a start that is early enough. After 30 s its subscribe
+is refused with an error that says what to do. Release 0.21 then closes the reader, so that `Next` fails; earlier releases log the error and keep trying.
+
+**What was weighed.** To refuse the seek would take it from the applications that call `HasNext`. To wait for ever would leave those that only call `Next` hanging without a word.
+
+**Cost.** Such a seek takes up to 400 ms more. A reader that never calls `HasNext` is ended where it used to skip. A subscribe does not say whether its start is inclusive, so that is
+also done to one whose seek lands on the very entry of an inclusive start.
+
+**Tests.** `gos_reader_that_seeks_back_is_sent_nothing_until_it_would_keep_it`, `gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so`, and the cases
+`topics/go-reader-seeks-back` and `topics/go-reader-seeks-back-and-asks`.
