@@ -8,6 +8,10 @@ and do not give its permit back.
 **Fix.** If that entry took the last permit, and neither an ack nor a permit follows within a second, the broker gives the permit back. Doing so at
 once would overfill an inclusive reader that has no queue, which drops the extra message.
 
-**Cost.** Such a reader waits a second at each attach.
+**What the first fix got wrong.** An inclusive reader without a queue whose ack was over a second late was overfilled all the same. Its next `readNext` dropped the extra
+message and got the one after. So nothing follows the extra message now until it is acked. If the ack names only the start, the reader is told to subscribe again, and names the
+last message that it has had.
 
-**Test.** `the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards`.
+**Cost.** Such a reader waits a second at each attach, and then for one ack. A consumer that is not durable, and has been given that permit back, gets no second message until it acks the first.
+
+**Tests.** `a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late`, `the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards`.

@@ -1,7 +1,7 @@
 //! A reader keeps its place through any reconnection, and a stranger is not given it.
 
 use pulsar_wire::{
-    Ack, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError, Subscribe,
+    Ack, AckType, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError, Subscribe,
 };
 use records::Retention;
 use topics::ClientId;
@@ -339,5 +339,24 @@ fn the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards() {
         }
         rig.wait(1_000);
         assert!(rig.received(A).into_iter().eq(is_discarded.then_some(1)));
+    }
+}
+
+#[test]
+fn a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late() {
+    for (acked, wanted) in [(0, None), (1, Some(2))] {
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(3);
+        rig.consume(A, nth(1, ids[0]), 1);
+        rig.wait(1_000);
+        assert_eq!(rig.received(A), [0, 1]);
+        rig.flow(A, 1);
+        assert_eq!(rig.received(A), [0; 0], "it may have dropped the one before");
+        let heard =
+            rig.ask(A, Ack { request_id: None, ack_type: AckType::Cumulative.into(), ..ack(&[ids[acked]]) });
+        match wanted {
+            Some(next) => assert!(matches!(&heard[..], [Command::Message(it)] if it.message_id == ids[next])),
+            None => assert!(matches!(heard[..], [Command::CloseConsumer(_)])),
+        }
     }
 }

@@ -137,6 +137,11 @@ fn apply_ack(
     }
     if !durable {
         readers::note_ack(shard, key, handle, cx);
+        // It then says which message it has had last.
+        if shard.table.subscription(key).0.is_overfilled(handle) {
+            detach::evict(shard, address, cx);
+            return outcome;
+        }
     }
     if is_any_dropped {
         probe::reached("ack: refused for want of memory");

@@ -7,6 +7,7 @@
 //! The Java and C++ clients discard the entry at which a reader starts, unless it is inclusive, and keep its permit. If
 //! that was the only one, they wait for ever. A permit that is given back at once could overfill a reader that has no
 //! queue. But such a reader grants one only while its application waits, and so acks whatever it has not discarded.
+//! That ack may be late, so nothing follows the entry that the permit brings until an ack has shown what became of it.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use ledger::log::Log;
 use super::Subscription;
 use super::chunks::piece_of;
 use super::round::Round;
-use crate::api::Events;
+use crate::api::{Events, Handle};
 use crate::entries::{CachedEntry, Offset};
 
 /// Clients send their acks ten times a second.
@@ -31,6 +32,8 @@ pub enum Opening {
     OneAtATime { wanted: Offset, proof: Offset, sent: Option<Offset> },
     /// The client may discard the entry at `start`, and is taken to have done so if nothing has come of it `until` then.
     MayDiscard { start: Offset, until: Option<Time> },
+    /// It has been given the permit of `start` back, and may drop the entry that this has `sent` it.
+    Refunded { start: Offset, sent: Option<Offset> },
 }
 
 impl Opening {
@@ -55,17 +58,20 @@ impl Subscription {
         let is_taken = |offset| self.cursor.is_acked(offset) || self.cursor.ack_set(offset).is_some();
         match consumer.opening {
             // After a rewind, the entry must be sent again before it can be acked.
-            Some(Opening::OneAtATime { sent: Some(sent), .. }) if !is_taken(sent) => {
+            Some(
+                Opening::OneAtATime { sent: Some(sent), .. } | Opening::Refunded { sent: Some(sent), .. },
+            ) if !is_taken(sent) => {
                 return self.next > sent;
             }
             Some(Opening::OneAtATime { proof, sent: Some(sent), .. }) if sent >= proof => {
                 consumer.opening = None
             }
+            Some(Opening::Refunded { sent: Some(_), .. }) => consumer.opening = None,
             Some(Opening::MayDiscard { start, until: Some(until) }) => {
                 if self.cursor.is_acked(start) || consumer.permits.total() > 0 {
                     consumer.opening = None;
                 } else if until <= round.cx.now.time {
-                    consumer.opening = None;
+                    consumer.opening = Some(Opening::Refunded { start, sent: None });
                     consumer.permits.grant(1, round.pending);
                 } else {
                     round.wake_after(until - round.cx.now.time);
@@ -79,6 +85,9 @@ impl Subscription {
     /// Call it when an entry is sent to the consumer that is served.
     #[inline]
     pub(super) fn note_opening(&mut self, taker: usize, offset: Offset, entry: &CachedEntry, now: Time) {
+        // A client without a queue takes no batch.
+        let is_batch = entry.summary.batch_size.is_some();
+        self.consumers[taker].opening.take_if(|it| is_batch && matches!(it, Opening::Refunded { .. }));
         let Some(opening) = &mut self.consumers[taker].opening else { return };
         // A chunk is not acked before its message is whole, and neither is a batch of which a part is left out.
         let is_whole =
@@ -88,7 +97,21 @@ impl Subscription {
             Opening::MayDiscard { start, until } if offset == *start && entry.summary.messages() == 1 => {
                 *until = Some(now + ACK_PATIENCE)
             }
-            Opening::AskAgain | Opening::OneAtATime { .. } | Opening::MayDiscard { .. } => {}
+            Opening::Refunded { start, sent } if offset > *start && is_whole => *sent = Some(offset),
+            Opening::AskAgain
+            | Opening::OneAtATime { .. }
+            | Opening::MayDiscard { .. }
+            | Opening::Refunded { .. } => {}
         }
+    }
+
+    /// Whether a reader has acked the entry whose permit it was given back, and not the one that it had not asked for.
+    pub fn is_overfilled(&self, handle: Handle) -> bool {
+        self.consumers.iter().any(|consumer| match consumer.opening {
+            Some(Opening::Refunded { start, sent }) if consumer.handle == handle => {
+                self.cursor.is_acked(start) && sent.is_none_or(|sent| !self.cursor.is_acked(sent))
+            }
+            _ => false,
+        })
     }
 }
