@@ -27,9 +27,7 @@ writes its place every five seconds, and pulsar-rs's as often as a durable consu
 **What cannot be told apart.** An application on pulsar-rs that restarts under two chosen names sends the very bytes of a reader that reconnects.
 One wants the start that it names and the other its place, so both get whichever is earlier.
 
-**Still open: pulsar-rs repeats its queue.** It keeps what it has queued when it reconnects, names no place, and acks a message only when its application takes it. After a
-broken connection, a message that is queued and one that was lost on the way look the same for as long as the application is busy, so both must be sent again. After an
-unload all that was sent has arrived, and could be passed over. That has not been tried: a consumer that is not durable sends the same bytes, and may yet give those back.
+[pulsar-rs also repeated its queue](pulsar-rs-got-its-queue-twice.md).
 
-**Tests.** `pulsar/src/tests/places.rs` and the case `topics/go-reader-restarts`. `clients/rust-reader-with-a-queue` is expected to fail.
+**Tests.** `pulsar/src/tests/places.rs` and the case `topics/go-reader-restarts`.
 The simulator used to demand the gap, and now holds a reader of the latest to its first attach.

@@ -176,6 +176,20 @@ def rust_consumer_outlives_an_outage(site):
 
 
 @case
+def rust_reader_with_a_queue_through_a_stop(site):
+    cluster = Cluster(site)
+    stop = lambda: cluster.end(cluster.owner(), signal.SIGTERM)
+    return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=stop)
+
+
+@case
+def rust_reader_with_a_queue_through_a_crash(site):
+    cluster = Cluster(site)
+    kill = lambda: cluster.restart(cluster.owner(), signal.SIGKILL)
+    return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=kill)
+
+
+@case
 def java_reader_of_chunks(site):
     cluster = Cluster(site)
     return java(cluster, "readerOfChunks", unload=cluster.unload)

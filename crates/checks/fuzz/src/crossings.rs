@@ -5,8 +5,8 @@ use ledger::{BrokerRecord, Epoch, Incarnation, Revision};
 use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{
-    Ack, AckId, Command, Flow, Frame, GetLastMessageId, InitialPosition, MessageId, Producer, Seek,
-    SendMessage, Subscribe,
+    Ack, AckId, CloseConsumer, Command, Flow, Frame, GetLastMessageId, InitialPosition, MessageId, Producer,
+    Redeliver, Seek, SendMessage, Subscribe,
 };
 use records::{Change, TopicName};
 use topics::LastId;
@@ -92,9 +92,12 @@ impl Scene {
     /// The entries that the reader is sent once it has attached again.
     fn read_again(&mut self) -> Vec<MessageId> {
         self.ask(reader());
-        let id = |command| if let Command::Message(it) = command { Some(it.message_id) } else { None };
-        self.ask(Flow { consumer_id: 0, permits: 10 }).into_iter().filter_map(id).collect()
+        self.ask(Flow { consumer_id: 0, permits: 10 }).into_iter().filter_map(id_of).collect()
     }
+}
+
+fn id_of(command: Command) -> Option<MessageId> {
+    if let Command::Message(it) = command { Some(it.message_id) } else { None }
 }
 
 fn reader() -> Subscribe {
@@ -177,6 +180,59 @@ fn what_pulsar_rs_acks_before_it_hears_of_an_unload_does_not_come_again() {
     scene.ask(Flow { consumer_id: 0, permits: 10 });
     scene.unload();
     scene.ask(Ack { ids: vec![AckId::new(scene.ids[0].ledger, scene.ids[0].entry)], ..Ack::default() });
-    scene.ask(pulsar_wire::CloseConsumer::default());
     assert_eq!(scene.read_again(), scene.ids[1..]);
+}
+
+/// A reader of pulsar-rs that has been sent two messages, and has acked none.
+fn with_a_queue() -> Scene {
+    let mut scene = Scene::new("pulsar-rs-v6.9.1");
+    scene.ask(Flow { consumer_id: 0, permits: 2 });
+    scene
+}
+
+#[test]
+fn what_pulsar_rs_has_queued_at_an_unload_does_not_come_again() {
+    let mut scene = with_a_queue();
+    scene.unload();
+    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::Success(_)]));
+    assert_eq!(scene.read_again(), scene.ids[2..]);
+}
+
+#[test]
+fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
+    let mut scene = with_a_queue();
+    scene.lose_shard();
+    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::CloseConsumer(_)]));
+    let (id, request) = scene.rig.server.lane.relays().next().unwrap();
+    assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
+    scene.tell(lane::Input::Relayed(id, Outcome::NotNow));
+    assert!(matches!(scene.heard()[..], [Command::Success(_)]));
+}
+
+#[test]
+fn what_pulsar_rs_gives_back_comes_again_although_it_was_queued() {
+    for moment in 0..3 {
+        let mut scene = with_a_queue();
+        let give_back = |scene: &mut Scene, now| {
+            let ids = vec![scene.ids[0]];
+            if now == moment { scene.ask(Redeliver { ids, ..Redeliver::default() }) } else { Vec::new() }
+        };
+        give_back(&mut scene, 0);
+        scene.unload();
+        give_back(&mut scene, 1);
+        scene.ask(CloseConsumer::default());
+        let mut read = scene.read_again();
+        read.extend(give_back(&mut scene, 2).into_iter().filter_map(id_of));
+        assert!(read.ends_with(&scene.ids), "{moment}: {read:?}");
+    }
+}
+
+#[test]
+fn a_seek_of_pulsar_rs_is_not_undone_by_what_it_had_queued() {
+    let mut scene = with_a_queue();
+    scene.ask(seek_to(scene.ids[0]));
+    scene.ask(CloseConsumer::default());
+    scene.ask(reader());
+    scene.unload();
+    assert_eq!(scene.read_again(), scene.ids);
 }

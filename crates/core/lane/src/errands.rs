@@ -48,7 +48,7 @@ pub fn run(
         if errand.is_seek() && open.topics.is_moving() && waited < MOVE_PATIENCE && route.is_some() {
             continue;
         }
-        if let Some(route) = route {
+        if let Some(route) = route.filter(|_| !errand.is_close()) {
             // Otherwise its attach is still waiting.
             if !shards.shared.is_attached(address, route.handle) {
                 continue;

@@ -89,6 +89,7 @@ impl Dialect {
             Self::PulsarRs => Habits {
                 counting: Counting::FromZero,
                 restamps_resends: true,
+                keeps_its_queue: true,
                 knows_late_receipts: true,
                 acks_by_index: true,
                 repeats_first_subscribe: true,

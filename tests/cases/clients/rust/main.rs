@@ -90,6 +90,9 @@ async fn reader_with_a_queue(client: &Client) -> (bool, String) {
         if read.len() == if is_control() { 100 } else { 10 } {
             tokio::time::sleep(Duration::from_secs(2)).await;
             cause("unload");
+        }
+        // Only an ack makes the client notice a broken connection.
+        if (10..=11).contains(&read.len()) {
             tokio::time::sleep(Duration::from_secs(5)).await;
         }
     }

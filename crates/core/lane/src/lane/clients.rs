@@ -94,10 +94,11 @@ impl Lane {
 
     /// Passes a request of a producer or a consumer to its topic.
     #[inline]
-    pub fn request(&mut self, address: Address, request: Request, out: &mut impl Protocol) {
+    pub fn request(&mut self, address: Address, mut request: Request, out: &mut impl Protocol) {
         self.client_arrived();
         if let Request::Close(_) = request {
-            self.shards.shared.errands.forget(address);
+            let Some(close) = self.shards.shared.on_close(address, request) else { return };
+            request = close;
         }
         self.shards.on_request(address, request, &self.cluster.env, out);
     }

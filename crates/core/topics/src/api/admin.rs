@@ -166,6 +166,8 @@ pub enum Relayed {
     },
     /// A seek to a publish time.
     SeekTime(WallTime),
+    /// A reader that is away has every entry up to this one in its queue, or has read it.
+    Queued(MessageId),
 }
 
 impl Verb {

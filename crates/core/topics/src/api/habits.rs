@@ -27,6 +27,8 @@ pub struct Habits {
     pub dies_of_a_refused_send: bool,
     /// A reader that reconnects repeats its first subscribe, whatever it has read, and its request ids begin anew.
     pub repeats_first_subscribe: bool,
+    /// A consumer that is evicted keeps all that it was sent, and then closes itself before it attaches again.
+    pub keeps_its_queue: bool,
     /// A reader that reconnects with entries queued asks to start one entry too late, but not if it has to ask again.
     pub misplaces_readers: bool,
     /// After a seek to a time, a reader still discards what is not beyond its old start, until it asks for the last id.

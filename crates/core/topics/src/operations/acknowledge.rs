@@ -167,9 +167,13 @@ pub fn redeliver(
     let Some(key) = cx.shared.attachments.subscription_of(handle) else { return };
     let (subscription, chain) = shard.table.subscription(key);
     let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
+    let oldest = offsets.clone().min();
     // A reader gives back only what it cannot decrypt, and will never ack that.
     subscription.consumer(handle).opening.take_if(|it| matches!(it, Opening::OneAtATime { .. }));
     subscription.redeliver(handle, (!request.ids.is_empty()).then(|| offsets.collect()), request.epoch);
+    if let Some(offset) = oldest {
+        readers::note_given_back(shard, key, handle, offset, cx);
+    }
     shard.agenda.wake(key.ledger);
 }
 

@@ -180,10 +180,13 @@ pub fn evict_some(
         let attendance = shard.table[key.ledger].attendance_of(Party::Consumer(key.id));
         attendance.await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
+    let (subscription, chain) = shard.table.subscription(key);
+    let queued = subscription.queued(chain);
     for consumer in remove_consumers(shard, key, leaves, cx) {
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
-        let identity = consumer.identity(&shard.table[key.ledger].name, &name);
+        let mut identity = consumer.identity(&shard.table[key.ledger].name, &name);
+        identity.queued = queued.and_then(|(holder, last)| (holder == address).then_some(last));
         cx.shared.errands.remember(address, identity, &mut cx.shared.budgets);
         if welcomed {
             cx.shared.announce_eviction(address, None, cx.events);

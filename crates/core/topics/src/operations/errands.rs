@@ -3,7 +3,7 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{acknowledge, create, seek};
+use super::{acknowledge, create, readers, seek};
 use crate::api::admin::{Outcome, Relayed, RequestId};
 use crate::api::{Ack, Address, EntryPart, Events, SubscriptionKind};
 use crate::settings::RECONNECTION;
@@ -22,6 +22,10 @@ pub fn carry_out(
     request: Relayed,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<Option<Outcome>, Outcome> {
+    if let Relayed::Queued(last) = request {
+        reader.into_iter().for_each(|reader| readers::note_queued(shard, ledger, reader, last, cx));
+        return Ok(Some(Outcome::Done));
+    }
     let topic = &shard.table[ledger];
     let subscription = topic.subscriptions.named(name);
     let place = reader.and_then(|reader| topic.places.get(reader));
@@ -65,7 +69,7 @@ pub fn carry_out(
             subscription.absent_seeker = reader.map(|reader| (reader, will_name_it));
             seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, Asker::Operator(id), cx);
         }
-        Relayed::SeekId { .. } | Relayed::LastId => {
+        Relayed::SeekId { .. } | Relayed::LastId | Relayed::Queued(_) => {
             return Err(Outcome::Refused("there is no room for a place inside that batch".into()));
         }
     }

@@ -19,8 +19,11 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     shared.top_ten.withdraw(shard.id);
     for topic in shard.table.iter_mut() {
         for subscription in topic.subscriptions.iter() {
+            let queued = subscription.queued(&topic.entries.chain);
             for consumer in &subscription.consumers {
-                let identity = consumer.identity(&topic.name, &subscription.name);
+                let mut identity = consumer.identity(&topic.name, &subscription.name);
+                identity.queued =
+                    queued.and_then(|(holder, last)| (holder == consumer.address).then_some(last));
                 shared.errands.remember(consumer.address, identity, &mut shared.budgets);
             }
         }

@@ -223,6 +223,44 @@ pub fn note_ack(
     edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
 }
 
+/// Puts a reader that is away beyond the entries that it has queued, unless it has sought since.
+pub fn note_queued(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    reader: ReaderKey,
+    last: MessageId,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Topic { entries, places, .. } = &mut shard.table[ledger];
+    if let Ok(offset) = entries.chain.find(last.ledger, last.entry)
+        && !entries.chain.is_foreign(last.ledger)
+        && let Some(place) = places.edit(reader).filter(|it| it.asked.is_some() && it.subscription.is_none())
+    {
+        place.floor = place.floor.max(offset + 1);
+        shard.writer.touch(ledger, cx.now);
+    }
+}
+
+/// Goes back to an entry that a consumer gives back, if that was [passed over](note_queued) as it attached. Such a
+/// consumer is not durable, and so looks just like a reader until then.
+pub fn note_given_back(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    offset: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Topic { subscriptions, places, .. } = &mut shard.table[key.ledger];
+    let subscription = subscriptions.with_id(key.id).expect("it has a consumer");
+    let is_served = subscription.active() == Some(handle);
+    let consumer = subscription.consumer(handle);
+    let place = consumer.place.filter(|_| is_served && consumer.habits.keeps_its_queue);
+    if place.and_then(|reader| places.get(reader)).is_some_and(|place| offset < place.origin) {
+        subscription.reset(offset);
+        note_start(shard, key, cx);
+    }
+}
+
 /// Call it before the consumers that `leaves` picks are removed.
 pub fn note_departure(
     shard: &mut Shard,

@@ -16,7 +16,8 @@ use smol_str::SmolStr;
 use super::budgets::Budgets;
 use crate::api::admin::{self, Outcome, Relayed, RequestId, Verb};
 use crate::api::{
-    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Request, SeekTarget, StartAt,
+    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, MessageId, Request, SeekTarget,
+    StartAt,
 };
 use crate::connections::Connections;
 use crate::settings::RECONNECTION;
@@ -38,6 +39,8 @@ pub struct Identity {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come.
     pub is_forgetful: bool,
+    /// The last entry that it was sent, if it is such a reader and will keep them all.
+    pub queued: Option<MessageId>,
 }
 
 #[derive(Debug)]
@@ -87,7 +90,13 @@ impl Identity {
         let names_ids =
             matches!(options.start, StartAt::Id(_)) && !connections.habits(client).repeats_first_subscribe;
         let subscription = options.subscription.as_str().into();
-        Self { topic: attach.topic.clone(), subscription, place, is_forgetful: place.is_some() && !names_ids }
+        Self {
+            topic: attach.topic.clone(),
+            subscription,
+            place,
+            is_forgetful: place.is_some() && !names_ids,
+            queued: None,
+        }
     }
 
     /// They leave at least half of the namespace's room to what matters more.
@@ -107,9 +116,32 @@ impl Errands {
         }
     }
 
-    /// Notes that a consumer is attached, or has closed.
-    pub fn forget(&mut self, address: Address) {
+    /// Notes that a consumer is attached.
+    pub(crate) fn forget(&mut self, address: Address) {
         self.absentees.remove(&address);
+    }
+
+    /// Notes that a consumer closes. One that answers its eviction so has received all that came before that, and is
+    /// answered once its topic's owner knows. Gives back any other close.
+    pub(crate) fn on_close(
+        &mut self,
+        address: Address,
+        close: Request,
+        budgets: &mut Budgets,
+    ) -> Option<Request> {
+        match self.absentees.remove(&address) {
+            Some(Absentee { identity, .. }) if identity.queued.is_some() => {
+                self.begin(address, identity, close, budgets)
+            }
+            _ => Some(close),
+        }
+    }
+
+    /// Notes that a consumer which has been sent away wants some of its entries again.
+    pub(crate) fn on_redeliver(&mut self, address: Address) {
+        if let Some(absentee) = self.absentees.get_mut(&address) {
+            absentee.identity.queued = None;
+        }
     }
 
     /// Forgets a connection that has closed.
@@ -131,7 +163,7 @@ impl Errands {
         self.absentees.get(&address).map(|absentee| &absentee.identity)
     }
 
-    /// Makes an errand of a question or a seek. Gives back any other request, and one for which there is no room.
+    /// Makes an errand of a question, a seek, or a close that says what is queued. Gives back any other request, and one for which there is no room.
     pub(crate) fn begin(
         &mut self,
         address: Address,
@@ -142,6 +174,7 @@ impl Errands {
         let bytes = match &request {
             Request::LastId(_) | Request::Seek(_, SeekTarget::Time(_)) => Some(0),
             Request::Seek(_, SeekTarget::Entry(part)) => Some(size_of_val(&part.unacked[..])),
+            Request::Close(_) => identity.queued.map(|_| 0),
             _ => None,
         };
         let bytes = bytes.filter(|_| self.open.len() < ERRANDS_MAX);
@@ -216,15 +249,20 @@ impl Errand {
         matches!(self.request, Request::Seek(..))
     }
 
+    /// Whether it is the close of an attachment that has ended.
+    pub fn is_close(&self) -> bool {
+        matches!(self.request, Request::Close(_))
+    }
+
     /// What its topic's owner is to be asked.
     pub fn to_request(&self) -> admin::Request {
-        let Identity { topic, subscription, place, is_forgetful } = self.identity.clone();
+        let Identity { topic, subscription, place, is_forgetful, queued } = self.identity.clone();
         let request = match &self.request {
             Request::Seek(_, SeekTarget::Time(time)) => Relayed::SeekTime(*time),
             Request::Seek(_, SeekTarget::Entry(part)) => {
                 Relayed::SeekId { id: part.id, unacked: part.unacked.clone(), will_name_it: !is_forgetful }
             }
-            _ => Relayed::LastId,
+            _ => queued.filter(|_| self.is_close()).map_or(Relayed::LastId, Relayed::Queued),
         };
         admin::Request { topic, verb: Verb::Relay { subscription, reader: place.map(|key| key.0), request } }
     }

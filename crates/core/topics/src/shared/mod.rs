@@ -136,8 +136,16 @@ impl Shared {
         Some(ShardId::of_topic(self.errands.identity(address)?.topic.as_str(), self.shards))
     }
 
+    /// Call it first for every close. It gives the request back, unless that has become an errand.
+    pub fn on_close(&mut self, address: Address, close: Request) -> Option<Request> {
+        self.errands.on_close(address, close, &mut self.budgets)
+    }
+
     /// Takes a request whose sender is not attached. It becomes an errand if it can, and is answered at once if not.
     pub fn on_stray(&mut self, address: Address, request: Request, events: &mut impl Events) {
+        if let Request::Redeliver(_) = request {
+            self.errands.on_redeliver(address);
+        }
         let request = match self.errands.identity(address).cloned() {
             Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),
             None => Some(request),

@@ -59,6 +59,8 @@ pub struct Consumer {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
+    /// Whether it has asked for any entry again.
+    pub has_given_back: bool,
     /// Whether it is a reader that only a mark can tell from a later one with the same names.
     pub needs_mark: bool,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
@@ -111,6 +113,7 @@ impl Consumer {
             allows_disorder: request.allows_disorder,
             place: None,
             is_forgetful: false,
+            has_given_back: false,
             needs_mark: false,
             has_begun: false,
             opening: None,
@@ -131,7 +134,13 @@ impl Consumer {
     /// Who it is, given its topic and its subscription.
     pub fn identity(&self, topic: &TopicName, subscription: &SmolStr) -> Identity {
         let Self { place, is_forgetful, .. } = *self;
-        Identity { topic: topic.clone(), subscription: subscription.clone(), place, is_forgetful }
+        Identity {
+            topic: topic.clone(),
+            subscription: subscription.clone(),
+            place,
+            is_forgetful,
+            queued: None,
+        }
     }
 
     /// It gets its handle only once it has been admitted.

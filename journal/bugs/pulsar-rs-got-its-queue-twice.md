@@ -1,0 +1,21 @@
+# A reader of pulsar-rs got its queue a second time
+
+**How it showed.** A reader had taken 10 of 100 messages when its topic was unloaded. It read the other 90 twice.
+
+**Cause.** The client keeps its queue when it reconnects, names no place, and acks a message only when its application takes it. It went on after its last ack.
+
+**Fix.** The client answers an eviction by closing its consumer, after it has queued everything that came before, and waits for the answer. So that close is a receipt for
+all deliveries. It becomes [an errand](question-crosses-a-move.md): the topic's owner, old or new, moves the reader's place beyond the last of them, and only then is the close answered.
+
+A consumer that is not durable sends the same bytes, and may give a message back. Nothing is passed over if it has done so before its close. If it does so later, the subscription
+goes back to that message, and those after it come again.
+
+**Cost.** A new request between brokers. Such a reader's reconnection waits for it.
+
+**No fix is possible if the connection breaks before that close**, as when a broker is killed, or stops while the client's queue is too full for it to reach the eviction. Take a message that was
+written to the connection just before. In one run it arrives, the application takes it, and the ack is lost with the connection. In another it is lost itself. The client then sends
+the same bytes in both runs for ever: its first subscribe again, and a full grant of permits. A broker that does not send the message loses it in the second run, and one that
+does repeats it in the first. To wait for the queue's acks would not help either, since an application that is busy is as silent as one whose messages were lost.
+
+**Tests.** `what_pulsar_rs_has_queued_at_an_unload_does_not_come_again` and the three after it in `fuzz/src/crossings.rs`, and the cases `clients/rust-reader-with-a-queue` and
+`clients/rust-reader-with-a-queue-through-a-stop`. `clients/rust-reader-with-a-queue-through-a-crash` is expected to fail.
