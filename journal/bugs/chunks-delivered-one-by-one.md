@@ -32,8 +32,7 @@ complete messages only, and only its ack of the last one counts.
 
 **Still open.** A stand-in is higher than the topic's last id, so a Java reader that starts at one, inclusively, may be told that nothing is
 available, although it can read. The only lower id that the client would not throw away is the message's own, and with that its ack of a
-dropped part would lose the message. The last id also names a chunk of an unfinished message, as it always did. To leave those out, the state
-ledger would need the place and the batch size of the last whole message. That has not been tried.
+dropped part would lose the message.
 
 **Tests.** `crates/core/pulsar/src/tests/chunks.rs`. The simulator demands that a last chunk comes right behind all the others, that only the
 first chunk needs a permit and each pays one, and that the retention keeps them. Its Java consumers drop what the real ones drop.

@@ -40,7 +40,7 @@ pub enum Record {
     Checkpoint {
         /// An offset.
         end: u64,
-        /// That of the entry before `end`, if it is a batch.
+        /// That of the entry before `end`, if it is a batch. `EarlyChunks` do not count.
         last_batch_size: Option<u32>,
         /// What has changed in the producers' names.
         names: SavedNames,
@@ -95,6 +95,8 @@ pub enum Record {
     LateOrdinal(u64),
     /// The topic is a first partition, and growths have added these others.
     Grown(Range<u32>),
+    /// The latest row of chunks before the checkpoint of which none is its message's last.
+    EarlyChunks(Range<u64>),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -281,7 +281,16 @@ impl Checker {
         self.check_fresh(line, index, asked_at, "the last message id");
         let topic = &mut self.topics[index];
         let claimed = if id.entry < 0 { 0 } else { topic.expose(self.now, &mut self.ledgers, id) + 1 };
-        if let Some(omitted) = (claimed..topic.length_at(asked_at)).last() {
+        let is_whole = |&ordinal: &usize| {
+            !message::Metadata::of_body(&topic.log[ordinal].payload.bytes).is_ok_and(|it| is_early_chunk(&it))
+        };
+        ensure!(
+            claimed.checked_sub(1).as_ref().is_none_or(is_whole),
+            RightAnswer,
+            "{}: {id:?} is called last, but its message is unfinished",
+            topic.name
+        );
+        if let Some(omitted) = (claimed..topic.length_at(asked_at)).rfind(is_whole) {
             let lie = format!(
                 "{}: {id:?} is called last, but {:?} was there",
                 topic.name, topic.log[omitted].position

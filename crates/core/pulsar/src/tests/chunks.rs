@@ -561,15 +561,21 @@ fn last_id(rig: &mut Rig) -> (i64, i64) {
 }
 
 #[test]
-#[should_panic(expected = "a reader would wait for a message that never comes")]
-fn known_issue_the_last_id_leaves_out_an_unfinished_message() {
-    let mut rig = Rig::new();
-    let ids = upload(&mut rig, &[1, 10]);
-    rig.consume(A, reader(ids[0]), 100);
-    assert!(
-        last_id(&mut rig) == (ids[0].ledger, ids[0].entry),
-        "a reader would wait for a message that never comes"
-    );
+fn the_last_id_leaves_out_an_unfinished_message() {
+    for interrupt in interruptions() {
+        let mut rig = Rig::new();
+        let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
+        upload(&mut rig, &[10, 20, 11]);
+        interrupt(&mut rig);
+        rig.consume(A, reader(batch), 0);
+        let heard = rig.ask(A, GetLastMessageId::default());
+        assert!(
+            matches!(&heard[..], [Command::GetLastMessageIdResponse(it)] if it.last_message_id == MessageId { batch_index: Some(2), ..batch }),
+            "a reader would wait for a message that never comes"
+        );
+        let last = upload(&mut rig, &[12, 21])[0];
+        assert_eq!(last_id(&mut rig), (last.ledger, last.entry));
+    }
 }
 
 /// A Java reader that starts at a consumer's chunked message, inclusively, compares its first chunk's id with the last id.

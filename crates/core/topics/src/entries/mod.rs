@@ -24,12 +24,16 @@ pub struct Entries {
     pub timeline: Timeline,
     /// The newest, for consumers that keep up.
     pub tail: Window,
-    /// The batch size of the last entry, which the last message id needs.
+    /// The batch size of the last whole message, which the last message id needs.
     pub last_batch_size: Option<u32>,
     /// The state ledger's producer names and times account for every entry before this.
     pub checkpoint: Offset,
     /// Where the state ledger has the newest ledger begin. It shows whether a chain that is loaded has shifted.
     pub anchor: Option<Start>,
+}
+
+fn is_early_chunk(metadata: &Metadata) -> bool {
+    metadata.chunk.is_some_and(|chunk| !chunk.is_last())
 }
 
 impl Entries {
@@ -46,7 +50,9 @@ impl Entries {
         let published = entry.summary.published;
         let stored_at = if probe::planted(probe::Bug::TrustProducersClock) { published } else { now };
         self.timeline.record(offset + 1, stored_at, published);
-        self.last_batch_size = entry.summary.batch_size;
+        if !(entry.summary.is_chunk && is_early_chunk(&metadata_of(&entry.body))) {
+            self.last_batch_size = entry.summary.batch_size;
+        }
         self.tail.push(offset, entry, cached);
         offset
     }
@@ -55,7 +61,9 @@ impl Entries {
     pub fn replay(&mut self, offset: Offset, metadata: &Metadata) {
         // Its time died with its owner, but it was stored by the time that its ledger was closed.
         self.timeline.record(offset + 1, self.chain.link_of(offset).newest, WallTime(metadata.publish_time));
-        self.last_batch_size = metadata.batch_size;
+        if !is_early_chunk(metadata) {
+            self.last_batch_size = metadata.batch_size;
+        }
     }
 
     /// Keeps the entries from `wanted` on, as far as the lane's cache has room. This comes after a round of dispatch,

@@ -199,7 +199,7 @@ pub fn last_id_of(topic: &Topic, floor: Offset, log: &impl Log) -> LastId {
     let end = end_before_lost(topic, log);
     let id = chain.id_before(end);
     let batch_size =
-        topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == chain.end());
+        topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
     let acked_through = chain.id_before(floor.min(end));
     LastId { id, batch_size, partition: topic.name.partition_index(), acked_through }
 }
@@ -207,7 +207,7 @@ pub fn last_id_of(topic: &Topic, floor: Offset, log: &impl Log) -> LastId {
 /// Leaves out the last entries if an operator has given them up, since a reader would wait for them for ever.
 fn end_before_lost(topic: &Topic, log: &impl Log) -> Offset {
     let (chain, closed) = (&topic.entries.chain, log.closed());
-    let mut end = chain.end();
+    let mut end = topic.whole_end();
     while end > chain.start().offset {
         let Position { generation, entry } = chain.position(end - 1);
         let record = closed.binary_search_by_key(&generation, |it| it.id).ok().map(|index| &closed[index]);

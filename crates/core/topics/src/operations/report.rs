@@ -47,8 +47,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     let omits_consumers =
         topic.subscriptions.iter().map(|each| each.weigh(shared)).sum::<usize>() > LIST_BYTES_MAX;
     let attached = topic.producers.names.attached().take(if omits_producers { 1 } else { usize::MAX });
-    let last = Some(topic.entries.chain.id_before(topic.entries.chain.end()))
-        .filter(|&id| id != MessageId::EARLIEST);
+    let last = Some(topic.entries.chain.id_before(topic.whole_end())).filter(|&id| id != MessageId::EARLIEST);
     TopicReport {
         totals: topic.meter.totals,
         rates: topic.meter.rates,

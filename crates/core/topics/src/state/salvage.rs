@@ -73,6 +73,7 @@ pub fn gather<'a>(
                 | Record::Place(..)
                 | Record::Anchor(_)
                 | Record::Uploads(_)
+                | Record::EarlyChunks(_)
                 | Record::Crossings(_)
                 | Record::TrackedFrom(_)
                 | Record::Counted(_)

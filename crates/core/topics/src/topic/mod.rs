@@ -146,6 +146,12 @@ impl Topic {
         }
     }
 
+    /// Where its last whole message ends. A reader would wait for the chunks after that, and might never get them.
+    pub fn whole_end(&self) -> Offset {
+        let end = self.entries.chain.end();
+        self.producers.uploads.as_ref().map_or(end, |uploads| uploads.whole_end(end))
+    }
+
     /// Whether it may have a subscription of this name.
     pub fn check_room_for_subscription(
         &self,

@@ -81,7 +81,9 @@ pub struct Uploads {
     crossings: Vec<Range<Offset>>,
     /// Messages that begin before this may cross unnoticed, since an older build stored them. They also end before it.
     tracked_from: Option<Offset>,
-    /// Whether the state ledger must be told of `confirmed`, of `crossings`, and of `tracked_from`.
+    /// The latest row of chunks of which none is its message's last.
+    early: Range<Offset>,
+    /// Whether the state ledger must be told of `confirmed` and `early`, of `crossings`, and of `tracked_from`.
     is_changed: [bool; 3],
     charge: Option<Charge>,
 }
@@ -108,6 +110,9 @@ impl Uploads {
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
     pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain) {
         self.is_changed[0] = true;
+        if !piece.is_last() {
+            self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
+        }
         let held = chain.start().offset..offset;
         let Some(first) = self.confirmed.advance(piece, offset).filter(|first| held.contains(first)) else {
             return;
@@ -124,6 +129,11 @@ impl Uploads {
                 None => self.crossings.push(first..offset),
             }
         }
+    }
+
+    /// The end of the last whole message, of a topic whose entries end at `end`.
+    pub fn whole_end(&self, end: Offset) -> Offset {
+        if self.early.end == end { self.early.start } else { end }
     }
 
     /// Says that every message that begins at `offset` or later is seen from its first chunk on.
@@ -186,6 +196,7 @@ impl Uploads {
     /// Forgets what cannot be trusted once part of the state ledger is lost.
     pub fn forget_progress(&mut self) {
         self.confirmed = Series::default();
+        self.early = 0..0;
         self.tracked_from = None;
     }
 
@@ -207,7 +218,11 @@ impl Uploads {
 
     /// The records for a snapshot.
     pub fn save_all(&self) -> impl Iterator<Item = Record> {
-        self.records([!self.confirmed.0.is_empty(), !self.crossings.is_empty(), true])
+        self.records([
+            !(self.confirmed.0.is_empty() && self.early.is_empty()),
+            !self.crossings.is_empty(),
+            true,
+        ])
     }
 
     /// The records for what has changed since the last call.
@@ -231,6 +246,10 @@ impl Uploads {
         self.crossings = crossings;
     }
 
+    pub fn load_early(&mut self, early: Range<Offset>) {
+        self.early = early;
+    }
+
     pub fn load_tracked_from(&mut self, offset: Offset) {
         self.tracked_from = Some(offset);
     }
@@ -240,9 +259,10 @@ impl Uploads {
             |&Upload { next: Piece { uuid, index, count, bytes, publish_time }, first, .. }: &Upload| {
                 SavedUpload { uuid, index, count, bytes, publish_time, first }
             };
+        let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
         let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
-        [uploads, crossings, self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom)]
+        [uploads, early, crossings, self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom)]
             .into_iter()
             .flatten()
     }
