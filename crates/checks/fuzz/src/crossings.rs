@@ -166,6 +166,16 @@ fn a_seek_just_before_a_planned_move_goes_to_the_next_owner_before_its_consumer_
 }
 
 #[test]
+fn a_seek_of_gos_that_crosses_its_eviction_goes_to_the_next_owner() {
+    let mut scene = Scene::new("Pulsar-Go-v0.21.0");
+    scene.lose_shard();
+    assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::CloseConsumer(_)]));
+    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    scene.tell(lane::Input::Relayed(id, Outcome::Done));
+    assert!(matches!(scene.heard()[..], [Command::Success(_)]));
+}
+
+#[test]
 #[should_panic(expected = "the seek has failed")]
 fn known_issue_a_seek_that_crosses_a_takeover_succeeds() {
     let mut scene = Scene::new("");

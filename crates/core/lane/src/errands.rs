@@ -36,7 +36,9 @@ pub fn run(
         let route = shards.routes.get(address).filter(|route| route.shard == shard);
         let Some(owned) = shards.table.get(shard) else {
             // The answer to a seek must not come after its consumer has attached elsewhere.
-            if errand.is_seek() && !errand.withholds_eviction {
+            let stays = errand.withholds_eviction
+                || shards.shared.connections.habits(address.client).waits_for_its_seek;
+            if errand.is_seek() && !stays {
                 shards.shared.errands.finish(id, Outcome::NotNow, out);
             } else {
                 errand.is_under_way = true;

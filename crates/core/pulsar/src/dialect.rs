@@ -79,6 +79,7 @@ impl Dialect {
                 overtakes_sends: true,
                 misplaces_readers: true,
                 takes_a_name: true,
+                waits_for_its_seek: true,
                 keeps_start_after_seek: true,
                 dies_of_a_refused_send: true,
                 attaches_after_closing: true,

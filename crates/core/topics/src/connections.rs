@@ -216,7 +216,8 @@ impl Connections {
         self.0.get(&client).map(|connection| connection.subject.clone()).unwrap_or_default()
     }
 
-    pub(crate) fn habits(&self, client: ClientId) -> Habits {
+    /// What may be assumed of a connection's client.
+    pub fn habits(&self, client: ClientId) -> Habits {
         self.0.get(&client).map(|connection| connection.habits).unwrap_or_default()
     }
 }

@@ -33,6 +33,8 @@ pub struct Habits {
     pub misplaces_readers: bool,
     /// After a seek to a time, a reader still discards what is not beyond its old start, until it asks for the last id.
     pub keeps_start_after_seek: bool,
+    /// A consumer does not attach again while its seek is unanswered.
+    pub waits_for_its_seek: bool,
     /// A consumer can be given a name with the answer to its attach, and so be made to say when it is reconnecting.
     pub takes_a_name: bool,
     /// A reader that discards the entry at which it starts does not give that entry's permit back.
