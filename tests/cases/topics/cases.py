@@ -314,6 +314,36 @@ def question_on_a_broken_connection(site):
     return answer is True, f"a message was waiting, and the answer was {answer}"
 
 
+def interrupted_seek(site, end):
+    """Python seeks back at a frozen broker that has been replaced. Control: the broker is not frozen."""
+    cluster = Cluster(site)
+    cluster.publish(["scan"])
+    reader, owner = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.latest), cluster.owner()
+    port = cluster.owner_port(TOPIC)
+    if not CONTROL:
+        cluster.tell([owner], signal.SIGSTOP)
+        cluster.stopped.add(owner)
+        servers.wait_until(lambda: cluster.owner_port(TOPIC) != port, 20, "a takeover")
+        cluster.publish(["more"])
+        threading.Timer(3, lambda: end(cluster, owner)).start()
+    try:
+        reader.seek(0)
+    except pulsar.PulsarException as error:
+        return True, f"the seek raised {type(error).__name__}"
+    read = drain(reader, 10)
+    return read[:1] == ["scan"], f"the seek returned, and it then read {read}"
+
+
+@case
+def seek_at_a_deposed_owner(site):
+    return interrupted_seek(site, lambda cluster, owner: cluster.tell([owner], signal.SIGCONT))
+
+
+@case
+def seek_on_a_broken_connection(site):
+    return interrupted_seek(site, Cluster.end)
+
+
 class Relay:
     """Stands at 127.0.0.2 before a broker's port, and can delay either direction, as a network may."""
 

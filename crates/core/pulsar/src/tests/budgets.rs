@@ -74,7 +74,7 @@ fn partial_acks_stop_at_the_budget_and_a_successor_loads_all_that_were_taken() {
     assert!(rig.shared.stats().state_bytes < 2 * MIB as u64);
 
     let inside_a_batch = Seek { message_id: Some(with_bits(ids[0], 1 << 14)), ..Seek::default() };
-    assert_refused(&rig.ask(A, inside_a_batch), ServerError::ServiceNotReady, Limit::Memory);
+    assert_refused(&rig.ask(A, inside_a_batch), ServerError::ConsumerBusy, Limit::Memory);
 
     rig.crash();
     assert_eq!(used(&rig).elastic_bytes, held);

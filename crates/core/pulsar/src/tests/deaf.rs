@@ -1,6 +1,6 @@
 //! A consumer that is connected does not stay without its messages.
 
-use pulsar_wire::{CloseConsumer, Command, SubType, Subscribe, Unsubscribe};
+use pulsar_wire::{CloseConsumer, Command, Frame, Seek, ServerError, SubType, Subscribe, Unsubscribe};
 
 use super::deduplication::JAVA;
 use super::rig::*;
@@ -88,6 +88,22 @@ fn a_consumer_whose_unsubscribe_crosses_a_move_is_sent_on() {
     let old = rig.claim(|_| false);
     old.abandon(None, &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
     assert!(matches!(rig.heard(A)[..], [Command::Error(_), Command::CloseConsumer(_)]));
+}
+
+#[test]
+fn a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python_raises() {
+    let requests: [Command; 2] =
+        [Seek { publish_time: Some(0), ..Seek::default() }.into(), Unsubscribe::default().into()];
+    for command in requests {
+        let mut rig = Rig::new();
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        rig.tell(A, Frame { command, body: None });
+        let old = rig.claim(|_| false);
+        old.abandon(None, &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
+        let mut heard = rig.heard(A);
+        heard.retain(|command| !matches!(command, Command::CloseConsumer(_)));
+        assert_eq!(error_in(&heard), Some(ServerError::ConsumerNotFound));
+    }
 }
 
 /// The consumer of a pattern has an epoch of its own, which that of a topic that it finds later never catches up with.

@@ -18,6 +18,7 @@ pub enum RefusalKind {
     /// The same request would be refused again.
     NotAllowed,
     /// The same request may succeed later, perhaps at another broker.
+    /// Python's client takes it for success, if it answers a seek, an unsubscribe or a request for the last id.
     TryAgain,
     /// The consumer that asks is not attached.
     NotAttached,

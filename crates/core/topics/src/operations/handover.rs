@@ -73,7 +73,10 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
 /// Answers whoever waits for an action that will now never run.
 fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {
     match action {
-        Action::Emit(address, Event::Done(request_id) | Event::Refused(request_id, _))
+        Action::Emit(address, Event::Done(request_id)) => {
+            events.emit(address, Event::Refused(request_id, interrupted()))
+        }
+        Action::Emit(address, Event::Refused(request_id, _))
         | Action::ProducerAttached { address, request_id, .. }
         | Action::ConsumerAttached { address, request_id, .. } => {
             events.emit(address, Event::Refused(request_id, moved()))
@@ -86,7 +89,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         }
         // After the error, its client takes it for attached.
         Action::Unsubscribed(address, request_id) => {
-            events.emit(address, Event::Refused(request_id, moved()));
+            events.emit(address, Event::Refused(request_id, interrupted()));
             shared.announce_eviction(address, None, events);
         }
         // A close has taken effect even if the shard is lost.
@@ -117,4 +120,9 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
 
 fn moved() -> Refusal {
     RefusalKind::TryAgain.because("the topic has moved to another broker; try again")
+}
+
+/// For a seek or an unsubscribe, which must never be told to [try again](RefusalKind::TryAgain).
+fn interrupted() -> Refusal {
+    RefusalKind::NotAttached.because("the topic has moved, and this may not have been done; repeat it")
 }

@@ -7,7 +7,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::{detach, readers};
-use crate::api::{Address, EntryPart, Event, Events, MessageId, RefusalKind, SeekTarget};
+use crate::api::{Address, EntryPart, Event, Events, MessageId, Refusal, RefusalKind, SeekTarget};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
@@ -33,7 +33,7 @@ pub fn seek(
         }
         SeekTarget::Entry(part) if !part.unacked.is_empty() && subscription.is_overdrawn() => {
             let reason = "the namespace has no memory left for a place inside a batch; seek to the batch";
-            refuse(cx.shared.budgets.out_of_memory(reason));
+            refuse(Refusal { kind: RefusalKind::ConsumerBusy, ..cx.shared.budgets.out_of_memory(reason) });
         }
         SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => {
             seek_entry(shard, key, part, asker, cx);

@@ -1,0 +1,14 @@
+# Python's seek returned although it had failed
+
+**How it showed.** In [the promise check](../promise-check.md) a reader's `seek` returned during a move of its topic, and the reader went on from its old place.
+
+**Cause.** A broker that lost its shard answered the seeks and unsubscribes that it had begun with `ServiceNotReady`. The C++ client turns that into its result "retryable", and repeats
+neither request. Python's binding, release 3.13, raises nothing for that one result.
+
+**Fix.** These requests now get `ConsumerNotFound`, and a seek for which there is no memory gets `ConsumerBusy`. No client repeated them after the old code either.
+
+**No fix is possible when the connection breaks.** The client then fails its pending requests itself, with the same result. So `seek` and `unsubscribe` return, `has_message_available` answers no,
+and `get_last_message_id` gives -1:-1. If the broker was killed before it read the request, no other broker ever learns of it, and the call has returned before the client reconnects.
+
+**Tests.** `a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python_raises`, and the case `topics/seek-at-a-deposed-owner`. `topics/seek-on-a-broken-connection` and
+`topics/question-on-a-broken-connection` are expected to fail.
