@@ -164,6 +164,12 @@ def go_slow_reader(site):
 
 
 @case
+def go_reader_repeats_its_last(site):
+    cluster = Cluster(site)
+    return go(cluster, "reader-repeats-its-last", unload=cluster.unload)
+
+
+@case
 def go_consumer_after_seek(site):
     cluster = Cluster(site)
     return go(cluster, "consumer-after-seek", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)

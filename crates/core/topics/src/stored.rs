@@ -267,6 +267,19 @@ pub struct SavedPlace {
     pub away_seconds: u64,
     /// Whether its first request named a message id.
     pub began_at_id: bool,
+    /// How it came by the start in `asked`.
+    pub reason: StartReason,
+}
+
+/// How a reader came by its start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StartReason {
+    /// Its application chose it, and may want the entry there.
+    Chosen,
+    /// By a seek of whose success it may not have heard.
+    Sought,
+    /// It is the last message that its application took.
+    Taken,
 }
 
 /// Where a reader has asked to start.

@@ -24,6 +24,15 @@ impl Checker {
         if let Some(shard) = shard {
             self.check_history(broker, shard, command);
         }
+        if let Command::Success(success) = command {
+            for (&(_, consumer_id), attachment) in self.attachments.range((socket, 0)..=(socket, u64::MAX)) {
+                if let Some(career) = self.careers.get_mut(&(attachment.topic, consumer_id))
+                    && let Some((request_id, has_succeeded)) = &mut career.seek
+                {
+                    *has_succeeded |= *request_id == success.request_id;
+                }
+            }
+        }
         if let (Command::Message(message), Some(body)) = (command, body)
             && body.metadata().is_ok_and(|metadata| is_early_chunk(&metadata))
         {

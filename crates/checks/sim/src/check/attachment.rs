@@ -27,6 +27,8 @@ pub struct Career {
     pub attached_since: Option<Step>,
     /// The name that came with the answer to its last attach.
     pub given_name: Option<String>,
+    /// Its last seek to an id: the request's id, and whether that is known to have succeeded.
+    pub seek: Option<(u64, bool)>,
     /// The starts that it has named.
     starts: BTreeSet<(i64, i64)>,
     /// The furthest entry that it has acked.
@@ -38,9 +40,12 @@ impl Career {
     pub fn resume(&mut self, attachment: &mut Attachment, subscribe: &Subscribe, repeats: bool) {
         attachment.first_requested_at = *self.first_requested_at.get_or_insert(attachment.requested_at);
         // It has not heard that answer. Go's client then fails to create the reader, so this is a new one.
-        if self.given_name.take().is_some_and(|name| name != subscribe.consumer_name) {
+        if self.given_name.as_ref().is_some_and(|name| *name != subscribe.consumer_name) {
             self.attached_since = None;
         }
+        let is_named = self.given_name.as_ref() == Some(&subscribe.consumer_name);
+        attachment.has_had_start =
+            is_named && !self.seek.take().is_some_and(|(_, has_succeeded)| has_succeeded);
         attachment.first_attached_at = self.attached_since;
         let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
         if let (Start::At(start), Some(acked)) =
@@ -56,6 +61,8 @@ pub struct Attachment {
     pub subscription: Option<String>,
     pub kind: SubType,
     start: Start,
+    /// Whether it is a reader of Go's that names a message which it has had, and has not sought to.
+    has_had_start: bool,
     pub requested_at: Step,
     /// When the same consumer first asked. A reader of the latest keeps the place that it was given then.
     pub first_requested_at: Step,
@@ -98,6 +105,7 @@ impl Attachment {
             subscription: subscribe.durable().then(|| subscribe.subscription.clone()),
             kind: if has_waived_order { SubType::Shared } else { subscribe.sub_type() },
             start,
+            has_had_start: false,
             requested_at: now,
             first_requested_at: now,
             first_attached_at: None,
@@ -207,7 +215,7 @@ impl Attachment {
         let is_owed = |&&before: &&Position| match (last, self.start) {
             (Some(last), _) => last < before,
             (None, Start::Earliest) => true,
-            (None, Start::At(start)) => start <= before,
+            (None, Start::At(start)) => start < before || (start == before && !self.has_had_start),
             (None, Start::Latest) => false,
         };
         if let Some(skipped) = topic.receipts_since.range(..position).next_back().filter(is_owed) {
@@ -232,7 +240,10 @@ impl Attachment {
                 subscription.sought_at < self.requested_at && subscription.owed(ordinal, stored) != 0
             }
             (None, Start::Earliest) => true,
-            (None, Start::At(start)) => stored.position >= start,
+            (None, Start::At(start)) if stored.position == start => {
+                !self.has_had_start || stored.messages > 1
+            }
+            (None, Start::At(start)) => stored.position > start,
             (None, Start::Latest) => self
                 .first_attached_at
                 .or(self.attached_at)

@@ -21,6 +21,12 @@ impl Checker {
             career.acked =
                 ack.ids.iter().map(|id| position_of(id.ledger, id.entry)).fold(career.acked, Ord::max);
         }
+        if let Command::Seek(seek) = &frame.command
+            && let Some(attachment) = self.attachments.get(&(socket, seek.consumer_id))
+            && let Some(career) = self.careers.get_mut(&(attachment.topic, seek.consumer_id))
+        {
+            career.seek = Some((seek.request_id, false));
+        }
         match &frame.command {
             Command::Connect(connect) if connect.client_version.starts_with("pulsar-rs") => {
                 self.repeating.insert(socket);

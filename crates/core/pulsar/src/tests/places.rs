@@ -1,7 +1,8 @@
 //! A reader keeps its place through any reconnection, and a stranger is not given it.
 
 use pulsar_wire::{
-    Ack, AckType, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError, Subscribe,
+    Ack, AckId, AckType, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError,
+    Subscribe,
 };
 use records::Retention;
 use topics::ClientId;
@@ -233,7 +234,7 @@ fn gos_reader_is_asked_twice_where_it_goes_on() {
         take(&mut rig, A, &ids[..1]);
         rig.crash();
         assert_eq!(error_in(&rig.ask(B, request(&name, 2, ids[1]))), Some(ServerError::ServiceNotReady));
-        assert_eq!(read(&mut rig, B, request(&name, 3, ids[0])), [0]);
+        assert_eq!(read(&mut rig, B, request(&name, 3, ids[0])), [1]);
     }
 }
 
@@ -278,6 +279,31 @@ fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
         rig.crash();
         assert_eq!(error_in(&rig.ask(client, again(request_id))), Some(ServerError::ServiceNotReady));
         assert_eq!(read(&mut rig, client, again(request_id + 1)), [0]);
+    }
+}
+
+#[test]
+fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(4);
+    let name = go_reader(&mut rig, A, nth(1, ids[0]));
+    let mut request_id = 1;
+    let mut come_back = |rig: &mut Rig, start| {
+        rig.crash();
+        request_id += 2;
+        let again = |request_id| Subscribe { consumer_name: name.clone(), ..nth(request_id, start) };
+        rig.ask(A, again(request_id));
+        read(rig, A, again(request_id + 1))
+    };
+    assert_eq!(come_back(&mut rig, ids[0]), [0], "it may be inclusive");
+    take(&mut rig, A, &ids[..1]);
+    for _ in 0..2 {
+        assert_eq!(come_back(&mut rig, ids[1]), [2], "its client may hand it over again");
+    }
+    // The second time, it has not heard that its seek has succeeded.
+    for target in [ids[1], ids[3]] {
+        rig.ask(A, Seek { message_id: Some(AckId::new(target.ledger, target.entry)), ..Seek::default() });
+        assert_eq!(come_back(&mut rig, ids[1]), [1]);
     }
 }
 

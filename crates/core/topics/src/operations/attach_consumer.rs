@@ -13,7 +13,9 @@ use crate::api::{
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
-use crate::subscription::{Consumer, KeyRanges, Opening, Properties, STORED_BYTE, Search, SecondAttach, Subscription};
+use crate::subscription::{
+    Consumer, KeyRanges, Opening, Properties, STORED_BYTE, Search, SecondAttach, Subscription,
+};
 use crate::topic::{Obstacle, Topic};
 
 /// Stops delivering to a consumer whose client has repeated its attach, and so has dropped what it was sent before.

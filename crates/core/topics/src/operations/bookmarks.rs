@@ -17,7 +17,7 @@ use crate::api::{Attach, Events, Role, StartAt};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::{ReaderKey, Record};
+use crate::stored::{ReaderKey, Record, StartReason};
 use crate::topic::{PLACE_BYTES, Place, Topic};
 
 /// Adds to the partitions that need bookmarks.
@@ -61,9 +61,11 @@ pub fn set(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<imp
         floor,
         away: Duration::ZERO,
         began_at_id: false,
+        reason: StartReason::Chosen,
         subscription: None,
         client: None,
         is_drained: false,
+        discards_since: None,
         charge: Some(account.charge(PLACE_BYTES)),
     };
     topic.places.insert(key, place, true);

@@ -15,7 +15,7 @@ use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Identity, Shared, SubscriptionKey};
-use crate::stored::ReaderKey;
+use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::{Consumer, Opening};
 use crate::topic::{PLACE_BYTES, Place, Topic};
 
@@ -113,6 +113,17 @@ impl<'a> Arrival<'a> {
             && self.place(topic).is_none_or(|place| place.began_at_id)
     }
 
+    /// A reader that opens slowly, and is asked twice, changes its start only to a message that its application took.
+    fn reason(&self, topic: &Topic) -> StartReason {
+        match self.place(topic).filter(|_| self.opens_slowly(topic)) {
+            None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
+                StartReason::Chosen
+            }
+            Some(place) if place.asked == Some(self.request.start) => place.reason,
+            Some(_) => StartReason::Taken,
+        }
+    }
+
     /// Where it goes on, if that is not simply at the offset that it has `asked` for.
     pub fn resumption(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
         let start = self.request.start;
@@ -143,6 +154,7 @@ impl<'a> Arrival<'a> {
         let start = self.request.start;
         let earlier = self.place(topic).and_then(|place| place.discards_since);
         let discards_since = self.would_discard(topic).then(|| earlier.unwrap_or(cx.now.time));
+        let reason = self.reason(topic);
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
         consumer.needs_mark = self.needs_mark();
@@ -153,6 +165,7 @@ impl<'a> Arrival<'a> {
             } else if self.opens_slowly(topic) {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
+                consumer.taken = named.ok().filter(|_| reason == StartReason::Taken);
             } else if self.habits.keeps_permit_of_start {
                 consumer.opening = named.ok().map(Opening::at);
             }
@@ -171,6 +184,7 @@ impl<'a> Arrival<'a> {
             floor,
             away: Duration::ZERO,
             began_at_id,
+            reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
             is_drained: discards_since.is_some(),
@@ -178,8 +192,9 @@ impl<'a> Arrival<'a> {
             charge: Some(account.charge(PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
-        let is_news =
-            |old: &Place| (old.asked, old.origin) != (place.asked, place.origin) || floor < old.floor;
+        let is_news = |old: &Place| {
+            (old.asked, old.origin, old.reason) != (place.asked, place.origin, reason) || floor < old.floor
+        };
         let is_news = self.place(topic).is_none_or(is_news);
         if is_news {
             shard.writer.touch(key.ledger, cx.now);
@@ -306,6 +321,7 @@ pub fn note_seek(
 ) {
     let Some(place) = shard.table[ledger].places.edit(reader) else { return };
     place.asked = known.map(StartAt::Id);
+    place.reason = StartReason::Sought;
     place.origin = offset;
     place.floor = offset;
     place.is_drained = true;

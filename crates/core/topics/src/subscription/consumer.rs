@@ -65,6 +65,8 @@ pub struct Consumer {
     pub needs_mark: bool,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
     pub has_begun: bool,
+    /// The entry at which it starts, if its application is known to have taken a message of that.
+    pub taken: Option<Offset>,
     /// What its first deliveries wait for.
     pub opening: Option<Opening>,
     /// The chunked message that it is being sent.
@@ -116,6 +118,7 @@ impl Consumer {
             has_given_back: false,
             needs_mark: false,
             has_begun: false,
+            taken: None,
             opening: None,
             parcel: None,
             seed: hash(&request.name),

@@ -180,7 +180,10 @@ impl Subscription {
             }
             self.next = offset + 1;
             round.steps += self.steps_for(&entry);
-            if self.pass_over(offset, &entry, round) || self.is_filtered_out(&entry) {
+            if self.pass_over(offset, &entry, round)
+                || self.pass_taken(anyone, offset, &entry)
+                || self.is_filtered_out(&entry)
+            {
                 continue;
             }
             let slot = self.slot_of(&entry);

@@ -82,6 +82,18 @@ impl Subscription {
         false
     }
 
+    /// Acks an entry instead of sending it, if the reader that is served has had it. Its client would hand it over again
+    /// if it is chunked, or if the reader is inclusive. Only the client knows how much of a batch it has had.
+    #[inline]
+    pub(super) fn pass_taken(&mut self, taker: usize, offset: Offset, entry: &CachedEntry) -> bool {
+        let is_taken =
+            self.consumers[taker].taken == Some(offset) && entry.summary.messages() == 1 && !self.is_shared();
+        if is_taken {
+            self.ack(offset, &[]);
+        }
+        is_taken
+    }
+
     /// Call it when an entry is sent to the consumer that is served.
     #[inline]
     pub(super) fn note_opening(&mut self, taker: usize, offset: Offset, entry: &CachedEntry, now: Time) {

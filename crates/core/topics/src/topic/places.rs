@@ -13,7 +13,7 @@ use ledger::Time;
 use crate::api::{ClientId, MessageId, StartAt};
 use crate::entries::Offset;
 use crate::settings::{RECONNECTION, STORED_BYTE};
-use crate::stored::{ReaderKey, SavedAsk, SavedPlace, SubscriptionId};
+use crate::stored::{ReaderKey, SavedAsk, SavedPlace, StartReason, SubscriptionId};
 
 /// A place in memory, and in a snapshot.
 pub const PLACE_BYTES: usize = 2 * size_of::<Place>() + 48 * STORED_BYTE;
@@ -33,6 +33,8 @@ pub struct Place {
     pub away: Duration,
     /// Whether its first request named a message id, as a reader's does and a consumer's does not.
     pub began_at_id: bool,
+    /// How it came by the start in `asked`.
+    pub reason: StartReason,
     /// Its subscription, while it is attached.
     pub subscription: Option<SubscriptionId>,
     /// Its connection, if that was to this owner.
@@ -165,16 +167,26 @@ fn stage(away: Duration) -> (u64, u64) {
 
 impl Place {
     fn save(&self) -> SavedPlace {
-        let Self { request_id, origin, floor, began_at_id, .. } = *self;
+        let Self { request_id, origin, floor, began_at_id, reason, .. } = *self;
         let asked = self.asked.map(|start| match start {
             StartAt::Earliest => SavedAsk::Earliest,
             StartAt::Latest => SavedAsk::Latest,
             StartAt::Id(id) => SavedAsk::Id(id.ledger, id.entry),
         });
-        SavedPlace { asked, request_id, origin, floor, away_seconds: self.away.as_secs(), began_at_id }
+        SavedPlace {
+            asked,
+            request_id,
+            origin,
+            floor,
+            away_seconds: self.away.as_secs(),
+            began_at_id,
+            reason,
+        }
     }
 
-    fn load(SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id }: SavedPlace) -> Self {
+    fn load(
+        SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id, reason }: SavedPlace,
+    ) -> Self {
         let asked = asked.map(|saved| match saved {
             SavedAsk::Earliest => StartAt::Earliest,
             SavedAsk::Latest => StartAt::Latest,
@@ -187,6 +199,7 @@ impl Place {
             floor,
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
             began_at_id,
+            reason,
             subscription: None,
             client: None,
             is_drained: false,

@@ -1,0 +1,15 @@
+# Go's reader got its last message again at each reconnection
+
+**How it showed.** In [the promise check](../promise-check.md) a reader got a chunked message a second time after every unload. An inclusive reader does so with any message.
+
+**Cause.** A reader that reconnects names the last message that its application took. The broker sends that entry, since only the client knows whether it is wanted. But the
+client applies "inclusive" to this start too, and it compares a chunked message under another batch index than the one that it has noted.
+
+**Fix.** The broker [knows that the reader is returning](a-go-restart-was-taken-for-a-return.md). Unless it has sought since, a start that differs from its last one is therefore a message that
+it has taken. That is saved with its place, and the entry is passed over.
+
+**What is left to the client.** A batch must be sent again, since the subscribe does not say how much of it was taken. So an inclusive reader still gets one message of it twice.
+
+**Cost.** One more byte in a reader's place, and one more commit after a seek.
+
+**Tests.** `gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it`, and the case `topics/go-reader-repeats-its-last`.
