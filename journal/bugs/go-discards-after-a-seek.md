@@ -21,6 +21,15 @@ Two more ways were weighed. The filter is off while the start ID is "the latest"
 hand that message to its application. And a consumer's seek to an ID could be refused, which is the only way to keep it without a start ID. That would take seeking
 from every Go consumer, among them all that seek and then keep up.
 
+**What is mended.** An unload spares a Go consumer that holds more than one entry, if its owner has seen the subscription sought to an ID. A move or a crash cannot.
+
+**Why it is not made an error.** [A mark in its name](a-go-restart-was-taken-for-a-return.md) could say that a consumer has a start ID, and its next subscribe could then be refused, which closes it. But
+a subscribe that is durable does not name that ID, so the broker cannot see whether it has risen. It would have to refuse whenever two entries may have been under way. Acks are grouped for 100 ms,
+so that would close every such consumer that gets over ten entries a second, at every move, although those that keep up lose nothing. The filter's acks cannot be told from the
+application's, and its permits are counted with the others. Only a made-up entry could test the filter. The one kind that passes it and is dropped later, a batch in chunks, is first shown to the
+application's interceptors, and would reach the application itself in any release that handled it.
+
 **What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time.
 
-**Test.** The case `topics/go-consumer-after-seek` is expected to fail.
+**Test.** `an_unload_spares_gos_consumer_that_has_sought_to_an_id_and_has_entries_queued` and the case `topics/go-consumer-after-seek` pass.
+`topics/go-consumer-after-seek-through-a-crash` is expected to fail.

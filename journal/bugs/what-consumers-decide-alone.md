@@ -22,6 +22,7 @@ The case is `clients/rewind-under-cumulative-acks`.
 A pending `receiveAsync` gets no permit after a reconnection, and waits for good. On the wire that consumer is one that wants no message. To send one anyway is not safe: a consumer
 that uses `receive` drops what it did not ask for, and its next cumulative ack would lose that.
 
-The argument holds only where the old permit is unknown, as after a crash. After an unload or a lost connection, the owner knows that a consumer of that name left with one permit unspent, and
-could give it back if no other came. We have not built that, since the consumer would still hang at every takeover. To carry permits across a crash, each would have to be stored before it is used,
-and one that was spent on a message which never arrived would still be missing. Use `receive`, or a queue. The case is `clients/java-zero-queue-async`.
+So an unload now spares a Java consumer that grants its permits singly and has one unspent (`an_unload_spares_javas_consumer_that_waits_without_a_queue`, and the case
+`clients/java-zero-queue-async`). A move cannot. To give the old permit back instead was rejected: a consumer that uses `receive` grants it again by itself, and if that came late, the hang would
+have become a loss. To carry permits across a crash, each would have to be stored before it is used,
+and one that was spent on a message which never arrived would still be missing. Use `receive`, or a queue. The case is `clients/java-zero-queue-async-through-a-crash`.

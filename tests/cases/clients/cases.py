@@ -449,6 +449,12 @@ def java_zero_queue_async(site):
 
 
 @case
+def java_zero_queue_async_through_a_crash(site):
+    cluster = Cluster(site)
+    return java(cluster, "zeroQueueAsync", unload=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def java_cumulative_receipt(site):
     cluster = Cluster(site)
     return java(cluster, "cumulativeReceipt", hold=lambda: cluster.tell(cluster.named("storage"), signal.SIGSTOP))

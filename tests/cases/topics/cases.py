@@ -176,6 +176,12 @@ def go_consumer_after_seek(site):
 
 
 @case
+def go_consumer_after_seek_through_a_crash(site):
+    cluster = Cluster(site)
+    return go(cluster, "consumer-after-seek", publish=lambda: cluster.publish(numbers(100)), unload=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def go_reader_seeks_back(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))

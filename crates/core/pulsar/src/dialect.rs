@@ -117,6 +117,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
     Habits {
         drops_chunks_below_its_ack: may_be_java,
         hides_its_epoch: may_be_java,
+        forgets_its_only_permit: may_be_java,
         needs_quiet_before_eviction: may_be_java,
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before_0_21(connect),
         ..dialect.habits()

@@ -32,9 +32,12 @@ pub struct Habits {
     /// A reader that reconnects with entries queued asks to start one entry too late, but not if it has to ask again.
     pub misplaces_readers: bool,
     /// After a seek to a time, a reader still discards what is not beyond its old start, until it asks for the last id.
+    /// A consumer has a start once it has sought to an id, and raises that too far when it reconnects with entries queued.
     pub keeps_start_after_seek: bool,
     /// A consumer does not attach again while its seek is unanswered.
     pub waits_for_its_seek: bool,
+    /// A consumer without a queue may not grant again the permit that it had granted before it reconnected.
+    pub forgets_its_only_permit: bool,
     /// A consumer can be given a name with the answer to its attach, and so be made to say when it is reconnecting.
     pub takes_a_name: bool,
     /// A reader that discards the entry at which it starts does not give that entry's permit back.

@@ -24,6 +24,7 @@ pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u3
         return;
     }
     consumer.has_begun = consumer.welcomed;
+    consumer.has_queue |= permits > 1;
     consumer.permits.grant(permits, &shard.pending);
     if subscription.oldest_unsent() < chain.end() {
         shard.agenda.wake(key.ledger);

@@ -118,6 +118,7 @@ fn move_knowingly(
     let subscription = shard.table.subscription(key).0;
     subscription.reset(offset);
     subscription.unsent_since_seek = offset;
+    subscription.was_sought_by_id |= known.is_some();
     // An application that replays need not ack, and must not be taken for deaf.
     subscription.has_lost_consumer = false;
     if !unacked.is_empty() {

@@ -10,20 +10,34 @@ use crate::api::{Address, Events};
 use crate::settings::QUIET;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::subscription::{Consumer, Subscription};
 
-/// Evicts them all, but first leaves in quiet the consumers that need that and may have messages on their way.
+/// Evicts all but the consumers whose clients would not get over it. Those that need quiet, and may have messages on
+/// their way, are first left in that.
 pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     detach::evict_producers(shard, ledger, cx);
     for key in shard.table[ledger].subscription_keys() {
         let subscription = shard.table.subscription(key).0;
+        let fragile = subscription.consumers.iter().filter(|it| is_fragile(subscription, it));
+        let spared: BTreeSet<_> = fragile.map(|it| it.address).collect();
+        let leaves = |address| !spared.contains(&address);
         if subscription.needs_quiet()
             && subscription.consumers.iter().any(|it| subscription.unacked_by(it) > 0)
         {
-            evict_after_quiet(shard, key, |_| true, cx.now.time);
+            evict_after_quiet(shard, key, leaves, cx.now.time);
         } else {
-            detach::evict_consumers(shard, key, cx);
+            detach::evict_some(shard, key, leaves, cx);
         }
     }
+}
+
+/// Whether its client would discard an entry, or wait for ever, if it had to attach again now.
+fn is_fragile(subscription: &Subscription, consumer: &Consumer) -> bool {
+    let has_start =
+        consumer.habits.keeps_start_after_seek && subscription.durable && subscription.was_sought_by_id;
+    let waits =
+        consumer.habits.forgets_its_only_permit && !consumer.has_queue && consumer.permits.total() > 0;
+    waits || (has_start && subscription.unacked_by(consumer) > 1)
 }
 
 /// Stops a subscription's deliveries, and has the consumers that `leaves` picks evicted when they have come to rest.

@@ -59,6 +59,8 @@ pub struct Consumer {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
+    /// Whether it has ever granted more than one permit at a time.
+    pub has_queue: bool,
     /// Whether it has asked for any entry again.
     pub has_given_back: bool,
     /// Whether it is a reader that only a mark can tell from a later one with the same names.
@@ -115,6 +117,7 @@ impl Consumer {
             allows_disorder: request.allows_disorder,
             place: None,
             is_forgetful: false,
+            has_queue: false,
             has_given_back: false,
             needs_mark: false,
             has_begun: false,
