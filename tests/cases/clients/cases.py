@@ -4,6 +4,7 @@ import contextlib
 import json
 import queue
 import random
+import re
 import signal
 import threading
 import time
@@ -415,18 +416,49 @@ def new_topic_after_timeout(site):
     return java(cluster, "newTopicAfterTimeout", unload=lambda: cluster.admin("PUT", f"{path_of(TOPIC)}-new/unload"))
 
 
+def pause_storage(cluster, seconds, *topics):
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    time.sleep(seconds)
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    for topic in topics:
+        cluster.attach(topic, lambda connection: connection.attach(topic))  # It waits until the topic is served again.
+
+
 @case
 def new_partition_times_out(site):
     cluster, path, new = Cluster(site), f"{path_of(TOPIC)}/partitions", f"{TOPIC}-partition-1"
     cluster.admin("PUT", path, 1)
-
-    def pause():
-        cluster.tell(cluster.named("storage"), signal.SIGSTOP)
-        time.sleep(30)
-        cluster.tell(cluster.named("storage"), signal.SIGCONT)
-        cluster.attach(new, lambda connection: connection.attach(new))  # It waits until the partition is served again.
-
+    pause = lambda: pause_storage(cluster, 30, new)
     return java(cluster, "newPartitionTimesOut", grow=lambda: cluster.admin("POST", path, 2), pause=pause)
+
+
+@case
+def go_new_partition_times_out(site):
+    cluster, path, old = Cluster(site), f"{path_of(TOPIC)}/partitions", f"{TOPIC}-partition-0"
+    cluster.admin("PUT", path, 1)
+    grow, pause = lambda: cluster.admin("POST", path, 2), lambda: pause_storage(cluster, 25, old)
+    return go(cluster, "new-partition-times-out", grow=grow, pause=pause, publish=lambda: cluster.publish(["scan"], old))
+
+
+@case
+def python_new_topic_times_out(site):
+    """Storage is paused when consumers find a new partition and a pattern's new topic, after a minute. Control: it is not."""
+    cluster, path = Cluster(site), f"{path_of(TOPIC)}/partitions"
+    topics = {"partition": f"{TOPIC}-partition-1", "topic": "persistent://public/default/depot-new"}
+    cluster.admin("PUT", path, 1)
+    cluster.admin("PUT", "persistent/public/default/depot-old")
+    client = pulsar.Client(cluster.url, operation_timeout_seconds=5)
+    consumers = [client.subscribe(it, "billing", **EARLIEST) for it in (TOPIC, re.compile("persistent://public/default/depot-.*"))]
+    began = time.monotonic()
+    cluster.admin("POST", path, 2)
+    for topic in topics.values():
+        cluster.publish(["scan"], topic)
+    time.sleep(max(0, began + 55 - time.monotonic()))
+    CONTROL or pause_storage(cluster, 20, *topics.values())
+    with ThreadPoolExecutor(2) as pool:
+        messages = pool.map(lambda consumer: next(received(consumer, 70), None), consumers)
+    missing = [name for name, message in zip(topics, messages) if message is None]
+    return not missing, f"the message of the new {' and the new '.join(missing)} did not come in 70 s" if missing else "both came"
 
 
 @case

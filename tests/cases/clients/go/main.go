@@ -108,7 +108,31 @@ func chunksThroughBreaks(client pulsar.Client) {
 	verdict(outcomes[0] == right && outcomes[1] == right, "they got, and found the sixth again: %v", outcomes)
 }
 
+func cause(action string) {
+	fmt.Println("DO", action)
+	fmt.Scanln()
+}
+
+// The consumer finds a new partition while storage is paused, so its subscribe times out. Control: nothing is paused.
+func newPartitionTimesOut(pulsar.Client) {
+	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[2], Logger: log.DefaultNopLogger(), OperationTimeout: 5 * time.Second}))
+	consumer := must(client.Subscribe(pulsar.ConsumerOptions{Topic: topic, SubscriptionName: "billing", AutoDiscoveryPeriod: 10 * time.Second}))
+	cause("grow")
+	if !control {
+		cause("pause")
+	}
+	cause("publish")
+	for range 3 {
+		if message, _ := next(consumer); message != nil {
+			verdict(true, "the old partition's message came")
+		}
+	}
+	verdict(false, "the old partition's message did not come in 30 s")
+}
+
 func main() {
 	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[2], Logger: log.DefaultNopLogger()}))
-	map[string]func(pulsar.Client){"slow-consumer": slowConsumer, "chunks-through-breaks": chunksThroughBreaks}[os.Args[1]](client)
+	map[string]func(pulsar.Client){
+		"slow-consumer": slowConsumer, "chunks-through-breaks": chunksThroughBreaks, "new-partition-times-out": newPartitionTimesOut,
+	}[os.Args[1]](client)
 }
