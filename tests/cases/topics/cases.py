@@ -140,6 +140,33 @@ def reader_with_queue_of_one(site):
     return read == ["1", "2"], f"it read {read}"
 
 
+def inclusive_reader(site, is_batched):
+    """An inclusive reader has taken two of three messages when its topic is unloaded. Control: it is not inclusive."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC, batching_enabled=is_batched, batching_max_publish_delay_ms=10_000)
+    for text in numbers(3):
+        producer.send_async(text.encode(), lambda *_: None)
+    producer.flush()
+    reader = client.create_reader(TOPIC, pulsar.MessageId.earliest, start_message_id_inclusive=not CONTROL)
+    read = [reader.read_next(10_000).data().decode() for _ in range(2)]
+    time.sleep(1)
+    cluster.unload()
+    time.sleep(3)
+    read += drain(reader, 5)
+    return read == numbers(3), f"it read {' '.join(read)}"
+
+
+@case
+def inclusive_reader_reconnects(site):
+    return inclusive_reader(site, False)
+
+
+@case
+def inclusive_reader_in_a_batch(site):
+    return inclusive_reader(site, True)
+
+
 @case
 def seek_to_deleted_topic(site):
     """A consumer seeks to an ID that it saved before the topic was made anew. Control: a reader starts there."""

@@ -43,9 +43,8 @@ impl Career {
         if self.given_name.as_ref().is_some_and(|name| *name != subscribe.consumer_name) {
             self.attached_since = None;
         }
-        let is_named = self.given_name.as_ref() == Some(&subscribe.consumer_name);
-        attachment.has_had_start =
-            is_named && !self.seek.take().is_some_and(|(_, has_succeeded)| has_succeeded);
+        let has_sought = self.seek.take().is_some_and(|(_, has_succeeded)| has_succeeded);
+        attachment.has_had_start = !repeats && !has_sought;
         attachment.first_attached_at = self.attached_since;
         let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
         if let (Start::At(start), Some(acked)) =
@@ -61,7 +60,7 @@ pub struct Attachment {
     pub subscription: Option<String>,
     pub kind: SubType,
     start: Start,
-    /// Whether it is a reader of Go's that names a message which it has had, and has not sought to.
+    /// Whether it is a reader that names a message which it has had, and has not sought to.
     has_had_start: bool,
     pub requested_at: Step,
     /// When the same consumer first asked. A reader of the latest keeps the place that it was given then.

@@ -307,6 +307,24 @@ fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() 
     }
 }
 
+#[test]
+fn an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_took() {
+    const CPP: &str = "Pulsar-CPP-v4.1.0";
+    for (version, subscription, request_id, first) in
+        [(JAVA, "audit", 1 << 60, 2), (CPP, "reader-3fa91c07be", 1, 2), (CPP, "audit", 1, 1)]
+    {
+        let request =
+            |request_id, start| Subscribe { subscription: subscription.into(), ..nth(request_id, start) };
+        let mut rig = rig_for(version);
+        let ids = rig.fill(3);
+        let batch = rig.fill_with(1, |_, it| it.batch_size = Some(1))[0];
+        read(&mut rig, A, request(request_id, ids[0]));
+        rig.crash();
+        assert_eq!(read(&mut rig, B, request(request_id + 1, ids[1]))[0], first, "{version}, {subscription}");
+        assert_eq!(read(&mut rig, B, request(request_id + 2, batch)), [3], "it may have had none of that");
+    }
+}
+
 /// Go's reader has begun at the third of four messages, and has sought to a time before them all.
 fn sought_back() -> (Rig, Vec<MessageId>, impl Fn(u64, MessageId) -> Subscribe) {
     let mut rig = rig_for(GO);

@@ -113,9 +113,14 @@ impl<'a> Arrival<'a> {
             && self.place(topic).is_none_or(|place| place.began_at_id)
     }
 
-    /// A reader that opens slowly, and is asked twice, changes its start only to a message that its application took.
+    /// Unless it seeks, a reader changes its start only to a message that its application took. One that opens slowly
+    /// must be asked twice for that to hold.
     fn reason(&self, topic: &Topic) -> StartReason {
-        match self.place(topic).filter(|_| self.opens_slowly(topic)) {
+        // Request ids that are so high began at a random number.
+        let is_own = |place: &Place| self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX;
+        let names_taken =
+            |place: &&Place| self.opens_slowly(topic) || (self.habits.keeps_permit_of_start && is_own(place));
+        match self.place(topic).filter(names_taken) {
             None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
                 StartReason::Chosen
             }
@@ -160,12 +165,12 @@ impl<'a> Arrival<'a> {
         consumer.needs_mark = self.needs_mark();
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
+            consumer.taken = named.ok().filter(|_| reason == StartReason::Taken);
             if discards_since.is_some() {
                 consumer.opening = Some(Opening::AskAgain);
             } else if self.opens_slowly(topic) {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
-                consumer.taken = named.ok().filter(|_| reason == StartReason::Taken);
             } else if self.habits.keeps_permit_of_start {
                 consumer.opening = named.ok().map(Opening::at);
             }

@@ -86,8 +86,11 @@ impl Subscription {
     /// if it is chunked, or if the reader is inclusive. Only the client knows how much of a batch it has had.
     #[inline]
     pub(super) fn pass_taken(&mut self, taker: usize, offset: Offset, entry: &CachedEntry) -> bool {
-        let is_taken =
-            self.consumers[taker].taken == Some(offset) && entry.summary.messages() == 1 && !self.is_shared();
+        let consumer = &self.consumers[taker];
+        // Other clients also name a batch of which they have had nothing.
+        let is_whole =
+            entry.summary.batch_size.is_none_or(|size| size == 1 && consumer.habits.misplaces_readers);
+        let is_taken = consumer.taken == Some(offset) && is_whole && !self.is_shared();
         if is_taken {
             self.ack(offset, &[]);
         }
