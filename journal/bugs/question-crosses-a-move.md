@@ -9,12 +9,13 @@ yet while its attach waited. Only Go's client repeats such a request.
 **Fix.** A lane remembers who such a consumer is, for two minutes and at its namespace's expense (`shared/errands.rs`). The request becomes an *errand*. It waits
 with the attach, or is carried out here if the topic still is, or is passed to the next owner as an operator's request would be (`lane/src/errands.rs`). So
 the answer still follows a barrier of the true owner. A seek that comes when a move has been announced waits for that move, and its consumer is sent
-away only once the next owner has carried it out. Go's client does not reconnect while it waits for a seek, so its seek is passed on even if it has crossed the eviction.
+away only once the next owner has carried it out. Any other seek first passes a barrier, so one that reaches a deposed owner has evicted nobody yet, and is passed on in the same way.
+Go's client does not reconnect while it waits for a seek, so its seek is passed on even if it has crossed the eviction.
 
-**Cost.** A new question and answer between brokers. A broker that stops may wait 3 s more for them. A seek before a planned move waits for up to 5 s.
+**Cost.** A new question and answer between brokers. A broker that stops may wait 3 s more for them. A seek takes one more round trip to storage, and before a planned move it waits for up to 5 s.
 
 **What is left.** When a connection breaks, the client fails its own pending requests, and no broker can reach it. A seek also still fails if a takeover
-interrupts it, or if a consumer other than Go's has already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
+interrupts it after its barrier, or if a consumer other than Go's has already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
 the old connection after the first deliveries on the new one would make them skip those. An error is safer. What might mend it is to hold a seek's eviction
 until the seek is durable, so that the seeks which a takeover interrupts could be passed on too. No wait closes the other gap, since a seek can leave its client
 just before any eviction arrives there.

@@ -166,6 +166,17 @@ fn a_seek_just_before_a_planned_move_goes_to_the_next_owner_before_its_consumer_
 }
 
 #[test]
+fn a_seek_at_an_owner_that_has_not_heard_of_its_successor_goes_to_that() {
+    let mut scene = Scene::new("");
+    scene.rig.send(scene.client, seek_to(scene.ids[1]));
+    scene.lose_shard();
+    assert_eq!(scene.heard(), []);
+    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    scene.tell(lane::Input::Relayed(id, Outcome::Done));
+    assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
+}
+
+#[test]
 fn a_seek_of_gos_that_crosses_its_eviction_goes_to_the_next_owner() {
     let mut scene = Scene::new("Pulsar-Go-v0.21.0");
     scene.lose_shard();

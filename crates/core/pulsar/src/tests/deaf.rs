@@ -97,7 +97,12 @@ fn a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python
     for command in requests {
         let mut rig = Rig::new();
         rig.consume(A, subscribe(SubType::Exclusive), 0);
+        let is_seek = matches!(command, Command::Seek(_));
         rig.tell(A, Frame { command, body: None });
+        // A seek begins after a barrier.
+        while is_seek && rig.heard(A).is_empty() {
+            assert!(rig.confirm_one());
+        }
         let old = rig.claim(|_| false);
         old.abandon(None, &mut Wire(&mut rig.outbox, &mut Default::default()), &mut rig.shared);
         let mut heard = rig.heard(A);

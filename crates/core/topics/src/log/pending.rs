@@ -12,7 +12,7 @@ use ledger::{GenerationId, LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, ClientId, Event, Handle, Redeliver, SendId};
+use crate::api::{Address, ClientId, Event, Handle, Redeliver, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
 use crate::entries::{Offset, Summary};
 
@@ -63,6 +63,8 @@ pub enum Action {
         request_id: u64,
     },
     Redeliver(Handle, Redeliver),
+    /// Begins the seek with this request id. Until then nobody has been evicted, so the next owner can be asked instead.
+    Seek(Address, Handle, u64, Box<SeekTarget>),
     /// Deletes a topic's old ledgers, now that the state ledger durably says that they are not needed.
     Trim {
         ledger: LedgerId,
@@ -107,6 +109,7 @@ impl Action {
             | Self::ConsumerAttached { .. }
             | Self::LastMessageId { .. }
             | Self::Redeliver(..)
+            | Self::Seek(..)
             | Self::Trim { .. }
             | Self::Wake(_)
             | Self::Outcome(..)

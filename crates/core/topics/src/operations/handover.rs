@@ -84,6 +84,9 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::LastMessageId { address, request_id } => {
             shared.on_stray(address, Request::LastId(request_id), events)
         }
+        Action::Seek(address, _, request_id, target) => {
+            shared.on_stray(address, Request::Seek(request_id, *target), events)
+        }
         Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))
         }

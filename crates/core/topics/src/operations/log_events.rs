@@ -5,7 +5,7 @@ use ledger::protocol::ReadId;
 use ledger::{Payload, Position};
 
 use super::takeover::Phase;
-use super::{acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish};
+use super::{acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish, seek};
 use crate::api::{Event, Events};
 use crate::log::{Action, Reader};
 use crate::shard::Shard;
@@ -49,6 +49,9 @@ pub fn on_confirmed(
             }
             Action::LastMessageId { address, request_id } => {
                 acknowledge::last_message_id(shard, address, request_id, cx)
+            }
+            Action::Seek(address, handle, request_id, target) => {
+                seek::seek(shard, address, handle, request_id, *target, cx)
             }
             Action::Redeliver(handle, request) => acknowledge::redeliver(shard, handle, &request, cx),
             Action::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),

@@ -7,7 +7,9 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::{detach, readers};
-use crate::api::{Address, EntryPart, Event, Events, MessageId, Refusal, RefusalKind, SeekTarget};
+use crate::api::{
+    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
+};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
@@ -15,19 +17,23 @@ use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search};
 
-/// Begins a consumer's seek.
+/// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
     shard: &mut Shard,
     address: Address,
-    key: SubscriptionKey,
+    handle: Handle,
     request_id: u64,
-    target: &SeekTarget,
+    target: SeekTarget,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let is_attached = shard.roster.get(address) == Some(handle);
+    let Some(key) = cx.shared.attachments.subscription_of(handle).filter(|_| is_attached) else {
+        return cx.shared.on_stray(address, Request::Seek(request_id, target), cx.events);
+    };
     let subscription = shard.table.subscription(key).0;
     let asker = Asker::Client(address, request_id);
     let mut refuse = |refusal| cx.events.emit(address, Event::Refused(request_id, refusal));
-    match target {
+    match &target {
         _ if subscription.search.as_ref().is_some_and(|search| search.asker.is_some()) => {
             refuse(RefusalKind::ConsumerBusy.because("another seek of this subscription is under way"));
         }

@@ -9,7 +9,7 @@ use budget::Limit;
 use ledger::log::Log;
 
 use super::detach;
-use crate::api::{Events, Handle, MessageId, Request};
+use crate::api::{Events, Handle, MessageId, Request, SeekTarget};
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Party};
 
@@ -29,8 +29,11 @@ pub struct Chargeable {
 /// `None` for a small request while few requests wait, which is the ordinary case.
 #[inline]
 pub fn chargeable(shard: &Shard, request: &Request) -> Option<Chargeable> {
-    let list_bytes =
-        if let Request::Redeliver(it) = request { it.ids.capacity() * size_of::<MessageId>() } else { 0 };
+    let list_bytes = match request {
+        Request::Redeliver(it) => it.ids.capacity() * size_of::<MessageId>(),
+        Request::Seek(_, SeekTarget::Entry(it)) => it.unacked.capacity() * size_of::<i64>(),
+        _ => 0,
+    };
     let waiting_before = shard.waiting_requests();
     if waiting_before < UNCHARGED_REQUESTS && list_bytes <= REQUEST_BYTES {
         return None;
