@@ -16,10 +16,11 @@ A bookmark is kept like the place of a reader that is away: for six hours, of wh
 times only to a quarter of a second, by another broker's clock, so every ordinary subscription to a topic that has grown would get older messages. To make
 the subscription itself on the new partitions would leave a backlog for good behind a consumer that wants only the first.
 
-**Cost.** On a topic that has grown, a new subscription at `Latest` waits for one commit on each added partition. An application that subscribes to single
+**Cost.** On a topic that has grown, a new subscription at `Latest` waits for one commit on each added partition, which took 5 s for 10,000 on a busy machine.
+An application that subscribes to single
 partitions under one name starts, on the added ones, where it began on the first, if that was within six hours. A growth makes its partitions at their owners at
 once. The format `state-ledger` has the new record `Grown`, and `node-api` two new verbs. A growth by an earlier build has left no such record.
 
-**Test.** `a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing`,
+**Test.** The case `admin/slow-client-misses-partitions`, `a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing`,
 `a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_added`,
 `a_bookmark_outlives_its_owner_is_not_moved_by_a_repeat_and_counts_once`, `a_bookmark_goes_when_an_operator_deletes_its_subscription`.

@@ -310,6 +310,25 @@ def growth_misses_subscription(folder):
         return not missed, f"in {missed} of {rounds} topics it never gets a message that was published after both had answered"
 
 
+def slow_client_misses_partitions(folder):
+    """Clients that counted two partitions subscribe when there are twelve. A broker dies before they find the others."""
+    with namespace(folder, brokers=3) as cluster:
+        cluster.must("PUT", f"{NS}/orders/partitions", 2)
+        cluster.must("POST", f"{NS}/orders/partitions", 12)
+        client, members, wrong = client_of(cluster, "broker-0"), [full(f"orders-partition-{i}") for i in range(12)], 0
+        for turn in range(4):
+            list(BACKGROUND.map(lambda member: send(client, member, ["before"]), members))
+            client.subscribe(members if CONTROL else members[:2], "s").close()
+            victim = f"broker-{1 + turn % 2}"
+            cluster.kill(victim)
+            list(BACKGROUND.map(lambda member: send(client, member, ["after"]), members))
+            consumer = client.subscribe(full("orders"), "s")
+            wrong += drain(consumer) != ["after"] * len(members)
+            consumer.unsubscribe()
+            cluster.up(victim)
+        return not wrong, f"{wrong} of 4 subscriptions get anything but what was published after they had been made"
+
+
 def deletion_misses_growth(folder):
     """Without any fault, a topic is deleted by force while it grows, and is made anew after both have answered."""
     rounds, returned = 20, 0
@@ -373,6 +392,7 @@ CASES = by_name(
     java_subscription_name,
     java_topic_name,
     growth_misses_subscription,
+    slow_client_misses_partitions,
     deletion_misses_growth,
     repeated_deletion,
     reset_to_foreign_id,
