@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::peers;
 
-/// A comparison reads the whole database on every member.
+/// A comparison reads the whole database on every member, and each answers no write while it is read.
 const COMPARE_EVERY: Duration = Duration::from_secs(600);
 /// The first pause after a comparison that settled nothing. It doubles.
 const COMPARE_AGAIN: Duration = Duration::from_millis(500);
@@ -27,7 +27,8 @@ pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
             Some(true) => (was_outvoted, pause) = (true, COMPARE_AGAIN),
             Some(false) => {
                 (was_outvoted, pause) = (false, COMPARE_AGAIN);
-                sleep(COMPARE_EVERY).await;
+                // Members that have started together would otherwise all be read at the same moment, every time.
+                sleep(COMPARE_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
             }
             None => pause = (2 * pause).min(COMPARE_EVERY / 10),
         }
