@@ -23,6 +23,10 @@ generations by its own clock, since any one wrong clock would then move every sh
 Two things remain. That a restore which leaves no trace on any running disk serves the shortened history cannot be mended, since that cluster is byte for byte
 one that has lost nothing. And a copy of etcd that goes on without a cold start, as from a snapshot of its memory, makes no leap.
 
+That second case has a fix left to try. A takeover could raise its number to the lowest free one plus the seconds since the last cold start, by its broker's clock. Since that is a
+floor and not a sum, a cap on it bounds what any wrong clock can do. Brokers would have to watch that start's time, and the supervisors would have to move it on before the cap is
+reached. A random leap would only make a collision rare, and to ask all storage nodes at each takeover would let any two absent ones stop every failover.
+
 **Cost.** With 1,024 shards, a shard's topics are late after the first 98,272. It can make 2^40 of those, and have 16,384 at a time; with 65,536 shards the
 numbers are 1,535, 2^34 and 256. They need the record `LateOrdinal`. Their IDs, once packed by Java's helper, repeat every four million generation numbers. A
 namesake of a topic to which an earlier build gave a tag in the top quarter gets lower IDs, once. There is room for 240 skips, where there was room for 32 without harm. Java's helper that packs an ID into 64 bits drops the skips, so such an ID is looked up among the topic's

@@ -15,4 +15,8 @@ acknowledged after a long outage would then expire at once, undelivered.
 topics pay one comparison. The broker's histogram of latencies leaves that wait out. A time to live that is first set after the broker died still finds those
 last messages dated by the takeover.
 
+That last case stays open. An owner that dies just before a receipt and one that dies just after it leave the same disks, and the first message must have its whole life
+ahead while the second must not. So the only cure is to delay every receipt as above, on topics without a time to live too. That would double the latency of every publish, so that
+a few messages expire on time under a limit that did not exist when they were sent.
+
 **Test.** `an_acknowledged_entry_is_not_made_younger_by_a_takeover`. The simulator no longer lets a takeover date an acknowledged entry anew.
