@@ -16,7 +16,7 @@ given back to a shared subscription holds up only its key.
 That still stopped such subscriptions whenever etcd lost its quorum. So a broker that has lost its watch now asks the seats of its shards instead
 (`broker/src/limits.rs`). Storage nodes follow that same key. A node says that the limits are current if it has heard of no later change, and tells etcd of the next change
 only once that word has run out. A request that changes a limit waits until every open generation has fewer than two seats that have not told etcd so, and a broker needs
-the word of two.
+the word of two. A node that has restarted takes it that its last run gave its word at the very end.
 
 What remains is a broker that is cut off while a limit is changed. Its seats then refuse, and its subscriptions wait at an expired message until it reaches etcd. To fence such
 an owner before the request succeeds would turn every change of a limit into a takeover, and would fail where it is the only broker.
@@ -26,5 +26,5 @@ broker is dead or cut off, and always with `retention set` unless it only adds l
 two seats of a shard are down. All changes of limits share one key, so etcd takes them one at a time. The format `node-api` has the new request `/limits`.
 
 **Test.** `a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_meanwhile`, `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`,
-`a_change_waits_only_for_a_word_that_may_have_been_given` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
+`a_change_waits_only_for_a_word_that_may_have_been_given`, `a_change_just_after_a_restart_waits_for_the_last_runs_word` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
 The tests in `pulsar` whose names begin with `without_etcd` show what goes on without anybody's word.

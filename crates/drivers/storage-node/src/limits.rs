@@ -43,14 +43,15 @@ impl Word {
     }
 
     /// Returns once no broker can still rely on what the node has said of other limits than these. An earlier run of the
-    /// node may have said it, unless that had `saved` these.
-    async fn replace(&self, changed: Revision, saved: Revision) {
+    /// node may have given its word for what it had `saved`, just before this one began.
+    async fn replace(&self, changed: Revision, saved: Option<Revision>) {
         let given_at = {
             let mut spoken = self.spoken();
-            match spoken.heard.replace(changed) {
-                None => (changed != saved).then(Instant::now),
-                Some(before) => spoken.given_at.take_if(|_| before != changed),
-            }
+            let before = spoken.heard.replace(changed).unwrap_or_else(|| {
+                spoken.given_at = (saved.is_some() || changed != Revision::ABSENT).then(Instant::now);
+                saved.unwrap_or_default()
+            });
+            spoken.given_at.take_if(|_| before != changed)
         };
         if let Some(at) = given_at {
             // The tenth allows for clocks that run at different rates.
@@ -87,7 +88,7 @@ impl LimitsKeeper {
         loop {
             news.notified().await;
             let (version, directory) = (self.ask().await?, self.directory.clone());
-            word.replace(version.changed, self.saved.unwrap_or_default().changed).await;
+            word.replace(version.changed, self.saved.map(|saved| saved.changed)).await;
             if self.saved != Some(version) {
                 let writing = tokio::task::spawn_blocking(move || limits_seen::write(&*directory, version));
                 if !writing.await.expect("a panic ends the process")? {
@@ -124,12 +125,21 @@ mod tests {
         let word = Word::default();
         let waits = async |changed| {
             let began = Instant::now();
-            word.replace(Revision(changed), Revision(1)).await;
+            word.replace(Revision(changed), Some(Revision(1))).await;
             began.elapsed() >= LIMITS_LEASE
         };
         assert!(!word.give(Revision(1)) && waits(2).await);
         assert!(!word.give(Revision(1)) && !waits(3).await);
         assert!(word.give(Revision(3)) && !waits(3).await && waits(4).await);
         assert!(!word.give(Revision(3)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_just_after_a_restart_waits_for_the_last_runs_word() {
+        let (word, began) = (Word::default(), Instant::now());
+        word.replace(Revision(1), Some(Revision(1))).await;
+        assert!(began.elapsed().is_zero());
+        word.replace(Revision(2), Some(Revision(1))).await;
+        assert!(began.elapsed() >= LIMITS_LEASE);
     }
 }
