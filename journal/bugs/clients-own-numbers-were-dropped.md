@@ -37,11 +37,12 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
   stored whole, with the repeats, as a batch of Java's would be. That in turn doubled the last batch of a Go application that restarted and repeated it, since a
   new producer's count begins behind that batch's first ID. [The count now remembers where the earlier producer really ended](a-batch-hid-its-numbers.md).
 - It took any answered ping to show that Python had had a receipt, even one whose send had timed out. A receipt that is a second late now shows nothing.
+- It still dropped Go's very first overtaken send if over 1,024 others had been passed over and none had come, since an application that leaves out IDs seemed
+  to send the same frames. It does not: the client dates a send as it takes the ID, so an overtaken send is no younger than the entry at which its gap was
+  given up, and an application's repeat is. That entry's publish time is now saved in `Counted`. Only a producer whose clock is set back just then defeats it.
 
-**What remains.** Each of these has two runs that look alike to a broker, of which one must go wrong.
+**What remains.** This has two runs that look alike to a broker, of which one must go wrong.
 
-- Go's very first overtaken send is dropped if over 1,024 others have been passed over and none has come. That needs a queue of over twice the default size.
-  An application that leaves out IDs sends the same frames, and memory for its gaps has to end somewhere. To merge them instead would double its repeats.
 - A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. Its first new
   ID is then the first that it resent, which is also what an application's own repeat would have. The client does not say its timeout, or what it has ignored.
 

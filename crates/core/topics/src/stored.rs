@@ -219,10 +219,21 @@ pub struct SavedCount {
     pub is_vague: bool,
     /// A batch whose numbers are all below this has been sent by the name's earlier producers, if its first has.
     pub earlier_end: u64,
+    /// What is left of the gaps for which there was no room.
+    pub given_up: Option<GivenUp>,
     /// The earlier gaps that begin below this number stay.
     pub from: u64,
     /// The others, in order.
     pub gaps: Vec<Range<u64>>,
+}
+
+/// Gaps that are no longer kept, because no send had ever come for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// Where the first began.
+    pub from: u64,
+    /// That of the entry at which the last went. No send that was waiting for one then is dated later.
+    pub publish_time: u64,
 }
 
 /// Whether a client may give new messages the numbers of those that it is about to resend.

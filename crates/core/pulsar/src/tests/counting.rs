@@ -21,6 +21,10 @@ fn numbered(nth: usize, sequence_id: u64) -> Frame {
     send_with(&metadata("p", sequence_id), nth as u64)
 }
 
+fn dated(sequence_id: u64, publish_time: u64) -> Frame {
+    send_with(&Metadata { publish_time, ..metadata("p", sequence_id) }, sequence_id)
+}
+
 /// How a batch is packed, unless that is 0.
 const LZ4: u32 = 1;
 const ENCRYPTED: u32 = 2;
@@ -116,9 +120,9 @@ fn the_gaps_that_an_application_leaves_do_not_pile_up() {
     let mut rig = attached(GO);
     rig.send_all(A, (1..3_000).map(|number| number * 10));
     fail_over(&mut rig, 100);
-    let repeated = (1..3_000).rev().map(|number| numbered(0, number * 10));
+    let repeated = (1..3_000).rev().map(|number| dated(number * 10, 1));
     assert_eq!(rig.send_frames(A, repeated), [false; 2_999]);
-    assert_eq!(rig.send_all(A, [15]), [false]);
+    assert_eq!(rig.send_frames(A, [dated(15, 1)]), [false]);
 }
 
 #[test]
@@ -241,9 +245,15 @@ fn go_s_first_overtaken_send_is_stored_behind_a_whole_queue_of_the_default_size(
 }
 
 #[test]
-#[should_panic(expected = "it is stored")]
-fn known_issue_go_s_first_overtaken_send_is_stored_although_thousands_wait_with_it() {
-    assert_eq!(overtake_delayed_messages(2_100), [true], "it is stored");
+fn go_s_first_overtaken_send_is_stored_although_thousands_wait_with_it() {
+    assert_eq!(overtake_delayed_messages(2_100), [true]);
+    for millis in [0, 100] {
+        let mut rig = attached(GO);
+        rig.send_frames(A, (0..5_000).map(|nth| dated(2 * nth + 1, nth)));
+        fail_over(&mut rig, millis);
+        assert_eq!(rig.send_frames(A, (0..5_000).map(|nth| dated(2 * nth, nth))), [true; 5_000]);
+        assert_eq!(rig.send_frames(A, [dated(1, 5_000)]), [false]);
+    }
 }
 
 #[test]

@@ -13,11 +13,11 @@ use message::{Body, Metadata};
 
 use super::session::Session;
 use crate::api::Counting;
-use crate::stored::{Recount, SavedCount};
+use crate::stored::{GivenUp, Recount, SavedCount};
 
 /// Beyond this many gaps the older half become one, which can only have a message stored twice. But if no send has ever
-/// come for one, and no batch hides its numbers, they are the application's own and are given up. The half that stays is
-/// more than the 1,000 sends that wait in a client by default.
+/// come for one, and no batch hides its numbers, they are the application's own and are given up, but for the sends
+/// that were made before that.
 const GAPS_MAX: usize = 2_048;
 
 /// Where one producer's count stands.
@@ -32,6 +32,7 @@ struct Gaps {
     is_vague: bool,
     /// Where the numbers of the name's earlier producers end, with those inside their batches, unless they came out of order.
     earlier_end: u64,
+    given_up: Option<GivenUp>,
     /// The state ledger knows of no gap that begins here or later.
     unsaved_from: Option<u64>,
 }
@@ -54,7 +55,15 @@ pub struct Count {
 impl Gaps {
     fn from(start: u64, recount: Recount) -> Self {
         let ranges = Vec::from_iter(Some(start..u64::MAX));
-        Self { ranges, recount, is_disordered: false, is_vague: false, earlier_end: 0, unsaved_from: Some(0) }
+        Self {
+            ranges,
+            recount,
+            is_disordered: false,
+            is_vague: false,
+            earlier_end: 0,
+            given_up: None,
+            unsaved_from: Some(0),
+        }
     }
 
     fn open_end(&self) -> u64 {
@@ -64,6 +73,13 @@ impl Gaps {
     fn find(&self, number: u64) -> Option<usize> {
         let index = self.ranges.partition_point(|gap| gap.end <= number);
         self.ranges.get(index).is_some_and(|gap| gap.contains(&number)).then_some(index)
+    }
+
+    /// A client dates a send as it takes the number, and an application's repeat is made later than what it repeats.
+    fn may_be_unused(&self, metadata: &Metadata) -> bool {
+        let Metadata { sequence_id, publish_time, .. } = *metadata;
+        self.find(sequence_id).is_some()
+            || self.given_up.is_some_and(|it| sequence_id >= it.from && publish_time <= it.publish_time)
     }
 
     fn touch(&mut self, from: u64) {
@@ -76,25 +92,27 @@ impl Gaps {
             return;
         }
         let first = metadata.sequence_id;
-        self.is_disordered |= first < self.open_end() && self.find(first).is_some();
+        self.is_disordered |= first < self.open_end() && self.may_be_unused(metadata);
         if counting == Counting::Recounting && metadata.deliver_at.is_none() {
             self.close_below(first);
         }
-        self.take(first);
+        self.take(first, metadata.publish_time);
         if metadata.message_count() > 1 {
             let numbers = body.batched_sequence_ids(metadata);
             self.is_vague |= numbers.len() < metadata.message_count() as usize;
-            numbers.into_iter().for_each(|number| self.take(number));
+            numbers.into_iter().for_each(|number| self.take(number, metadata.publish_time));
         }
     }
 
-    fn take(&mut self, number: u64) {
+    fn take(&mut self, number: u64, publish_time: u64) {
         let Some(index) = self.find(number) else { return };
         let Range { start, end } = self.ranges[index];
         self.ranges
             .splice(index..=index, [start..number, number + 1..end].into_iter().filter(|it| !it.is_empty()));
         self.touch(start);
         if self.ranges.len() > GAPS_MAX && !self.is_disordered && !self.is_vague {
+            let given_up = self.given_up.get_or_insert(GivenUp { from: self.ranges[0].start, publish_time });
+            given_up.publish_time = given_up.publish_time.max(publish_time);
             self.close_below(self.ranges[GAPS_MAX / 2].start);
         } else if self.ranges.len() > GAPS_MAX {
             // The first stays apart, so that a return to the very beginning is still known for one.
@@ -161,7 +179,7 @@ impl Count {
         let may_hold_new =
             |numbers: Vec<u64>| numbers.len() < messages || numbers.iter().any(|&it| it >= end);
         self.counting == Counting::FromZero
-            || self.accepted.find(metadata.sequence_id).is_some()
+            || self.accepted.may_be_unused(metadata)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
     }
 
@@ -265,19 +283,32 @@ impl Count {
     }
 
     fn save_from(&self, id: u64, from: u64) -> SavedCount {
-        let Gaps { ref ranges, recount, is_disordered, is_vague, earlier_end, .. } = self.confirmed;
+        let Gaps { ref ranges, recount, is_disordered, is_vague, earlier_end, given_up, .. } = self.confirmed;
         let gaps = ranges[ranges.partition_point(|gap| gap.start < from)..].to_vec();
-        SavedCount { id, counting: self.counting, recount, is_disordered, is_vague, earlier_end, from, gaps }
+        SavedCount {
+            id,
+            counting: self.counting,
+            recount,
+            is_disordered,
+            is_vague,
+            earlier_end,
+            given_up,
+            from,
+            gaps,
+        }
     }
 
     /// Applies what was saved to what was loaded `before`. `None` if its gaps are out of order.
     pub fn load(before: Option<Box<Self>>, saved: SavedCount) -> Option<Self> {
-        let SavedCount { counting, recount, is_disordered, is_vague, earlier_end, from, gaps, .. } = saved;
+        let SavedCount {
+            counting, recount, is_disordered, is_vague, earlier_end, given_up, from, gaps, ..
+        } = saved;
         let mut ranges = before.map(|count| count.confirmed.ranges).unwrap_or_default();
         ranges.retain(|gap| gap.start < from);
         ranges.extend(gaps);
         let is_sorted = ranges.iter().flat_map(|gap| [gap.start, gap.end]).is_sorted();
-        let gaps = Gaps { ranges, recount, is_disordered, is_vague, earlier_end, unsaved_from: None };
+        let gaps =
+            Gaps { ranges, recount, is_disordered, is_vague, earlier_end, given_up, unsaved_from: None };
         is_sorted.then(|| Self::new(counting, gaps))
     }
 }
