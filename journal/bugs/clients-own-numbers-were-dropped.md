@@ -40,10 +40,15 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
 - It still dropped Go's very first overtaken send if over 1,024 others had been passed over and none had come, since an application that leaves out IDs seemed
   to send the same frames. It does not: the client dates a send as it takes the ID, so an overtaken send is no younger than the entry at which its gap was
   given up, and an application's repeat is. That entry's publish time is now saved in `Counted`. Only a producer whose clock is set back just then defeats it.
+- It believed a prompt receipt although the send had waited in the client or the network for nearly its timeout, or the receipt then did. A receipt now shows
+  nothing if its send's publish time is a second old, or if it is still unread after five to ten seconds. So a producer whose clock is behind is pinged more,
+  and may have a repeat stored just after each reconnection.
 
 **What remains.** This has two runs that look alike to a broker, of which one must go wrong.
 
-- A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. Its first new
-  ID is then the first that it resent, which is also what an application's own repeat would have. The client does not say its timeout, or what it has ignored.
+- A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. That takes a send timeout of
+  under about ten seconds, or a clock that is far ahead. Its first new ID is then the first that it resent, which is also what an application's own repeat would have.
+  The client does not say its timeout, or what it has ignored. Two ways out fail. To tell it a far higher ID when it reconnects keeps the new IDs apart, but it passes that
+  on to an application that asks where to resume. To store a used ID whose content differs ends the rule, which holds whatever a message contains.
 
-**Test.** `pulsar/src/tests/counting.rs`, in which some tests are expected to fail.
+**Test.** `pulsar/src/tests/counting.rs`, in which one test is expected to fail.

@@ -11,6 +11,8 @@ const PYTHON: &str = "Pulsar-CPP-v4.1.0";
 
 fn attached(version: &str) -> Rig {
     let mut rig = by_number();
+    // Most sends here are dated 0.
+    rig.now.wall.0 = 0;
     rig.connect(A, version);
     rig.produce(A, producer("p"));
     rig
@@ -344,6 +346,20 @@ fn recount_after_timeouts(millis: u64) -> Vec<bool> {
 #[test]
 fn a_late_receipt_does_not_show_that_python_will_not_count_again() {
     assert_eq!(recount_after_timeouts(1_000), [true, true]);
+}
+
+#[test]
+fn a_prompt_receipt_shows_nothing_if_python_s_send_or_that_receipt_was_held_up_on_its_way() {
+    for (on_the_way_in, on_the_way_back) in [(6, 0), (0, 6)] {
+        let mut rig = attached(PYTHON);
+        (0..on_the_way_in).for_each(|_| rig.wait(HOUSEKEEPING));
+        rig.send_all(A, 0..3);
+        (0..on_the_way_back).for_each(|_| rig.wait(HOUSEKEEPING));
+        answer_pings(&mut rig);
+        rig.wait(HOUSEKEEPING);
+        assert_eq!(fail_over(&mut rig, 100), 2);
+        assert_eq!(rig.send_frames(A, [numbered(3, 3), numbered(4, 3)]), [true, true], "{on_the_way_in}");
+    }
 }
 
 #[test]

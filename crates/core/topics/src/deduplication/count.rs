@@ -48,6 +48,8 @@ pub struct Count {
     flushed_by: Option<u64>,
     /// The first receipt that was not late. The client ignores one whose send has timed out.
     timely_receipt: Option<u64>,
+    /// Whether housekeeping has found that receipt unread.
+    is_receipt_overdue: bool,
     /// How many more entries must be confirmed before `confirmed` is as far with the recount as `accepted`.
     recount_ends_in: Option<u32>,
 }
@@ -139,6 +141,7 @@ impl Count {
             confirmed: gaps,
             flushed_by: None,
             timely_receipt: None,
+            is_receipt_overdue: false,
             recount_ends_in: None,
         }
     }
@@ -223,6 +226,13 @@ impl Count {
     /// The session's next receipt is not late.
     pub fn note_timely_receipt(&mut self, session: &Session) {
         self.timely_receipt.get_or_insert(session.receipts + 1);
+    }
+
+    /// Call it every few seconds. A receipt that stays unread may reach the client only after its send has timed out.
+    pub fn doubt_unread_receipt(&mut self, session: &Session) {
+        let is_unread = self.timely_receipt.is_some() && !self.has_taken_receipt(session);
+        self.timely_receipt.take_if(|_| is_unread && self.is_receipt_overdue);
+        self.is_receipt_overdue = is_unread && self.timely_receipt.is_some();
     }
 
     fn has_taken_receipt(&self, session: &Session) -> bool {

@@ -32,6 +32,7 @@ impl Names {
             let mut room = 0;
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
+                name.count.iter_mut().for_each(|count| count.doubt_unread_receipt(session));
                 let is_done = session.read() > 0 && session.unread() == 0 && name.unconfirmed == 0;
                 if is_done && name.count.as_mut().is_some_and(|count| count.rest(session)) {
                     rested.push(id);

@@ -370,12 +370,15 @@ impl Names {
     ///
     /// A receipt names only a sequence ID. If its send has timed out in the client, it completes the next with that ID.
     /// So a producer that repeats IDs gets none that `is_late`, nor any after it. It resends what it still waits for.
-    pub fn withholds_receipt(&mut self, id: NameId, is_late: bool) -> bool {
+    /// A send that `seems_old` by its publish time may have timed out too, but that may be its clock's fault.
+    pub fn withholds_receipt(&mut self, id: NameId, is_late: bool, seems_old: bool) -> bool {
         let Some(name) = self.all.get_mut(&id) else { return false };
         name.is_unanswered |= is_late && name.session.as_ref().is_some_and(|session| session.repeats_numbers);
         if name.is_unanswered {
             name.withheld = name.withheld.saturating_add(1);
-        } else if !is_late && let (Some(count), Some(session)) = (&mut name.count, &name.session) {
+        } else if !(is_late || seems_old)
+            && let (Some(count), Some(session)) = (&mut name.count, &name.session)
+        {
             count.note_timely_receipt(session);
         }
         name.is_unanswered

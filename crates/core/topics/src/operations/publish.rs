@@ -256,7 +256,8 @@ pub fn answer_new(
     // The lane's own clock stands still in a pause.
     let is_late = cx.now.wall.0.saturating_sub(publish.arrived.wall.0) >= LATE_RECEIPT_MILLIS
         && !cx.shared.connections.habits(address.client).knows_late_receipts;
-    if !shard.table[ledger].producers.names.withholds_receipt(name, is_late) {
+    let seems_old = cx.now.wall.0.saturating_sub(publish.summary.published.0) >= LATE_RECEIPT_MILLIS;
+    if !shard.table[ledger].producers.names.withholds_receipt(name, is_late, seems_old) {
         answer(shard, &Resend { address, send, ledger, name, offset, is_early_chunk }, cx);
     } else if attach_producer::producer_at(shard, address, cx)
         .is_some_and(|(its_ledger, it)| (its_ledger, it.name) == (ledger, name) && it.welcomed)
