@@ -8,9 +8,13 @@ itself. Once the first had, each late receipt was credited to the next chunk, an
 **Fix.** Go's producers get the receipts of a message's chunks together, once the last is stored. However they are credited then, the answer
 is true.
 
-**Cost.** Such a producer keeps all of a message's chunks until then, and resends them all after a break. Receipts are not held beyond 1,024
-chunks, which is more than the client allows by default, nor while the producer is paused for having too many that it has not read. They are also let
-go when a producer repeats its attach in mid-message. Without that, the random model of stock producers had those chunks stored twice.
+The first fix let them go early in three cases, each of which kept the bug. Now none does:
 
-**Tests.** `go_gets_no_receipt_for_a_chunk_until_the_last_is_stored`, and the case `producers/go_chunk_takes_a_late_receipt`.
-`known_issue_go_gets_no_early_receipt_for_a_message_of_over_1024_chunks` shows what is left.
+- Beyond 1,024 chunks, receipts are held for as long as the namespace has room for their fingerprints. After that the producer is sent away, and tries again.
+- A producer that is paused for its unread receipts is sent away without these, and resends the chunks.
+- A producer that repeats its attach in mid-message loses its connection. On the same one it would write those chunks again, and they would be stored twice.
+
+**Cost.** Such a producer keeps all of a message's chunks until the last is stored, and resends them all after a break or a pause. In an overdrawn namespace,
+a message of very many chunks may have to wait until there is room. The lost connection interrupts the client's other producers and consumers.
+
+**Tests.** `go_gets_no_receipt_for_a_chunk_until_the_last_is_stored`, the three `go_gets_no_early_receipt_*`, and the case `producers/go_chunk_takes_a_late_receipt`.

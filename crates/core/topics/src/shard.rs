@@ -7,7 +7,7 @@ use ledger::ShardId;
 
 use crate::agenda::Agenda;
 use crate::api::Address;
-use crate::log::{Pending, Reads, Resend, WaitingCharges};
+use crate::log::{HeldReceipts, Pending, Reads, WaitingCharges};
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
 use crate::state::Writer;
@@ -30,7 +30,7 @@ pub struct Shard {
     /// For each producer, how many actions wait for the times of its entries to be saved.
     pub undated: BTreeMap<Address, usize>,
     /// For some producers, the receipts of a message's chunks that wait for its last one.
-    pub held_receipts: BTreeMap<Address, Vec<Resend>>,
+    pub held_receipts: BTreeMap<Address, HeldReceipts>,
     /// Its reads in flight.
     pub reads: Reads,
     /// Which of its topics need attention, and when.

@@ -542,15 +542,61 @@ fn known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks() {
 }
 
 #[test]
-#[should_panic(expected = "Go can take these for the last chunk's")]
-fn known_issue_go_gets_no_early_receipt_for_a_message_of_over_1024_chunks() {
+fn go_gets_no_early_receipt_for_a_message_of_over_1024_chunks() {
+    // Without room for so many receipts, it is sent away before the last chunk.
+    for (unread_receipts_max, receipts) in [(1 << 22, 1_100), (1_030, 0)] {
+        let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = unread_receipts_max);
+        greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+        rig.produce(CAMERA, producer("camera"));
+        let answers = Vec::from_iter((0..1_100).map(|index| {
+            let chunk = Some(Chunk { uuid: b"u", index, count: 1_100 });
+            count_receipts(&rig.ask(CAMERA, send_with(&Metadata { chunk, ..metadata("camera", 0) }, 0)))
+        }));
+        assert_eq!((answers.iter().sum(), answers[1_099]), (receipts, receipts));
+        assert_eq!(rig.stored().len(), 1_100.min(unread_receipts_max));
+    }
+}
+
+fn count_receipts(heard: &[Command]) -> usize {
+    heard.iter().filter(|it| matches!(it, Command::SendReceipt(_))).count()
+}
+
+/// Go's producer comes back on a new connection, and sends its message again. Returns how many receipts it gets.
+fn resend_in_full(rig: &mut Rig) -> usize {
+    rig.disconnect(CAMERA);
+    rig.shared.connections.on_closed(CAMERA);
+    greet(rig, CAMERA, "Pulsar-Go-v0.21.0");
+    rig.produce(CAMERA, pulsar_wire::Producer { epoch: 9, ..producer("camera") });
+    (10..13).for_each(|number| rig.tell(CAMERA, piece(number)));
+    rig.settle();
+    count_receipts(&rig.heard(CAMERA))
+}
+
+#[test]
+fn go_gets_no_early_receipt_when_it_repeats_its_attach_in_mid_message() {
     let mut rig = Rig::new();
-    greet(&mut rig, FILLER, "Pulsar-Go-v0.21.0");
-    let receipts = rig.fill_with(1_025, |number, metadata| {
-        metadata.sequence_id = 0;
-        metadata.chunk = Some(Chunk { uuid: b"u", index: number as u32, count: 1_026 });
-    });
-    assert!(receipts.is_empty(), "Go can take these for the last chunk's");
+    greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+    upload(&mut rig, &[10, 11]);
+    let heard = rig.ask(CAMERA, pulsar_wire::Producer { epoch: 1, ..producer("camera") });
+    assert_eq!((count_receipts(&heard), &rig.shared.hang_up[..]), (0, &[CAMERA][..]));
+    assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, vec![10, 11, 12]));
+}
+
+#[test]
+fn go_gets_no_early_receipt_when_it_is_paused_in_mid_message() {
+    for before in [&[][..], &[1]] {
+        let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = 2);
+        greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+        assert_eq!(rig.produce(CAMERA, producer("camera")).last_sequence_id, -1);
+        before.iter().chain(&[10, 11, 12]).for_each(|&number| rig.tell(CAMERA, piece(number)));
+        rig.settle();
+        (0..4).for_each(|_| rig.pong(CAMERA));
+        rig.settle();
+        let heard = rig.heard(CAMERA);
+        assert_eq!(count_receipts(&heard), before.len());
+        assert!(matches!(heard[..], [.., Command::CloseProducer(_)]), "{heard:?}");
+        assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, [before, &[10, 11, 12]].concat()));
+    }
 }
 
 fn last_id(rig: &mut Rig) -> (i64, i64) {

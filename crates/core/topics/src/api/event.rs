@@ -64,7 +64,7 @@ pub enum Event<'a> {
 }
 
 /// The numbers by which a client recognises the answer to a send.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SendId {
     /// The number of its first message.
     pub first: u64,

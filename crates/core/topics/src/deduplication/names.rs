@@ -508,7 +508,7 @@ impl Names {
 
     /// Whether a producer with so many `unread` receipts may send more. Those with the most are the first to wait, and
     /// one that answers each ping before the next never does.
-    fn has_room(&self, unread: u64, tuning: &TopicTuning) -> bool {
+    pub fn has_room(&self, unread: u64, tuning: &TopicTuning) -> bool {
         let (unread, max) = (unread as usize, tuning.unread_receipts_max);
         if unread < tuning.fingerprints_assured().min(max) {
             return true;

@@ -257,3 +257,11 @@ pub struct Resend {
     /// Whether it is a chunk that others follow.
     pub is_early_chunk: bool,
 }
+
+/// The receipts of one message's chunks, which wait for that of its last. Each takes less than its entry's fingerprint.
+#[derive(Debug)]
+pub struct HeldReceipts {
+    pub first: Resend,
+    /// Where the chunks are, from the first on.
+    pub offsets: Vec<Offset>,
+}

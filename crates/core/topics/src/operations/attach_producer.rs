@@ -179,6 +179,11 @@ pub fn welcome_producer(
     schema_version: Option<SchemaVersion>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    // It has repeated its attach in mid-message, and would write those chunks again among the others. Their receipts must
+    // not go ahead, and only on a new connection can the copies be told apart.
+    if shard.held_receipts.contains_key(&address) && shard.roster.get(address) == Some(handle) {
+        return detach::hang_up(shard, address.client, cx);
+    }
     let habits = cx.shared.connections.habits(address.client);
     let Some(Attached { ledger, party: Party::Producer(producer), .. }) =
         cx.shared.attachments.get_mut(handle)

@@ -40,8 +40,6 @@ pub fn on_confirmed(
             Action::Unsubscribed(address, request_id) => cx.events.emit(address, Event::Done(request_id)),
             Action::AnnounceEviction(address) => cx.shared.announce_eviction(address, None, cx.events),
             Action::ProducerAttached { address, handle, request_id, schema_version } => {
-                // After a repeated attach, a producer would send again what has no receipt, and that would be stored twice.
-                publish::release_receipts(shard, address, cx);
                 attach_producer::welcome_producer(shard, address, handle, request_id, schema_version, cx)
             }
             Action::ConsumerAttached { address, handle, request_id } => {

@@ -14,15 +14,15 @@ use super::{attach_producer, dating, detach, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
 use crate::deduplication::{Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
-use crate::log::{Action, Publish, Resend};
+use crate::log::{Action, HeldReceipts, Publish, Resend};
 use crate::shard::Shard;
 use crate::shared::{Context, Policies, Presence, Producer};
 
 /// A send that has waited this long may have timed out in its client.
 const LATE_RECEIPT_MILLIS: u64 = 1_000;
 
-/// No more receipts are held for one producer. Go's client keeps 1,000 sends by default.
-const HELD_RECEIPTS_MAX: usize = 1024;
+/// So many receipts are held for one producer however short memory is. Go's client keeps 1,000 sends by default.
+const HELD_RECEIPTS_ASSURED: usize = 1024;
 
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
 #[inline]
@@ -63,6 +63,13 @@ pub fn publish(
             return;
         }
     };
+    if metadata.chunk.is_some_and(|chunk| !chunk.is_last())
+        && let Some(held) = shard.held_receipts.get(&address).map(|it| it.offsets.len())
+        && held >= HELD_RECEIPTS_ASSURED
+        && !shard.table[ledger].producers.names.has_room(held as u64, &cx.shared.tuning)
+    {
+        return refuse_send(shard, address, cx);
+    }
     let name = producer.name;
     let topic = &mut shard.table[ledger];
     if topic.producers.rule == Rule::BytesOrNumber {
@@ -158,23 +165,36 @@ pub fn resume(
 #[inline]
 pub fn answer(shard: &mut Shard, stored: &Resend, cx: &mut Context<impl Log, impl Events>) {
     if stored.is_early_chunk && cx.shared.connections.habits(stored.address.client).miscredits_chunks {
-        let names = &shard.table[stored.ledger].producers.names;
-        // A producer that is paused must read its receipts before its last chunk is taken.
-        let is_paused = names.get(stored.name).is_some() && names.is_paused(stored.name);
-        let held = shard.held_receipts.entry(stored.address).or_default();
-        if !is_paused && held.len() < HELD_RECEIPTS_MAX {
-            return held.push(*stored);
-        }
+        return hold_receipt(shard, stored, cx);
     }
     release_receipts(shard, stored.address, cx);
     send_receipt(shard, stored, cx);
 }
 
+fn hold_receipt(shard: &mut Shard, stored: &Resend, cx: &mut Context<impl Log, impl Events>) {
+    let Resend { address, send, ledger, name, offset, .. } = *stored;
+    // The earlier message has been abandoned.
+    let is_other =
+        |it: &HeldReceipts| (it.first.send, it.first.ledger, it.first.name) != (send, ledger, name);
+    if shard.held_receipts.get(&address).is_some_and(is_other) {
+        release_receipts(shard, address, cx);
+    }
+    let empty = HeldReceipts { first: *stored, offsets: Vec::new() };
+    shard.held_receipts.entry(address).or_insert(empty).offsets.push(offset);
+    // A paused producer must not wait for this receipt. It will resend the chunk with those that were ignored.
+    if let Some((its_ledger, producer)) = attach_producer::producer_at(shard, address, cx)
+        && shard.table[its_ledger].producers.names.is_paused(producer.name)
+    {
+        shard.table[its_ledger].producers.names.ping(producer.name, &mut cx.shared.connections, cx.events);
+        resume(shard, address, its_ledger, producer, cx);
+    }
+}
+
 /// Sends the receipts that are held for a producer.
 #[inline]
-pub fn release_receipts(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
-    for held in shard.held_receipts.remove(&address).unwrap_or_default() {
-        send_receipt(shard, &held, cx);
+fn release_receipts(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
+    if let Some(HeldReceipts { first, offsets }) = shard.held_receipts.remove(&address) {
+        offsets.into_iter().for_each(|offset| send_receipt(shard, &Resend { offset, ..first }, cx));
     }
 }
 
