@@ -138,11 +138,47 @@ fn a_new_message_with_the_bytes_of_its_predecessor_is_stored_after_a_repeated_at
         let mut rig = reconnected(Rig::new());
         rig.produce(A, attach(2));
         sends().for_each(|send| rig.tell(A, send));
-        assert_eq!(rig.shared.hang_up, [A]);
+        assert_eq!((rig.heard(A).len(), &rig.detached[..]), (0, &[(A, PRODUCER.attachment)][..]));
+        rig.disconnect(A);
         rig.produce(B, attach(3));
         assert_eq!(rig.send_frames(B, sends()), [false, true, true]);
         assert_eq!(rig.stored(), [0, 0, 1]);
     }
+}
+
+/// The producer repeats its attach by itself, and writes so many sends after a pause. It reads all that it is told,
+/// comes back, and resends from its second twin on. Returns what is stored.
+fn twins_after_a_repeated_attach(housekeepings: usize, before: &[u64], from_twins: &[u64]) -> Vec<u64> {
+    let mut rig = reconnected(Rig::new());
+    rig.produce(A, attach(2));
+    (0..housekeepings).for_each(|_| rig.wait(HOUSEKEEPING));
+    write(&mut rig, [before, from_twins].concat());
+    rig.settle();
+    if rig.heard(A).iter().any(|it| matches!(it, Command::CloseProducer(_))) {
+        rig.ask(A, attach(3));
+    }
+    rig.disconnect(A);
+    rig.produce(B, attach(4));
+    rig.send_all(B, from_twins[1..].iter().copied());
+    rig.stored()
+}
+
+#[test]
+fn a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy() {
+    assert_eq!(twins_after_a_repeated_attach(2, &[], &[5, 5, 6]), [5, 5, 6], "stragglers would have come");
+    assert_eq!(twins_after_a_repeated_attach(0, &[4, 4], &[5, 5, 6]), [4, 5, 5, 6], "the copies are over");
+    assert_eq!(
+        twins_after_a_repeated_attach(0, &[], &[5, 5, 5, 6]),
+        [5, 5, 5, 6],
+        "there is one copy at most"
+    );
+    assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 4]), [5, 5, 4], "the connection is lost anyway");
+}
+
+#[test]
+#[should_panic(expected = "both twins are stored")]
+fn known_issue_a_twin_right_after_go_s_repeated_attach_is_stored() {
+    assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 6]), [5, 5, 6], "both twins are stored");
 }
 
 #[test]

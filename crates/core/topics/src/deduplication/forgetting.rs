@@ -33,6 +33,7 @@ impl Names {
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
                 name.count.iter_mut().for_each(|count| count.doubt_unread_receipt(session));
+                session.stragglers.iter_mut().for_each(|stragglers| stragglers.age());
                 let is_done = session.read() > 0 && session.unread() == 0 && name.unconfirmed == 0;
                 if is_done && name.count.as_mut().is_some_and(|count| count.rest(session)) {
                     rested.push(id);

@@ -255,7 +255,7 @@ impl Names {
         let mut stamp = Stamp::of(metadata, body, key, (!is_forwarded).then(|| name.fingerprinting()));
         stamp.sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
         let name = if name.has_stragglers() {
-            if let Some(verdict) = self.watch(id, stamp, metadata.sequence_id) {
+            if let Some(verdict) = self.watch(id, stamp, metadata) {
                 return verdict;
             }
             &self.all[&id]
@@ -477,10 +477,12 @@ impl Names {
 
     /// The verdict on a send, if stragglers decide it.
     #[cold]
-    fn watch(&mut self, id: NameId, stamp: Stamp, sequence_id: u64) -> Option<Verdict> {
+    fn watch(&mut self, id: NameId, stamp: Stamp, metadata: &Metadata) -> Option<Verdict> {
         let objection = self.edit(id, |name| {
-            let stragglers = &mut name.session.as_mut()?.stragglers;
-            let objection = stragglers.as_mut()?.watch(stamp.fingerprint, sequence_id);
+            let Session { stragglers, resends_from, .. } = name.session.as_deref_mut()?;
+            // Only the twin of a new entry can be saved, since that is the newest. A chunk is no twin of its neighbour.
+            let may_be_twin = resends_from.is_none() && metadata.chunk.is_none();
+            let objection = stragglers.as_mut()?.watch(stamp.fingerprint, metadata.sequence_id, may_be_twin);
             stragglers.take_if(|it| it.are_over());
             name.is_twin_refused = matches!(objection, Some(Objection::Twin));
             objection

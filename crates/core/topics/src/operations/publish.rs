@@ -119,7 +119,7 @@ pub fn publish(
         }
         Verdict::Copy => cx.shared.stats.duplicates += 1,
         Verdict::Twin => {
-            probe::reached("publish: a twin follows an attach that the broker asked for");
+            probe::reached("publish: a twin follows a repeated attach");
             detach::evict(shard, address, cx);
         }
         // On a new connection the client writes each pending send once.

@@ -1,0 +1,20 @@
+# A twin was lost after Go's client had repeated an attach
+
+**Symptom.** Go's client attached a producer a second time by itself, as it may after a reconnection. Among its next 512 sends, however much later, were two
+[twins](twins-were-taken-for-resends.md). Both were acknowledged, and one was stored.
+
+**Cause.** After such an attach the client [may write a send twice](attach-overtook-its-own-sends.md), so the second twin was dropped as a copy. The client missed its
+receipt, reconnected and resent it, and it was then taken for a resend of the first.
+
+**Fix.** There was a way to save a twin already: the producer is sent away behind its receipts, and by coming back on that connection it shows that it has read them.
+It costs the connection, and served only an attach that the broker had asked for. It now serves wherever a copy is unlikely, or the connection is lost anyway:
+five to ten seconds after the attach, once a new send has followed the copies, at a second match in a row, and if the next sequence ID is no higher.
+
+**Rejected.** To do so for every match makes each producer with one send under way cost its client the connection. That makes the client's other producers repeat
+their attaches, and so on. To store the match doubles ordinary messages.
+
+**Cost.** A copy that is held up for over five seconds costs the connection.
+
+**What remains.** The first pair of twins in those seconds, followed by a higher ID, is frame for frame a straggler and its copy. So are twins with other sends between them.
+
+**Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `known_issue_a_twin_right_after_go_s_repeated_attach_is_stored`.
