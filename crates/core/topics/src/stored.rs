@@ -115,6 +115,8 @@ pub struct SavedUpload {
     pub publish_time: u64,
     /// The offset of its first chunk.
     pub first: u64,
+    /// Whether it took the place of an unfinished message with the same uuid and size.
+    pub is_contested: bool,
 }
 
 /// Where a topic begins, once its older ledgers have been trimmed.

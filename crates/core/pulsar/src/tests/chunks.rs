@@ -534,11 +534,29 @@ fn a_successor_without_memory_gives_up_no_message_that_was_finished() {
 }
 
 #[test]
-#[should_panic(expected = "the message is made of two")]
-fn known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks() {
-    let mut rig = Rig::new();
-    upload(&mut rig, &[110, 10]);
-    assert!(is_refused(&mut rig, 111) || is_refused(&mut rig, 112), "the message is made of two");
+fn namesakes_on_an_unknown_client_do_not_mix_their_chunks() {
+    for interrupt in interruptions() {
+        let mut rig = Rig::new();
+        upload(&mut rig, &[110, 10]);
+        interrupt(&mut rig);
+        assert_eq!([111, 112, 11, 12].map(|number| is_refused(&mut rig, number)), [true, true, false, false]);
+        assert_eq!(rig.unacked(), [10, 11, 12]);
+    }
+}
+
+#[test]
+fn an_old_client_that_dates_each_chunk_anew_may_reconnect_or_follow_a_dead_namesake() {
+    for (namesakes, reconnects) in [(&[][..], true), (&[110], false)] {
+        let mut rig = Rig::new();
+        upload(&mut rig, namesakes);
+        for number in 10..13 {
+            if reconnects || number == 10 {
+                rig.produce(CAMERA, producer("camera"));
+            }
+            rig.ask(CAMERA, dated(number, number));
+        }
+        assert_eq!(rig.unacked(), [10, 11, 12]);
+    }
 }
 
 #[test]

@@ -85,8 +85,9 @@ pub fn publish(
             if let Some(piece) = Piece::of(&metadata) {
                 let uploads = topic.producers.uploads.get_or_insert_default();
                 let is_dated_alike = cx.shared.connections.habits(address.client).dates_chunks_alike;
+                let sender = shard.roster.get(address);
                 // A replicator may start again in the middle of a message, and would never get past a refusal.
-                if !metadata.is_replicated && uploads.would_break(piece, is_dated_alike) {
+                if !metadata.is_replicated && uploads.would_break(piece, sender, is_dated_alike) {
                     probe::reached("publish: a chunk is refused for want of an earlier one");
                     topic.producers.names.retract(name);
                     let message = "an earlier chunk of this message is missing, perhaps because it timed out; \
@@ -94,7 +95,7 @@ pub fn publish(
                     return fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
                 }
                 uploads.track_from(topic.entries.chain.end());
-                uploads.append(piece);
+                uploads.append(piece, sender);
             }
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };
             let body = shard.table[ledger].producers.names.mark(name, stamp, body);

@@ -13,6 +13,7 @@ use std::time::Duration;
 use budget::{Account, Charge};
 use ledger::Time;
 
+use crate::api::Handle;
 use crate::deduplication::Piece;
 use crate::entries::{Chain, Offset};
 use crate::settings::TopicTuning;
@@ -29,6 +30,10 @@ struct Upload {
     next: Piece,
     /// Where its first chunk is, once that is confirmed.
     first: Offset,
+    /// Whether it took the place of a namesake's, whose other chunks may yet come.
+    is_contested: bool,
+    /// The attachment that sent its latest chunk, if that was to this owner.
+    sender: Option<Handle>,
     /// When housekeeping first saw it at this chunk.
     idle_since: Option<Time>,
 }
@@ -49,8 +54,9 @@ impl Series {
     }
 
     /// Counts the chunk at `offset`. If it completes a message, returns where that begins.
-    fn advance(&mut self, piece: Piece, offset: Offset) -> Option<Offset> {
+    fn advance(&mut self, piece: Piece, offset: Offset, sender: Option<Handle>) -> Option<Offset> {
         let before = self.find(&piece).map(|index| self.0.remove(index));
+        let is_contested = before.is_some_and(|it| it.is_contested || piece.index == 0);
         let (first, index) = match before {
             _ if piece.index == 0 => (offset, 1),
             // A chunk that is stored twice does no harm.
@@ -65,7 +71,7 @@ impl Series {
         if self.0.len() >= UPLOADS_MAX {
             self.0.remove(0);
         }
-        self.0.push(Upload { next: Piece { index, ..piece }, first, idle_since: None });
+        self.0.push(Upload { next: Piece { index, ..piece }, first, is_contested, sender, idle_since: None });
         None
     }
 }
@@ -90,12 +96,15 @@ pub struct Uploads {
 
 impl Uploads {
     /// Whether storing this chunk would have a message acknowledged that lacks a chunk, or has a namesake's.
-    /// `is_dated_alike` says that its client gives all of a message's chunks one publish time.
-    pub fn would_break(&self, piece: Piece, is_dated_alike: bool) -> bool {
+    /// `is_dated_alike` says that its client gives all of a message's chunks one publish time. Another's may differ,
+    /// but where a namesake's may come too, that is believed only from the `sender` of the chunk before it.
+    pub fn would_break(&self, piece: Piece, sender: Option<Handle>, is_dated_alike: bool) -> bool {
         let series = self.appended.as_ref().unwrap_or(&self.confirmed);
-        match series.find(&piece).map(|index| series.0[index].next) {
+        let upload = series.find(&piece).map(|index| series.0[index]);
+        let is_in_doubt = upload.is_some_and(|it| it.is_contested && it.sender != sender);
+        match upload.map(|it| it.next) {
             _ if piece.index == 0 => false,
-            Some(next) if is_dated_alike && next.publish_time != piece.publish_time => true,
+            Some(next) if (is_dated_alike || is_in_doubt) && next.publish_time != piece.publish_time => true,
             Some(next) if next.index == piece.index && piece.publish_time < next.publish_time => true,
             // A refusal costs a reconnection, so one for each message is enough.
             next => piece.is_last() && next.is_none_or(|next| next.index != piece.index),
@@ -103,8 +112,8 @@ impl Uploads {
     }
 
     /// Counts a chunk that is being appended.
-    pub fn append(&mut self, piece: Piece) {
-        self.appended.get_or_insert_with(|| self.confirmed.clone()).advance(piece, Offset::MAX);
+    pub fn append(&mut self, piece: Piece, sender: Option<Handle>) {
+        self.appended.get_or_insert_with(|| self.confirmed.clone()).advance(piece, Offset::MAX, sender);
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
@@ -114,7 +123,8 @@ impl Uploads {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
         let held = chain.start().offset..offset;
-        let Some(first) = self.confirmed.advance(piece, offset).filter(|first| held.contains(first)) else {
+        let Some(first) = self.confirmed.advance(piece, offset, None).filter(|first| held.contains(first))
+        else {
             return;
         };
         let ledger_end = chain.link_of(first).end;
@@ -233,9 +243,11 @@ impl Uploads {
 
     /// Replaces the uploads.
     pub fn load(&mut self, saved: Vec<SavedUpload>) {
-        let upload = |SavedUpload { uuid, index, count, bytes, publish_time, first }| Upload {
+        let upload = |SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested }| Upload {
             next: Piece { uuid, index, count, bytes, publish_time },
             first,
+            is_contested,
+            sender: None,
             idle_since: None,
         };
         self.confirmed = Series(saved.into_iter().map(upload).collect());
@@ -255,10 +267,10 @@ impl Uploads {
     }
 
     fn records(&self, [uploads, crossings, tracking]: [bool; 3]) -> impl Iterator<Item = Record> + use<> {
-        let saved =
-            |&Upload { next: Piece { uuid, index, count, bytes, publish_time }, first, .. }: &Upload| {
-                SavedUpload { uuid, index, count, bytes, publish_time, first }
-            };
+        let saved = |&Upload { next, first, is_contested, .. }: &Upload| {
+            let Piece { uuid, index, count, bytes, publish_time } = next;
+            SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested }
+        };
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
         let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
