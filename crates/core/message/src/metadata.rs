@@ -69,6 +69,8 @@ pub struct Metadata<'a> {
     pub chunked_bytes: u32,
     /// Whether a replicator has forwarded it from another cluster, under its origin's name and number.
     pub is_replicated: bool,
+    /// The name of the cluster from which it was replicated.
+    pub origin: &'a [u8],
 }
 
 /// One piece of a message that was too large to send whole.
@@ -103,7 +105,9 @@ impl<'a> Metadata<'a> {
                 (SEQUENCE_ID, Value::Number(id)) => metadata.sequence_id = id,
                 (HIGHEST_SEQUENCE_ID, Value::Number(id)) => metadata.highest_sequence_id = id,
                 (PUBLISH_TIME, Value::Number(time)) => metadata.publish_time = time,
-                (REPLICATED_FROM, Value::Bytes(_)) => metadata.is_replicated = true,
+                (REPLICATED_FROM, Value::Bytes(origin)) => {
+                    (metadata.is_replicated, metadata.origin) = (true, origin)
+                }
                 (BATCH_SIZE, Value::Number(size)) => metadata.batch_size = Some(batch_size(size)?),
                 (PARTITION_KEY, Value::Bytes(key)) => metadata.partition_key = Some(key),
                 (PARTITION_KEY_IS_BASE64, Value::Number(flag)) => {
@@ -167,7 +171,7 @@ impl<'a> Metadata<'a> {
             put_bytes(ENCRYPTION_KEYS, &[], out);
         }
         if self.is_replicated {
-            put_bytes(REPLICATED_FROM, b"elsewhere", out);
+            put_bytes(REPLICATED_FROM, self.origin, out);
         }
         let uuid = self.chunk.map(|chunk| chunk.uuid);
         for (tag, bytes) in

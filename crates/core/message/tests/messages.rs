@@ -19,6 +19,7 @@ fn every_field_of_the_metadata_survives() {
         uncompressed_size: 7,
         marker_type: Some(8),
         is_replicated: true,
+        origin: b"elsewhere",
         in_transaction: true,
         is_encrypted: true,
         chunked_bytes: 9,
@@ -56,7 +57,13 @@ fn keys_hash_as_in_the_java_client() {
 #[test]
 fn a_body_can_be_compared_without_its_publish_time() {
     let without_time = |sequence_id, publish_time, payload: &[u8]| {
-        let metadata = Metadata { sequence_id, publish_time, is_replicated: true, ..Metadata::default() };
+        let metadata = Metadata {
+            sequence_id,
+            publish_time,
+            is_replicated: true,
+            origin: b"elsewhere",
+            ..Metadata::default()
+        };
         let body = Body::compose(&metadata, payload);
         assert_eq!(body.metadata().unwrap(), metadata);
         body.around_publish_time().concat()

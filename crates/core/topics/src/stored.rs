@@ -113,6 +113,8 @@ pub struct SavedUpload {
     pub bytes: u32,
     /// That of its latest chunk.
     pub publish_time: u64,
+    /// The fingerprint of the cluster from which it is replicated, if it is, under a key of zeros.
+    pub origin: Option<u64>,
     /// The offset of its first chunk.
     pub first: u64,
     /// Whether it took the place of an unfinished message with the same uuid and size.

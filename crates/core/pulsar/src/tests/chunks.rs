@@ -672,14 +672,53 @@ fn a_receipt_that_has_waited_names_its_entry_although_that_is_gone() {
     assert_eq!(rig.receipts(CAMERA)[..2], [id_of(1, 0), id_of(1, 1)]);
 }
 
+/// Between two chunks from the east lie so many minutes, in each of which `meanwhile` may replicate a message.
+/// Returns whether the chunked message is delivered.
+fn survives_a_replicators_pause(
+    minutes: u64,
+    meanwhile: Option<&'static [u8]>,
+    interrupt: fn(&mut Rig),
+) -> bool {
+    let mut rig = keeping_nothing();
+    rig.disconnect(A);
+    rig.produce(CAMERA, producer("replicator"));
+    let replicated = |origin, chunk: Option<u32>, number| {
+        let chunk = chunk.map(|index| Chunk { uuid: b"u", index, count: 2 });
+        send_with(&Metadata { is_replicated: true, origin, chunk, ..metadata("far", number) }, number)
+    };
+    rig.ask(CAMERA, replicated(b"east", Some(0), 0));
+    rig.roll();
+    interrupt(&mut rig);
+    rig.consume(A, subscribe(SubType::Exclusive), 10_000);
+    rig.produce(CAMERA, producer("replicator"));
+    for minute in 0..minutes {
+        meanwhile.into_iter().for_each(|origin| _ = rig.ask(CAMERA, replicated(origin, None, 2 + minute)));
+        rig.wait(60_000);
+    }
+    rig.ask(CAMERA, replicated(b"east", Some(1), 1));
+    rig.received(A).ends_with(&[0, 1])
+}
+
+#[test]
+fn a_replicator_may_pause_for_days_between_two_chunks() {
+    for (interrupt, meanwhile) in
+        interruptions().into_iter().flat_map(|it| [(it, None), (it, Some(&b"west"[..]))])
+    {
+        assert!(survives_a_replicators_pause(2 * 24 * 60, meanwhile, interrupt));
+    }
+}
+
+#[test]
+fn a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer() {
+    assert!(survives_a_replicators_pause(5 * 60, Some(b"east"), |_| {}));
+    assert!(!survives_a_replicators_pause(7 * 60, Some(b"east"), |_| {}));
+}
+
 #[test]
 #[should_panic(expected = "it is acknowledged, and never delivered")]
-fn known_issue_a_replicator_may_pause_for_long_between_two_chunks() {
-    let mut rig = keeping_nothing();
-    let chunk = |index| Some(Chunk { uuid: b"u", index, count: 2 });
-    rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk(0), true));
-    rig.roll();
-    (0..62).for_each(|_| rig.wait(10_000));
-    let receipts = rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk(1), true));
-    assert!(receipts.is_empty() || rig.received(A) == [0, 1], "it is acknowledged, and never delivered");
+fn known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks() {
+    assert!(
+        survives_a_replicators_pause(8 * 24 * 60, None, |_| {}),
+        "it is acknowledged, and never delivered"
+    );
 }

@@ -97,6 +97,11 @@ pub fn publish(
                 uploads.track_from(topic.entries.chain.end());
                 uploads.append(piece, sender);
             }
+            if let Some(uploads) = &mut topic.producers.uploads
+                && let Some(origin) = Piece::origin_of(&metadata)
+            {
+                uploads.hear_from(origin);
+            }
             let publish = Publish { address, send, ledger, name, stamp, summary, arrived: cx.now };
             let body = shard.table[ledger].producers.names.mark(name, stamp, body);
             append(shard, publish, body, cx);

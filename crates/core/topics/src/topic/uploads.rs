@@ -34,8 +34,29 @@ struct Upload {
     is_contested: bool,
     /// The attachment that sent its latest chunk, if that was to this owner.
     sender: Option<Handle>,
-    /// When housekeeping first saw it at this chunk.
-    idle_since: Option<Time>,
+    idle: Idle,
+}
+
+/// For how long an upload has waited for its next chunk, under this owner.
+#[derive(Clone, Copy, Debug, Default)]
+struct Idle {
+    /// When housekeeping first saw it at this chunk, and when it last did.
+    seen: Option<(Time, Time)>,
+    /// For how much of that time its replicator has sent other things, and whether it has since.
+    passed_over: Duration,
+    is_passed_over: bool,
+}
+
+impl Idle {
+    /// Brings it up to `now`, and returns the whole wait.
+    fn count(&mut self, now: Time) -> Duration {
+        let (first, last) = self.seen.unwrap_or((now, now));
+        self.seen = Some((first, now));
+        if std::mem::take(&mut self.is_passed_over) {
+            self.passed_over += now - last;
+        }
+        now - first
+    }
 }
 
 /// Uploads as of some entry. The one that has waited longest is first.
@@ -71,7 +92,13 @@ impl Series {
         if self.0.len() >= UPLOADS_MAX {
             self.0.remove(0);
         }
-        self.0.push(Upload { next: Piece { index, ..piece }, first, is_contested, sender, idle_since: None });
+        self.0.push(Upload {
+            next: Piece { index, ..piece },
+            first,
+            is_contested,
+            sender,
+            idle: Idle::default(),
+        });
         None
     }
 }
@@ -146,6 +173,12 @@ impl Uploads {
         if self.early.end == end { self.early.start } else { end }
     }
 
+    /// Notes that the replicator of this `origin` is at work.
+    pub fn hear_from(&mut self, origin: u64) {
+        let own = self.confirmed.0.iter_mut().filter(|upload| upload.next.origin == Some(origin));
+        own.for_each(|upload| upload.idle.is_passed_over = true);
+    }
+
     /// Says that every message that begins at `offset` or later is seen from its first chunk on.
     pub fn track_from(&mut self, offset: Offset) -> Offset {
         self.is_changed[2] |= self.tracked_from.is_none();
@@ -172,17 +205,23 @@ impl Uploads {
 
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
     /// they begin before `unwanted_end`. Forgets what lies before `start`. Returns whether there is anything to save.
+    ///
+    /// A replicator's last chunk cannot be refused, so to give up its upload may lose a message. Its outages count for little.
     pub fn tidy(&mut self, start: Offset, unwanted_end: Offset, tuning: &TopicTuning, now: Time) -> bool {
         let counts = [self.confirmed.0.len(), self.crossings.len()];
         self.crossings.retain(|crossing| crossing.start >= start);
         self.confirmed.0.retain_mut(|upload| {
-            let seconds = if upload.first < unwanted_end {
-                tuning.chunk_pause_seconds
+            let idle = upload.idle.count(now);
+            let memory = Duration::from_secs(tuning.producer_memory_seconds);
+            let is_awaited = if upload.next.origin.is_some() {
+                upload.idle.passed_over < memory
+                    && idle < Duration::from_secs(tuning.replicator_pause_seconds)
+            } else if upload.first < unwanted_end {
+                idle < Duration::from_secs(tuning.chunk_pause_seconds)
             } else {
-                tuning.producer_memory_seconds
+                idle < memory
             };
-            now - *upload.idle_since.get_or_insert(now) < Duration::from_secs(seconds)
-                || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
+            is_awaited || self.appended.as_mut().is_some_and(|appended| !appended.give_up(&upload.next))
         });
         self.is_changed[0] |= counts[0] != self.confirmed.0.len();
         self.is_changed[1] |= counts[1] != self.crossings.len();
@@ -243,13 +282,14 @@ impl Uploads {
 
     /// Replaces the uploads.
     pub fn load(&mut self, saved: Vec<SavedUpload>) {
-        let upload = |SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested }| Upload {
-            next: Piece { uuid, index, count, bytes, publish_time },
-            first,
-            is_contested,
-            sender: None,
-            idle_since: None,
-        };
+        let upload =
+            |SavedUpload { uuid, index, count, bytes, publish_time, origin, first, is_contested }| Upload {
+                next: Piece { uuid, index, count, bytes, publish_time, origin },
+                first,
+                is_contested,
+                sender: None,
+                idle: Idle::default(),
+            };
         self.confirmed = Series(saved.into_iter().map(upload).collect());
     }
 
@@ -268,8 +308,8 @@ impl Uploads {
 
     fn records(&self, [uploads, crossings, tracking]: [bool; 3]) -> impl Iterator<Item = Record> + use<> {
         let saved = |&Upload { next, first, is_contested, .. }: &Upload| {
-            let Piece { uuid, index, count, bytes, publish_time } = next;
-            SavedUpload { uuid, index, count, bytes, publish_time, first, is_contested }
+            let Piece { uuid, index, count, bytes, publish_time, origin } = next;
+            SavedUpload { uuid, index, count, bytes, publish_time, origin, first, is_contested }
         };
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));

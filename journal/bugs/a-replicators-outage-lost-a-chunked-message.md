@@ -1,0 +1,18 @@
+# A replicator's outage of ten minutes lost a chunked message
+
+**Symptom.** Pulsar's replicator was cut off between two chunks of a message, and the topic's retention was short. When it came back, the last chunk was
+acknowledged, and the message was never delivered.
+
+**Cause.** An unfinished message holds up the retention for ten minutes, and its last chunk is refused after that. A replicator's cannot be: it would send the
+same chunk for ever, and never the earlier ones, which it has acked at its origin.
+
+**Fix.** A replicated message is taken to be abandoned only when its own replicator has been sending other things for six hours (`deduplication_seconds`).
+Time in which that replicator is silent counts only against a week, whatever other clusters send.
+
+**Cost.** A message that was abandoned at its origin holds up its topic's retention for that long. The record `Uploads` has one more field.
+
+**What remains.** A replicator that has been removed in mid-message looks like one that is away. To wait for ever would let the topic fill the disks, so some outage
+must be too long. For the same reason a topic keeps 1,024 unfinished messages at most, and 32 in an overdrawn namespace.
+
+**Tests.** `a_replicator_may_pause_for_days_between_two_chunks`, `a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer`, and for what
+remains `known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks`.
