@@ -417,6 +417,23 @@ def named_go_sends_from_many_goroutines(stage):
 
 
 @case
+def named_pulsar_rs_is_read_by_all(stage):
+    """Two runs send the same contents under one name, and its entries carry a field that readers must pass over."""
+    stage.start()
+    stage.turn_on_deduplication()
+    for run in range(2):
+        client = stage.client("rust")
+        client.do("create", "p", topic=TOPIC, name="billing")
+        client.do("send", "p", count=5)
+        client.await_outcomes(5)
+        client.stop()
+    for kind in "python", "java":
+        read = stage.read(kind=kind)
+        expect(len(read) == 10, f"{kind} read {len(read)} of 10 messages")
+    return "both runs were read"
+
+
+@case
 def named_pulsar_rs_resends(stage):
     client = resend(stage, producer_behind_a_network(stage, "rust", name="billing"), 20)
     return expect_once_and_in_order(client.acked, stage.read())

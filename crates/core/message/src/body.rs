@@ -1,6 +1,6 @@
 //! What a producer publishes and a consumer receives. The bytes and the checksum travel unchanged
 //! from one to the other, so the consumer's check covers every hop and disk between them. Only a [mark](Body::marked)
-//! is ever added, or [another uuid](Body::with_uuid).
+//! is ever added, or [another uuid](Body::with_uuid), or [a token moved](Body::with_token_moved).
 
 use bytes::Bytes;
 
@@ -81,7 +81,7 @@ impl Body {
         Some((u64::from_le_bytes(*mark), Self::join(&[rest.strip_suffix(&MARK_KEY)?], payload)))
     }
 
-    fn join(metadata: &[&[u8]], payload: &[u8]) -> Self {
+    pub(crate) fn join(metadata: &[&[u8]], payload: &[u8]) -> Self {
         let mut bytes =
             Vec::with_capacity(4 + metadata.iter().map(|part| part.len()).sum::<usize>() + payload.len());
         put_sized(&mut bytes, |out| metadata.iter().for_each(|part| out.extend_from_slice(part)));

@@ -11,9 +11,11 @@ mod compression;
 pub mod fields;
 mod key_hash;
 mod metadata;
+mod token;
 
 pub use body::{Body, KeyValue};
 pub use claims::{BATCH_MESSAGES_MAX, FalseClaim};
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
 pub use metadata::{BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch};
+pub use token::with_token;

@@ -13,6 +13,7 @@ const COMPRESSION: u64 = 8;
 const UNCOMPRESSED_SIZE: u64 = 9;
 const BATCH_SIZE: u64 = 11;
 const ENCRYPTION_KEYS: u64 = 13;
+pub(crate) const SCHEMA_VERSION: u64 = 16;
 const PARTITION_KEY_IS_BASE64: u64 = 17;
 const ORDERING_KEY: u64 = 18;
 const DELIVER_AT: u64 = 19;
@@ -24,6 +25,8 @@ pub(crate) const CHUNK_UUID: u64 = 26;
 const CHUNK_COUNT: u64 = 27;
 const CHUNKED_BYTES: u64 = 28;
 const CHUNK_INDEX: u64 = 29;
+/// Pulsar has no such field, so clients pass over it.
+pub(crate) const TOKEN: u64 = 2046;
 
 /// In the header of each message inside a batch.
 const BATCHED_PROPERTIES: u64 = 1;
@@ -71,6 +74,10 @@ pub struct Metadata<'a> {
     pub is_replicated: bool,
     /// The name of the cluster from which it was replicated.
     pub origin: &'a [u8],
+    /// The version of its schema. It is empty if there is none.
+    pub schema_version: &'a [u8],
+    /// The [token](crate::with_token) of the attachment on which it was first sent, once that has been moved here.
+    pub token: Option<&'a [u8]>,
 }
 
 /// One piece of a message that was too large to send whole.
@@ -113,6 +120,8 @@ impl<'a> Metadata<'a> {
                 (PARTITION_KEY_IS_BASE64, Value::Number(flag)) => {
                     metadata.partition_key_is_base64 = flag != 0
                 }
+                (SCHEMA_VERSION, Value::Bytes(version)) => metadata.schema_version = version,
+                (TOKEN, Value::Bytes(token)) => metadata.token = Some(token),
                 (ORDERING_KEY, Value::Bytes(key)) => metadata.ordering_key = Some(key),
                 (DELIVER_AT, Value::Number(time)) => metadata.deliver_at = Some(time as i64),
                 (COMPRESSION, Value::Number(kind)) => metadata.compression = kind as u32,
@@ -173,6 +182,10 @@ impl<'a> Metadata<'a> {
         if self.is_replicated {
             put_bytes(REPLICATED_FROM, self.origin, out);
         }
+        if !self.schema_version.is_empty() {
+            put_bytes(SCHEMA_VERSION, self.schema_version, out);
+        }
+        self.token.inspect(|token| put_bytes(TOKEN, token, out));
         let uuid = self.chunk.map(|chunk| chunk.uuid);
         for (tag, bytes) in
             [(PARTITION_KEY, self.partition_key), (ORDERING_KEY, self.ordering_key), (CHUNK_UUID, uuid)]

@@ -20,6 +20,8 @@ fn every_field_of_the_metadata_survives() {
         marker_type: Some(8),
         is_replicated: true,
         origin: b"elsewhere",
+        schema_version: b"version",
+        token: Some(b"token"),
         in_transaction: true,
         is_encrypted: true,
         chunked_bytes: 9,

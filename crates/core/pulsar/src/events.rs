@@ -291,11 +291,15 @@ fn message_id(id: topics::MessageId, partition: Option<u32>) -> MessageId {
 }
 
 fn producer_success(request_id: u64, attached: &ProducerAttached) -> ProducerSuccess {
+    let version = version_bytes(attached.schema_version);
     ProducerSuccess {
         request_id,
         producer_name: attached.name.into(),
         last_sequence_id: attached.last_sequence,
-        schema_version: version_bytes(attached.schema_version),
+        schema_version: attached
+            .token
+            .map(|token| message::with_token(&version, token).into())
+            .unwrap_or(version),
         topic_epoch: attached.exclusive_epoch,
         ready: true,
     }

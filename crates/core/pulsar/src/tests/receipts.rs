@@ -1,6 +1,7 @@
 //! What a producer is told must be true, also where its sequence IDs or its name say little.
 
-use pulsar_wire::{Command, KeyValue, Producer, ServerError};
+use message::{Body, Metadata};
+use pulsar_wire::{CloseProducer, Command, Frame, KeyValue, Producer, ServerError, SubType};
 use records::Retention;
 
 use super::deduplication::{JAVA, again, by_number};
@@ -136,7 +137,7 @@ fn a_producer_with_more_resends_than_may_wait_still_gets_receipts_for_them_all()
 
 #[test]
 fn twins_that_a_forwarded_message_has_followed_are_still_taken_for_resends() {
-    let forwarded = message::Metadata { is_replicated: true, ..metadata("origin", 0) };
+    let forwarded = Metadata { is_replicated: true, ..metadata("origin", 0) };
     let frames = || [send("p", 5), send("p", 5), send_with(&forwarded, 6)];
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));
@@ -209,4 +210,58 @@ fn twins_that_an_earlier_attachment_has_left_behind_double_no_later_message() {
     rig.crash();
     rig.produce(B, again("p"));
     assert_eq!(rig.send_all(B, [7]), [false]);
+}
+
+/// A message of pulsar-rs's, which has the version of its schema from the attach on which it was first sent.
+fn versioned(schema_version: &[u8], sequence_id: u64, publish_time: u64) -> Frame {
+    send_with(&Metadata { schema_version, publish_time, ..metadata("p", sequence_id) }, sequence_id)
+}
+
+#[test]
+fn a_named_producer_of_pulsar_rs_has_its_resends_stored_once_and_its_next_run_s_equal_messages_too() {
+    let returns: [fn(&mut Rig); 4] = [
+        |rig| rig.disconnect(A),
+        Rig::crash,
+        Rig::crash_after_checkpoint,
+        |rig| _ = rig.ask(A, CloseProducer::default()),
+    ];
+    for (make, leave) in [Rig::new, by_number].into_iter().flat_map(|make| returns.map(|it| (make, it))) {
+        let mut rig = make();
+        rig.connect(A, "pulsar-rs-v6.9.1");
+        let first = rig.produce(A, producer("p")).schema_version;
+        rig.send_frames(A, [0, 1].map(|number| versioned(&first, number, 1)));
+        leave(&mut rig);
+        let second = rig.produce(A, producer("p")).schema_version;
+        let frames = [versioned(&first, 0, 2), versioned(&first, 1, 2), versioned(&second, 2, 2)];
+        assert_eq!(rig.send_frames(A, frames), [false, false, true]);
+        leave(&mut rig);
+        let next_run = rig.produce(A, producer("p")).schema_version;
+        assert_eq!(rig.send_frames(A, [0, 1, 2].map(|number| versioned(&next_run, number, 3))), [true; 3]);
+    }
+}
+
+#[test]
+fn a_consumer_gets_the_version_of_a_schema_without_the_token() {
+    for version in [&[][..], &7_u64.to_be_bytes()] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        rig.send_frames(A, [versioned(&message::with_token(version, 99), 0, 1)]);
+        rig.consume(B, subscribe(SubType::Exclusive), 1);
+        let body = rig.frames(B).pop().unwrap().body.unwrap();
+        assert_eq!((body.metadata().unwrap().schema_version, number_in(&body)), (version, 0));
+        assert_eq!(body, Body::new(body.bytes.clone()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is stored once")]
+fn known_issue_a_resend_of_pulsar_rs_with_its_application_s_own_schema_version_is_stored_once() {
+    let mut rig = Rig::new();
+    rig.connect(A, "pulsar-rs-v6.9.1");
+    for publish_time in [1, 2] {
+        rig.produce(A, producer("p"));
+        rig.send_frames(A, [versioned(&7_u64.to_be_bytes(), 0, publish_time)]);
+        rig.disconnect(A);
+    }
+    assert_eq!(rig.stored(), [0], "it is stored once");
 }

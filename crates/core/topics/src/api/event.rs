@@ -100,6 +100,8 @@ pub struct ProducerAttached<'a> {
     pub last_sequence: i64,
     /// The version of the schema that it brought.
     pub schema_version: Option<SchemaVersion>,
+    /// A random number that its client is to repeat in every message, and to keep in a resend.
+    pub token: Option<u64>,
     /// Present if it has exclusive access.
     pub exclusive_epoch: Option<u64>,
 }

@@ -11,7 +11,7 @@ pub struct Habits {
     pub closes_for_good: bool,
     /// How it numbers the messages that its application does not.
     pub counting: Counting,
-    /// A resend has another publish time than its original.
+    /// A resend has another publish time than its original, but the same version of its schema.
     pub restamps_resends: bool,
     /// A producer never gives two sends one number, so it takes no late receipt for another send's.
     pub knows_late_receipts: bool,

@@ -271,8 +271,9 @@ impl Names {
             Verdict::Ignored
         } else {
             // The bytes come first even if the number is used, because only they lead to the stored entry's id.
-            let from =
-                session.resends_from.filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT);
+            // With a token, no other producer's message can be taken for the original.
+            let from = session.resends_from.or((metadata.token.is_some() && !session.has_sent).then_some(0));
+            let from = from.filter(|_| !is_used || session.used_numbers < USED_NUMBERS_SOUGHT);
             // In doubt it is stored. A chunk is not, since its message could not be completed twice.
             let original = from.and_then(|from| {
                 let offset = self.original(name, stamp, from)?;
@@ -569,6 +570,7 @@ impl Stamp {
     fn of(metadata: &Metadata, body: &Body, key: HashKey, naming: Option<Naming>) -> Self {
         let fingerprint = match naming {
             _ if probe::planted(Bug::FingerprintOnlyTheNumber) => Fingerprint(metadata.sequence_id),
+            Some(Naming::Chosen) if metadata.token.is_some() => key.fingerprint(&body.around_publish_time()),
             Some(Naming::Restamping) => key.fingerprint(&body.around_publish_time()),
             Some(Naming::Chosen | Naming::Generated) | None => key.fingerprint(&[&body.bytes]),
         };

@@ -200,7 +200,10 @@ pub fn welcome_producer(
         topic.producers.names.welcome(producer.name, habits, producer.reconnections, topic.producers.rule);
     let name = &topic.producers.names.get(producer.name).expect("a name in use is not forgotten").text;
     let exclusive_epoch = topic.producers.epoch_of(address);
-    let attached = ProducerAttached { name, last_sequence, schema_version, exclusive_epoch };
+    // Under a generated name, the name itself tells one run from another.
+    let needs_token = habits.restamps_resends && !Naming::of(name).is_generated();
+    let token = needs_token.then(|| cx.shared.secrets.random());
+    let attached = ProducerAttached { name, last_sequence, schema_version, token, exclusive_epoch };
     cx.events.emit(address, Event::ProducerAttached(request_id, attached));
 }
 

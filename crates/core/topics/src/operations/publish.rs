@@ -63,6 +63,9 @@ pub fn publish(
             return;
         }
     };
+    if let Some(body) = body.with_token_moved(&metadata) {
+        return publish(shard, address, ledger, producer, send, body, cx);
+    }
     if metadata.chunk.is_some_and(|chunk| !chunk.is_last())
         && let Some(held) = shard.held_receipts.get(&address).map(|it| it.offsets.len())
         && held >= HELD_RECEIPTS_ASSURED
