@@ -20,6 +20,10 @@ with one of those is stored. They are saved with each checkpoint and rebuilt by 
 messages but has no name. To keep the gaps only in memory either loses a send at a takeover or, in doubt, stores just the retries that a takeover causes.
 To tell C++ 0 instead of -1 stops the recount, but an application that resumes after its last ID would skip its first message.
 
+**Why the rule must spare them.** Take a Go producer whose frames carry the IDs 0, 2 and 1. Either a goroutine was overtaken, and its application, which chose nothing, is owed all three.
+Or the application chose those IDs, and Pulsar's rule would drop the last. Nothing in a frame says who chose its ID. So the rule as Pulsar has it cannot be kept without
+acknowledging and losing the first application's message. The second gets a message stored, once, that had never been stored before.
+
 **Cost.** The state ledger has a new record, `Counted`, written only under the rule. A producer's gaps take 32 to 64 KB if its IDs are sparse or
 its batches encrypted. Go's batches are parsed twice more. A new Python producer is pinged after each of its first receipts.
 The broker cannot see who chose an ID, so three kinds of repeat are now stored where Pulsar drops them:

@@ -23,7 +23,8 @@ An exclusive producer may lose its topic to a standby then.
 **What no broker can fix.** The broker stores a send at once, and writes its receipt. The network holds that back until the send has timed out, and
 the application sends another with the same ID. The receipt arrives and completes it, and the connection breaks before the broker has read it. Up to the
 break, the broker has seen one send and nothing else, exactly as in a run in which all went well and the receipt was owed. The receipt has no field that
-a client compares but the IDs that the application chose. A client does not say its timeout either, so one under a second is not covered, and neither
+a client compares but the IDs that the application chose. Nor can the broker make up for it afterwards: the client has
+forgotten the second send, and never resends it. A client does not say its timeout either, so one under a second is not covered, and neither
 is a first repeat that is still on its way when the late receipt leaves, or a resend that times out again.
 
 **Test.** `a_late_receipt_is_withheld_only_from_a_producer_whose_numbers_repeat`,

@@ -23,6 +23,20 @@ connection, gets the same attach, and gets X again. A client says nothing else o
 So the broker does the same in both. To store is to double every resend that is the only one in flight, and to drop is to lose a lone twin. We drop,
 since the first run is every producer's at every failover, and the second needs an application that repeats an ID and its content within a millisecond.
 
+To wait with X's receipt until its twins have arrived would end the doubt. But nothing shows that they have. A client dates a message before it queues it, on a thread that may
+then stand still, and a pong can pass its queue. Nor does anything foretell a producer's first pair, so every receipt of every producer would have to wait for a ping.
+
+**Why twins cannot be stored exactly once.** The promise once said that no resend is stored twice, and that twins may be lost. It cannot say neither. Take the same two runs behind
+any stored sends at all. Whatever they were, the broker gets the same frames in both, so it loses in the one or doubles in the other:
+
+| Stored before the break | First send after it | To drop it loses, if the application sent | To store it doubles, if it sent |
+|---|---|---|---|
+| X, X | X | X, X, X | X, X |
+| X, X, Y | Y | X, X, Y, Y | X, X, Y |
+
+The second row is the one message after the twins. In both rows the producer has just shown that it makes twins, so the loss is likely, and we store. A doubled message can
+be found and undone, and a lost one cannot.
+
 **Test.** `twins_that_were_lost_are_not_taken_for_the_resends_of_those_that_were_stored`,
 `twins_are_not_doubled_once_an_earlier_resend_has_shown_where_their_producer_is`, and for what remains
 `known_issue_a_lone_twin_that_is_lost_with_its_connection_is_stored`.

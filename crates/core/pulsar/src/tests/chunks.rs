@@ -722,3 +722,21 @@ fn known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks() {
         "it is acknowledged, and never delivered"
     );
 }
+
+#[test]
+#[should_panic(expected = "the whole topic is read")]
+fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once() {
+    let mut rig = Rig::new();
+    rig.fill(3_000);
+    let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
+    let orphan = rig.fill_with(1, |_, it| (it.chunk, it.is_replicated) = (chunk, true))[0];
+    rig.fill(1);
+    rig.crash_after_checkpoint();
+    rig.ask(A, reader(orphan));
+    rig.log.read_entries_max = Some(100);
+    rig.tell(A, pulsar_wire::Flow { consumer_id: 0, permits: 10 });
+    while rig.confirm_one() {}
+    let reads = (0..).take_while(|_| rig.answer_one()).count();
+    assert_eq!(rig.received(A), [3_001]);
+    assert!(reads < 20, "the whole topic is read");
+}

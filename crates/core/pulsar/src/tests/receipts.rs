@@ -265,3 +265,20 @@ fn known_issue_a_resend_of_pulsar_rs_with_its_application_s_own_schema_version_i
     }
     assert_eq!(rig.stored(), [0], "it is stored once");
 }
+
+/// Resends that come too late are stored again, and so look like twins.
+#[test]
+fn resends_that_were_stored_again_for_being_late_double_no_later_message() {
+    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
+    rig.produce(A, producer("p"));
+    for number in 0..2 {
+        rig.send_all(A, [number]);
+        (0..2).for_each(|_| rig.wait(5_000));
+    }
+    for expected in [true, false] {
+        rig.disconnect(A);
+        rig.heard(A);
+        rig.produce(A, again("p"));
+        assert_eq!(rig.send_all(A, 0..3), [expected; 3]);
+    }
+}

@@ -1,0 +1,17 @@
+# A last chunk without its others is searched for back to the topic's start
+
+**Symptom.** A replicator begins in the middle of a chunked message, so only its last chunks are stored. Each subscription that comes to the last one reads the topic backwards to its
+start, and the consumer that was to get it gets nothing else meanwhile. The search takes its turns like any other read, so nobody else waits, and nothing is lost.
+
+**Cause.** A message's chunks may lie any distance apart, and only the start of the topic proves that one is missing. Any other producer's orphan is refused.
+
+**Tried, and open.** Each bound that we found turns this wait into a loss.
+
+- A fixed reach, or one by publish time, passes over a message whose producer paused.
+- A topic records which messages cross from one ledger to another, so the search could end at the ledger's start. But it records none that it has given up, or that an older
+  build began, although their chunks are still there, and are delivered today.
+- To drop the chunk when it is sent loses those same messages.
+
+A fix needs a durable record of the first chunk that may belong to no known message, and a way to tell that a topic was never written by an older build.
+
+**Test.** `known_issue_a_last_chunk_without_its_others_is_passed_over_at_once`.

@@ -1,0 +1,14 @@
+# Resends that had come too late looked like twins, and doubled the message behind them
+
+**Symptom.** Seed 43432500003561 of the simulator at `3d069a9` stored a send twice, a tenth of a second after its original. Producers were remembered for one second in that run.
+
+**Cause.** A producer resent five sends after the first one's fingerprint had expired. So all five were stored again, as the promise allows, and four of them now had their
+fingerprints twice in the history, just as [twins](twins-were-taken-for-resends.md) have. A sixth, new send followed. The producer attached once more, and resent all six. Five were
+recognised. The sixth was the newest entry and lay behind a twin, so it was in doubt, and was stored.
+
+**Fix.** There is no doubt once an earlier send of the attachment has been recognised, because receipts are read in order. `630a129` had made that the rule for real twins, before
+this seed was understood. Later commits draw other runs from the seed, so the test replays its steps.
+
+If the sixth is the only one without a receipt, it is still stored twice. That takes a resend that is six hours late, after which the promise lets all of a producer's resends be stored twice.
+
+**Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`.
