@@ -168,15 +168,20 @@ fn a_broker_that_starts_adds_the_checksums_that_an_earlier_build_did_not_write()
     cluster.restart("broker");
     cluster.produce("topic", &["open"]);
     cluster.kill("broker");
-    let keys = |cluster: &Cluster| {
-        let list = |prefix: &str| cluster.with_etcd(async |etcd| etcd.list(prefix.into()).await.unwrap());
-        let items = ["/ledgerline/checksum/closed/", "/ledgerline/live/retention-checksum/"].map(list);
-        items.map(|items| items.first().map(|item| item.key.clone()))
-    };
-    let written = keys(&cluster);
-    let deletions = written.clone().map(|key| Op::Delete(key.unwrap()));
-    cluster.with_etcd(async |etcd| etcd.transact(Txn::of(deletions.clone())).await.unwrap());
+    let checksums = ["/ledgerline/checksum/closed/", "/ledgerline/live/retention-checksum/"];
+    cluster.with_etcd(async |etcd| {
+        for item in
+            etcd.transact(Txn::of(checksums.map(|it| Op::List(it.into())))).await.unwrap().reads.concat()
+        {
+            etcd.transact(Txn::of([Op::Delete(item.key)])).await.unwrap();
+        }
+    });
     cluster.start("broker");
-    eventually("they are back", || keys(&cluster) == written);
+    eventually("every record has one again", || {
+        let prefixes = checksums.into_iter().chain(["/ledgerline/closed/", "/ledgerline/live/retention/"]);
+        let lists = Txn::of(prefixes.map(|it| Op::List(it.into())));
+        let read = cluster.with_etcd(async |etcd| etcd.transact(lists).await);
+        read.is_ok_and(|it| (0..2).all(|kind| it.reads[kind].len() == it.reads[kind + 2].len()))
+    });
     assert_eq!(cluster.consume("topic -s audit -n 2"), ["closed", "open"]);
 }
