@@ -11,6 +11,10 @@ on the owner sends nothing to Java's consumers, unless they are Shared. It still
 successor to them, so they back off for 100 ms more. If the move does not happen, deliveries go on after 4 s. An unload leaves those consumers in quiet for 400 ms too, if
 they have anything unacked. At first all this missed the older releases of the client, which announce only their number.
 
+That was still a guess at how long a client takes. With four runnable threads for each core, `topics/order-through-restarts` failed in 2 of 13 runs. So the owner now waits for proof: a consumer that has acked all that it
+was sent has also sorted it. Until then, and for at most 4 s after the last delivery, an unload does not evict it, and a move is put off. For that the owner announces the planned moves again at each heartbeat, and
+every target counts its 400 ms from the latest announcement.
+
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.
 
@@ -18,23 +22,27 @@ cumulative ack. To delay the close after the shard is lost would refuse acks and
 the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
 what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
-A planned move is only narrowed too. With about four runnable threads for each core, `topics/order-through-restarts` failed in 2 of 13 runs, each time in a JVM's very first batches. In
-the run that was timed, the client was still sorting a batch over half a second after the quiet had begun. An owner could hold each eviction back until its consumer has acked all that it was sent, for some
-seconds at most. That would protect consumers that ack promptly, and has not been tried.
+At a planned move the same goes for a client that is over 4 s behind, or whose broker is too starved to put the move off in time.
 
-**Why no broker can close it.** A second reading of the client looked for a way, and found none.
+**Why no broker can close it.** Call the queue of the sorting thread S, and the consumer's queue Q. This is argued from release 4.2.4.
 
-- The client empties its queue before it writes its subscribe, and the late messages then join that queue without any further input. So the order is lost before a broker hears of the consumer.
-- It sorts every delivery through the same thread, so nothing that is sent again can overtake them.
-- It discards a late message only if its own epoch has risen, which takes a nack or an ack timeout. No command of a broker raises it.
-- By the time that the dropped messages come again, the application may have acked a later one cumulatively. The client then discards them, under any ID that keeps their order.
-- To send one entry at a time, and wait for its ack, would stop every application that acks only now and then. A batch would still be many messages.
-- That leaves time. A broker could hold Java's lookups after a takeover, but a lookup does not say whether it is a producer's, so every failover would stall publishes for longer. Nor
-  is any wait enough, since that thread also runs interceptors and the callbacks of `receiveAsync`. Keep slow work out of those, or ack individually.
+1. *The harm is done before a broker hears of it.* `connectionOpened` empties Q, and then writes the subscribe. S goes on filling Q without any input. So if both hold a message at that moment, the application can take
+   a later message first, and ack it cumulatively, before the subscribe has left the machine. Until then a broker has seen only a connect and a lookup, and neither passes through S. It can delay them, but cannot learn for how long.
+2. *So S and Q must never both hold a message*, since a crash can come at any time. A broker would have to send each message only when it knows that the application has taken the last, and so would have to
+   split batches. It learns that from an ack, which an application may put off until it has more messages, or from permits, which come only for half a queue at a time. Either way an ordinary consumer would stop for good.
+3. *The loss cannot be repaired afterwards.* Take two runs in which 1 and 2 are sent, the broker dies, and a cumulative ack of 2 reaches the next owner. In one the application had taken both before the crash. In the other 1 was
+   dropped from Q. The client writes the same bytes in both: its epoch rises only at a nack or an ack timeout, its count of permits begins anew, and a message from an old connection earns none. In the first run message 1 is
+   acked and must never come again, and in the second it must. Whatever a broker does is wrong in one of them.
+4. *Even to err towards a repeat is no cure.* The client discards all that is not above its last cumulative ack, and forgets that only at a seek of its own. So 1 would have to come under another message's ID, after every crash and to every such consumer.
+
+One command does make a round trip through S: a delivery with an epoch below zero is discarded there, and earns a permit. It could prove that S is empty before a planned move. But permits come by the half queue, so it takes over
+a thousand forged messages for each consumer, each of which the client logs. It is of no use after a crash. Keep slow work out of interceptors and the callbacks of `receiveAsync`, which run on that thread, or ack individually.
 
 **Cost.** A clean stop and a balancer's move take 400 ms longer. Deliveries to those consumers pause from the announcement until their shard has moved,
-which is 0.5 to 3.5 s. Publishes do not pause. An unload may be answered up to 400 ms before it evicts them.
+which is 0.5 to 3.5 s. Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, all planned moves
+in the cluster wait for up to 4 s more, and so do the deliveries that have paused for them.
 
 **Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,
 `deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`,
-`an_unload_leaves_java_in_quiet_before_it_evicts`.
+`an_unload_leaves_java_in_quiet_before_it_evicts`, `an_unload_waits_for_javas_acks_but_not_for_ever`, `a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_ever`,
+`the_notice_begins_anew_whenever_the_moves_are_announced`, `topics/java-sorts-slowly-at-a-stop`, `topics/java-sorts-slowly-at-an-unload`.

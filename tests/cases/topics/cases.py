@@ -60,6 +60,19 @@ def java_sorts_too_slowly(site):
 
 
 @case
+def java_sorts_slowly_at_a_stop(site):
+    """The same, but the broker is stopped cleanly, and the client is held up for 2.5 s. Control: it is not stopped."""
+    cluster = Cluster(site)
+    return java(cluster, "sorts-slowly", move=lambda: cluster.tell([cluster.owner()], signal.SIGTERM))
+
+
+@case
+def java_sorts_slowly_at_an_unload(site):
+    cluster = Cluster(site)
+    return java(cluster, "sorts-slowly", move=cluster.unload)
+
+
+@case
 def order_through_restarts(site):
     """Failover consumers read while brokers are stopped cleanly. Control: they are killed, and nothing else moves."""
     cluster = Cluster(site, *(["--set", "broker:balance=false"] if CONTROL else []))

@@ -4,7 +4,7 @@ use ledger::ShardId;
 use ledger::meta::Move;
 use message::{Body, Metadata};
 use pulsar::Input;
-use pulsar_wire::{Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
+use pulsar_wire::{Ack, AckId, Command, Flow, Frame, PROTOCOL_VERSION, Producer, SendMessage, Subscribe};
 use records::Change;
 
 use crate::rig::Rig;
@@ -38,7 +38,57 @@ fn deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happen
 }
 
 #[test]
+fn a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_ever() {
+    for is_acked in [true, false] {
+        let mut rig = Rig::new(Default::default());
+        let client = rig.connect_as("Pulsar-Java-v4.2.4", PROTOCOL_VERSION);
+        rig.port.listener = Some(client);
+        rig.send(client, Subscribe { topic: "t".into(), subscription: "s".into(), ..Default::default() });
+        rig.send(
+            client,
+            Producer { topic: "t".into(), producer_name: Some("p".into()), ..Default::default() },
+        );
+        rig.tick(None);
+        rig.send(client, Flow { consumer_id: 0, permits: 1 });
+        let body = Body::compose(&Metadata { producer_name: "p", ..Default::default() }, b"");
+        rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
+        rig.settle(None);
+        let Some(Command::Message(message)) = rig.port.heard.pop() else { panic!("no delivery") };
+
+        announce_move(&mut rig, "other");
+        let is_put_off = |rig: &mut Rig| {
+            let before = rig.meta.revision();
+            rig.tick(None);
+            rig.meta
+                .changes_after(before)
+                .iter()
+                .any(|it| matches!(it, Change::Moves(moves) if moves.len() == 1))
+        };
+        assert!((0..8).all(|_| is_put_off(&mut rig)));
+        if is_acked {
+            let id = AckId::new(message.message_id.ledger, message.message_id.entry);
+            rig.send(client, Ack { ids: vec![id], ..Default::default() });
+        } else {
+            (0..7).for_each(|_| rig.tick(None));
+        }
+        assert!(!is_put_off(&mut rig));
+    }
+}
+
+#[test]
 fn the_target_of_a_move_gives_the_owner_notice() {
+    assert_eq!(shards_owned_after_each_tick(false, 0), [0, 1]);
+}
+
+#[test]
+fn the_notice_begins_anew_whenever_the_moves_are_announced() {
+    for is_leaving in [false, true] {
+        assert_eq!(shards_owned_after_each_tick(is_leaving, 3), [0, 0, 0, 0, 1]);
+    }
+}
+
+/// The lane is the target of a move, which is announced again after each of the first ticks.
+fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize) -> Vec<usize> {
     let mut rig = Rig::new(Default::default());
     let client = rig.connect(PROTOCOL_VERSION);
     rig.send(client, Producer { topic: "t".into(), ..Default::default() });
@@ -54,19 +104,25 @@ fn the_target_of_a_move_gives_the_owner_notice() {
         port: 1,
         lanes: 1,
         http_port: 0,
-        leaving: false,
+        leaving: is_leaving,
         build: "".into(),
     };
-    let moves = vec![Move { shard: SHARD, epoch: record.value.epoch, to: me }];
-    for change in
-        [Change::Broker("other".into(), Some(other)), Change::Shard(SHARD, record), Change::Moves(moves)]
-    {
+    let moves =
+        Vec::from_iter((!is_leaving).then_some(Move { shard: SHARD, epoch: record.value.epoch, to: me }));
+    for change in [
+        Change::Broker("other".into(), Some(other)),
+        Change::Shard(SHARD, record),
+        Change::Moves(moves.clone()),
+    ] {
         rig.input(Input::Cluster(lane::Input::Change(change)));
     }
-    let owned = [(); 2].map(|()| {
+    let tick = |count| {
         rig.now.time.0 += 250_000;
         rig.flush();
+        if count < repeats {
+            rig.input(Input::Cluster(lane::Input::Change(Change::Moves(moves.clone()))));
+        }
         rig.server.lane.stats().owned_shards
-    });
-    assert_eq!(owned, [0, 1]);
+    };
+    (0..repeats + 2).map(tick).collect()
 }

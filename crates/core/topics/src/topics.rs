@@ -111,6 +111,11 @@ impl Topics {
         self.shard.is_moving
     }
 
+    /// Whether the shard is about to move, and a consumer could lose its order if it did so now.
+    pub fn wants_move_put_off(&self, now: Time) -> bool {
+        self.shard.is_moving && handover::is_any_sorting(&self.shard, now)
+    }
+
     /// Drops the shard, and sends its clients to the broker at `next_address` or to a lookup. Whatever waited for its log
     /// may or may not have happened, so requests get an error that clients retry, and producers resend their sends.
     pub fn abandon(self, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use std::mem;
 
-use ledger::meta::{MetaId, MetaReply};
+use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::Reply;
 use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
@@ -287,6 +287,7 @@ impl Lane {
         self.catalogue.watchers.tick(&mut self.cluster.env, out);
         self.cluster.directory.tick(now);
         self.review_moves(out);
+        self.put_off_moves();
         self.shards.shared.tick(now);
 
         // A lane that has met a shard which it cannot read would most likely only stall the next one too.
@@ -311,6 +312,16 @@ impl Lane {
         });
         for (shard, is_moving) in changes.collect::<Vec<_>>() {
             self.shards.with_topics(shard, now, out, |topics, _| topics.set_moving(is_moving));
+        }
+    }
+
+    /// Announces the planned moves again while a consumer is not ready for its own, so that their notice begins anew.
+    fn put_off_moves(&mut self) {
+        let now = self.cluster.env.now.time;
+        let mut open = self.shards.table.iter().filter_map(|owned| owned.open());
+        if open.any(|open| open.topics.wants_move_put_off(now)) {
+            let moves = self.cluster.directory.moves.clone();
+            self.cluster.env.ask_meta(None, MetaRequest::PublishMoves(moves));
         }
     }
 

@@ -164,6 +164,29 @@ fn an_unload_leaves_java_in_quiet_before_it_evicts() {
 }
 
 #[test]
+fn an_unload_waits_for_javas_acks_but_not_for_ever() {
+    for (kind, is_acked) in
+        [SubType::Failover, SubType::KeyShared].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut rig = Rig::new();
+        let ids = rig.fill(1);
+        greet(&mut rig, A, JAVA);
+        rig.consume(A, subscribe(kind), 10);
+        assert_eq!(rig.received(A), [0]);
+        super::operator::run(&mut rig, Verb::Unload);
+        rig.heard(FILLER);
+        rig.fill(1);
+        rig.wait(3000);
+        assert!(rig.heard(A).is_empty(), "it is still attached, and is sent nothing");
+        if is_acked {
+            rig.ask(A, ack(&ids));
+        }
+        rig.wait(if is_acked { 20 } else { 1000 });
+        assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]));
+    }
+}
+
+#[test]
 fn an_ack_by_index_costs_nothing_for_the_size_that_it_claims() {
     let mut rig = Rig::new();
     let ids = rig.fill(2);

@@ -1,5 +1,7 @@
 //! Sending clients to the next owner when the shard is lost.
 
+use ledger::Time;
+
 use crate::api::admin::Outcome;
 use crate::api::{Event, Events, Refusal, RefusalKind, Request};
 use crate::log::Action;
@@ -11,6 +13,12 @@ pub fn set_moving(shard: &mut Shard, is_moving: bool) {
     if std::mem::replace(&mut shard.is_moving, is_moving) && !is_moving {
         shard.table.ledgers().for_each(|ledger| shard.agenda.wake(ledger));
     }
+}
+
+/// Whether some consumer's client may not have come to rest yet.
+pub fn is_any_sorting(shard: &Shard, now: Time) -> bool {
+    let mut subscriptions = shard.table.ledgers().flat_map(|ledger| shard.table[ledger].subscriptions.iter());
+    subscriptions.any(|subscription| subscription.may_be_sorting(now))
 }
 
 /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get

@@ -7,7 +7,7 @@ use ledger::{LedgerId, Time};
 
 use super::detach;
 use crate::api::{Address, Events};
-use crate::settings::QUIET;
+use crate::settings::{QUIET, RIVAL_POLL};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{Consumer, Subscription};
@@ -66,6 +66,9 @@ pub fn finish_if_due(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl 
             let leaving: BTreeSet<_> = leaving.map(|consumer| consumer.address).collect();
             if !leaving.is_empty() && cx.now.time < subscription.quiet_until {
                 return Some(subscription.quiet_until);
+            }
+            if !leaving.is_empty() && subscription.may_be_sorting(cx.now.time) {
+                return Some(cx.now.time + RIVAL_POLL);
             }
             detach::evict_some(shard, key, |address| leaving.contains(&address), cx);
             None

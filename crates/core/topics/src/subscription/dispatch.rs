@@ -33,7 +33,9 @@ const LIMITS_POLL: std::time::Duration = std::time::Duration::from_millis(100);
 impl Subscription {
     /// Sends as much as the consumers can take and is at hand, and asks for a read of what is not.
     pub fn dispatch(&mut self, round: &mut Round<impl Log, impl Events>) {
+        let mut is_any_leaving = false;
         for consumer in &mut self.consumers {
+            is_any_leaving |= consumer.is_leaving;
             self.sharing.may_unpark |= consumer.permits.activate(round.pending);
             if let Some(second_attach) = &mut consumer.second_attach {
                 self.sharing.may_unpark |= second_attach.review(consumer.address.client, round);
@@ -57,7 +59,7 @@ impl Subscription {
         if is_early {
             round.alarm = round.alarm.min(self.quiet_until);
         }
-        let is_quiet = is_early || (round.is_moving && self.needs_quiet());
+        let is_quiet = is_early || is_any_leaving || (round.is_moving && self.needs_quiet());
         if !is_quiet && !self.waits_for_renewal(round) {
             self.send_parcels(round);
             if self.send_parked(round) {
