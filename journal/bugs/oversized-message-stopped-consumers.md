@@ -12,15 +12,18 @@ message above what it was told. Its connection is closed instead, and for two mi
 That missed the clients that are built on C++. They keep one limit for the whole process, which each new connection overwrites. So a Python consumer still discarded and acked a large
 compressed message, once its process had connected to any other lane. Such an ack says why it was made. It is now not applied, and the connection is closed instead.
 
+If they acked cumulatively, the messages behind the large one could be on their way already. Once the application had acked one of those, the client discarded the large one however often it
+came. A broker cannot know what another has told that process. So no broker tells these clients less than 64 KiB, and a compressed entry above that size is followed by a ping, and by nothing else until
+the pong. The client's complaint comes before its pong. A Shared subscription has no order to keep, and does not wait.
+
 **Rejected.** To record the highest limit in etcd, and refuse a lower one, would need a way to force it. It would not help with messages that are stored already.
 
 **What is left.** A delivery lists the acked messages of its batch. For a batch of over 11,000 messages that is partly acked, and within 10 KiB of the limit, that list can
 make the frame too large.
 
-If those clients ack cumulatively, the messages behind the large one may be on their way already. Once the application has acked one of them, the client discards the large one however often it
-comes. A broker cannot know what another has told that process, so it would have to wait for a round trip after every compressed message. `sizes/lowered-size-and-cumulative-acks` shows it.
-
-**Cost.** Connections that begin in those two minutes may also publish up to the higher limit, since their producers cut chunks to it.
+**Cost.** Connections that begin in those two minutes may also publish up to the higher limit, since their producers cut chunks to it. An ordered consumer of Python or C++ gets only one
+compressed entry of over 64 KiB in each round trip. Those clients may publish 64 KiB although the limit is lower.
 
 **Test.** `a_message_over_the_announced_size_is_refused`, `a_consumer_gets_a_stored_message_that_is_over_a_lowered_limit_on_its_next_connection`,
-`a_message_that_the_client_for_cpp_finds_too_large_is_not_acked`, `sizes/lowered-size-and-python`.
+`a_message_that_the_client_for_cpp_finds_too_large_is_not_acked`, `nothing_follows_a_message_that_the_client_for_cpp_may_find_too_large_until_it_has_read_that`,
+`sizes/lowered-size-and-python`, `sizes/lowered-size-and-cumulative-acks`.

@@ -61,3 +61,13 @@ fn a_consumer_gets_a_stored_message_that_is_over_a_lowered_limit_on_its_next_con
     (0..500).for_each(|_| rig.tick(None));
     assert!(!publish(rig, 1001), "the limit holds again");
 }
+
+#[test]
+fn the_client_for_cpp_is_never_told_a_size_under_which_it_would_discard_a_message_unwatched() {
+    let rig = &mut Rig::new(Default::default());
+    lower_limit(rig);
+    rig.port.sent = Some(Vec::new());
+    rig.connect_as("Pulsar-CPP-v4.1.0", 21);
+    let sent = rig.port.sent.take().unwrap();
+    assert!(matches!(&sent[0].1, Command::Connected(it) if it.max_message_size == Some(64 << 10)));
+}

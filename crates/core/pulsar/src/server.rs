@@ -231,7 +231,11 @@ impl Server {
             .lane
             .outgrown_size()
             .map_or(self.message_bytes_max, |size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
-        let (dialect, size_max) = (Dialect::of(connect), session.size_max as u32);
+        let dialect = Dialect::of(connect);
+        if dialect.habits().shares_size_max {
+            session.size_max = session.size_max.max(Habits::SHARED_SIZE_MIN);
+        }
+        let size_max = session.size_max as u32;
         session.subscribing = ignores_try_again(connect).then(Box::default);
         session.returning = (dialect == Dialect::Go).then(Box::default);
         self.lane.client_identified(

@@ -37,7 +37,7 @@ struct Connection {
     pings_answered: PingNumber,
     /// How many other commands came before its latest pong.
     commands_before_pong: u64,
-    /// The paused producers, each by the ping that it waits for.
+    /// The paused producers and consumers, each by the ping that it waits for.
     paused: BTreeMap<PingNumber, Address>,
     /// If its attaches can overtake its sends, the producers that it has lost without closing them.
     detached: BTreeSet<Attachment>,
@@ -73,7 +73,7 @@ impl Connections {
     }
 
     /// Counts a pong, which follows so many other `commands`. One that nothing asked for must not answer a later ping.
-    /// Returns the paused producer that has waited for it, which is due a [`Request::Resume`](crate::Request::Resume).
+    /// Returns the paused producer or consumer that has waited for it, which is due a [`Request::Resume`](crate::Request::Resume).
     pub fn on_pong(&mut self, client: ClientId, commands: u64) -> Option<Address> {
         let connection = self.0.get_mut(&client)?;
         connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
@@ -183,9 +183,9 @@ impl Connections {
         connection.pings_sent
     }
 
-    /// Notes that a paused producer waits for the answer to `ping`.
-    pub(crate) fn await_pong(&mut self, producer: Address, ping: PingNumber) {
-        self.0.entry(producer.client).or_default().paused.insert(ping, producer);
+    /// Notes that a paused producer or consumer waits for the answer to `ping`.
+    pub(crate) fn await_pong(&mut self, address: Address, ping: PingNumber) {
+        self.0.entry(address.client).or_default().paused.insert(ping, address);
     }
 
     /// Whether the client has answered this ping.

@@ -56,8 +56,8 @@ impl Lane {
 
     /// Notes that a client has answered a ping.
     pub fn client_ponged(&mut self, client: ClientId, commands: u64, out: &mut impl Protocol) {
-        if let Some(producer) = self.shards.shared.connections.on_pong(client, commands) {
-            self.request(producer, Request::Resume, out);
+        if let Some(paused) = self.shards.shared.connections.on_pong(client, commands) {
+            self.request(paused, Request::Resume, out);
         }
     }
 

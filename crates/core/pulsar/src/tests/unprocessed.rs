@@ -1,11 +1,16 @@
 //! A consumer is never made to drop or ack what it has not processed.
 
-use pulsar_wire::{Ack, AckId, AckType, Command, Connect, Flow, MessageId, Seek, SubType};
+use message::{Body, Metadata};
+use pulsar_wire::{
+    Ack, AckId, AckType, Command, Connect, Flow, Frame, MessageId, Seek, SendMessage, SubType,
+};
 use topics::ClientId;
 use topics::admin::Verb;
 
 use super::deduplication::JAVA;
 use super::rig::*;
+
+const CPP: &str = "Pulsar-CPP-v4.1.0";
 
 pub fn greet(rig: &mut Rig, client: ClientId, version: &str) {
     rig.greet(
@@ -217,4 +222,23 @@ fn a_message_that_the_client_for_cpp_finds_too_large_is_not_acked() {
     assert_eq!(std::mem::take(&mut rig.shared.hang_up), [A]);
     rig.disconnect(A);
     assert_eq!(rig.unacked(), [1]);
+}
+
+#[test]
+fn nothing_follows_a_message_that_the_client_for_cpp_may_find_too_large_until_it_has_read_that() {
+    for (version, compression, size, waits) in
+        [(CPP, 1, 70_000, true), (CPP, 0, 70_000, false), (CPP, 1, 60_000, false), (JAVA, 1, 70_000, false)]
+    {
+        let mut rig = Rig::new();
+        rig.produce(B, producer("camera"));
+        let metadata = Metadata { compression, uncompressed_size: size, ..metadata("camera", 0) };
+        let body = Body::compose(&metadata, &vec![0; size as usize]);
+        rig.ask(B, Frame { command: SendMessage::default().into(), body: Some(body) });
+        rig.fill(1);
+        greet(&mut rig, A, version);
+        rig.consume(A, subscribe(SubType::Failover), 10);
+        assert_eq!(rig.received(A).len(), if waits { 1 } else { 2 });
+        rig.pong(A);
+        assert_eq!(rig.received(A).len(), usize::from(waits));
+    }
 }

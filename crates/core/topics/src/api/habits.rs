@@ -48,7 +48,8 @@ pub struct Habits {
     pub drops_chunks_below_its_ack: bool,
     /// A consumer discards a message of a larger [size](message::Body::size), or drops its connection at it.
     pub size_max: Option<u32>,
-    /// A consumer goes by the size that its process was told last, on whatever connection.
+    /// A consumer goes by the size that its process was told last, on whatever connection. It must never be told less
+    /// than [`Self::SHARED_SIZE_MIN`].
     pub shares_size_max: bool,
     /// A consumer may raise its epoch while its attach is unanswered, never say so, and discard all that it is then sent.
     pub hides_its_epoch: bool,
@@ -62,6 +63,11 @@ pub struct Habits {
     pub miscredits_chunks: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
+}
+
+impl Habits {
+    /// A compressed message of this size passes whatever its consumer's process has been told.
+    pub const SHARED_SIZE_MIN: usize = 64 << 10;
 }
 
 /// How a client numbers messages by itself. The state ledger has these, each by its place in this list.

@@ -14,7 +14,8 @@ use super::key_ranges::KeyRanges;
 use super::opening::Opening;
 use super::permits::Permits;
 use super::second_attach::SecondAttach;
-use crate::api::{Address, ConsumerOptions, Habits, Handle};
+use crate::api::{Address, ConsumerOptions, Events, Habits, Handle};
+use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
 use crate::stored::ReaderKey;
@@ -34,6 +35,8 @@ pub struct Consumer {
     pub epoch_doubt: Option<Box<EpochDoubt>>,
     /// Present if it keeps an order, and its client may attach it again unasked.
     pub second_attach: Option<Box<SecondAttach>>,
+    /// It is sent nothing until its client has answered this ping.
+    pub awaited_pong: Option<PingNumber>,
     /// Whether it is evicted when its subscription's quiet ends.
     pub is_leaving: bool,
     pub permits: Permits,
@@ -104,6 +107,7 @@ impl Consumer {
             epoch: request.epoch,
             epoch_doubt: None,
             second_attach: None,
+            awaited_pong: None,
             is_leaving: false,
             permits: Permits::default(),
             unacked: 0,
@@ -135,6 +139,13 @@ impl Consumer {
             doubt.silent_since = None;
             doubt.new_from <= offset
         });
+    }
+
+    /// Stops its deliveries until its client has dealt with all that it has been sent.
+    pub fn pause(&mut self, connections: &mut Connections, events: &mut impl Events) {
+        let ping = connections.ping(self.address.client, events);
+        connections.await_pong(self.address, ping);
+        self.awaited_pong = Some(ping);
     }
 
     /// Who it is, given its topic and its subscription.
