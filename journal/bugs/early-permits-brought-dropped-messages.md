@@ -13,7 +13,7 @@ every client, a repeated subscribe stops the deliveries of the earlier one at on
 Go's second subscribe can also cross a delivery, or its answer a permit. It follows the first after only a lookup, so an Exclusive or Failover consumer of Go that may be
 reconnecting is sent nothing for 100 ms.
 
-**What is left.** A permit of Python's that crosses the answer on the wire looks like one that follows it. The wait was not enough for Go, and
+**Since then.** A permit of Python's that [crosses the answer on the wire](a-permit-crossed-the-answer.md) is caught too. The wait was not enough for Go, and
 [its second subscribe has a rule of its own](go-subscribed-twice.md).
 
 **Cost.** Those consumers of Go get their first message 100 ms later after a reconnection.

@@ -521,6 +521,28 @@ def refusal_crosses_repeat(site):
 
 
 @case
+def permit_crosses_answer(site):
+    """Python's consumer has no queue, and calls receive while the network holds up the answer to its subscribe. Control: it calls afterwards."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays = {port: Relay(port) for port in cluster.ports}
+    consumer = cluster.python_client().subscribe(TOPIC, "billing", receiver_queue_size=0)
+    cluster.publish(numbers(9))
+    relay, got = relays[cluster.owner_port(TOPIC)], []
+    relay.before = lambda command: command == wire.SUBSCRIBE and relay.to_client.clear()
+    cluster.unload()
+    servers.wait_until(lambda: not relay.to_client.is_set(), 15, "the client to subscribe again")
+    relay.before = lambda command: None
+    threading.Timer(2, relay.to_client.set).start()
+    time.sleep(3 if CONTROL else 1)
+    for _ in range(4):
+        message = consumer.receive()
+        got.append(message.data().decode())
+        time.sleep(0.2)
+        consumer.acknowledge_cumulative(message)
+    return got == numbers(4), f"it got {got}"
+
+
+@case
 def lying_batch(site):
     """A compressed batch claims two messages and holds three bytes. Control: it is not compressed."""
     cluster = Cluster(site)

@@ -69,6 +69,7 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 shares_size_max: true,
+                doubles_first_permit: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
                 ..official

@@ -298,6 +298,8 @@ fn python_gets_each_delivery_of_a_message_under_a_uuid_of_its_own() {
         rig.crash();
         rig.tick(1);
         rig.consume(A, subscribe(SubType::Exclusive), 1);
+        rig.pong(A);
+        rig.settle();
         let bodies: Vec<_> = rig.frames(A).into_iter().filter_map(|frame| frame.body).collect();
         assert_eq!(Vec::from_iter(bodies.iter().map(number_in)), [10, 11, 12]);
         assert!(bodies.iter().all(|body| *body == Body::new(body.bytes.clone())));

@@ -47,8 +47,27 @@ fn permits_from_before_the_answer_to_a_subscribe_count_only_if_the_client_does_n
         rig.tell(A, Flow { consumer_id: 0, permits: 1 });
         rig.settle();
         rig.flow(A, 1);
+        rig.pong(A);
+        rig.settle();
         assert_eq!(rig.received(A), wanted, "{version}");
     }
+}
+
+#[test]
+fn a_permit_of_pythons_that_crosses_the_answer_to_its_subscribe_does_not_count_twice() {
+    let mut rig = Rig::new();
+    rig.fill(3);
+    greet(&mut rig, A, CPP);
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    rig.flow(A, 1);
+    rig.pong(A);
+    assert!(matches!(rig.heard(A)[..], [Command::Ping, Command::CloseConsumer(_)]));
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    rig.pong(A);
+    rig.settle();
+    assert_eq!(rig.received(A), [0]);
+    rig.flow(A, 1);
+    assert_eq!(rig.received(A), [1]);
 }
 
 #[test]

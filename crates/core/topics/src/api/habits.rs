@@ -21,6 +21,8 @@ pub struct Habits {
     pub needs_quiet_before_eviction: bool,
     /// When its attach is answered, a consumer drops what it holds and grants its permits anew.
     pub starts_afresh_when_attached: bool,
+    /// A consumer without a queue may grant a permit just before it hears that answer, and drops the message that is too many.
+    pub doubles_first_permit: bool,
     /// A consumer acks each message of a batch by its index, and repeats the batch's size if its delivery named that.
     pub acks_by_index: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.

@@ -16,12 +16,27 @@ use crate::subscription::{ACK_SET_WORDS_MAX, Opening};
 use crate::topic::{Intake, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
-pub fn flow(shard: &mut Shard, handle: Handle, key: SubscriptionKey, permits: u32) {
+pub fn flow(
+    shard: &mut Shard,
+    handle: Handle,
+    key: SubscriptionKey,
+    permits: u32,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
     if !consumer.welcomed && consumer.habits.starts_afresh_when_attached {
         return;
+    }
+    // If its first permit has crossed the answer, a second comes before the pong. Only a new attach tells how many it means.
+    if consumer.is_permit_in_doubt {
+        let address = consumer.address;
+        return detach::evict(shard, address, cx);
+    }
+    if !consumer.has_begun && permits == 1 && consumer.habits.doubles_first_permit {
+        consumer.is_permit_in_doubt = true;
+        consumer.pause(&mut cx.shared.connections, cx.events);
     }
     consumer.has_begun = consumer.welcomed;
     consumer.has_queue |= permits > 1;

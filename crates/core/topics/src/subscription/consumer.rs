@@ -37,6 +37,8 @@ pub struct Consumer {
     pub second_attach: Option<Box<SecondAttach>>,
     /// It is sent nothing until its client has answered this ping.
     pub awaited_pong: Option<PingNumber>,
+    /// Whether that pause is for its first permit, which it may grant again.
+    pub is_permit_in_doubt: bool,
     /// Whether it is evicted when its subscription's quiet ends.
     pub is_leaving: bool,
     pub permits: Permits,
@@ -108,6 +110,7 @@ impl Consumer {
             epoch_doubt: None,
             second_attach: None,
             awaited_pong: None,
+            is_permit_in_doubt: false,
             is_leaving: false,
             permits: Permits::default(),
             unacked: 0,
