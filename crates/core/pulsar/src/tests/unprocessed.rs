@@ -97,6 +97,31 @@ fn an_ack_that_was_gathered_before_a_seek_does_not_count_after_it() {
     }
 }
 
+#[test]
+fn an_ack_from_before_a_seek_does_not_count_at_a_later_owner() {
+    for (takeovers, is_replayed) in [(1, false), (3, false), (3, true)] {
+        let mut rig = Rig::new();
+        let ids = rig.fill(4);
+        rig.consume(A, subscribe(SubType::Exclusive), 4);
+        rig.ask(A, Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() });
+        for _ in 0..takeovers {
+            rig.crash();
+            if is_replayed {
+                rig.unacked();
+            }
+            // Each generation's state begins with a snapshot.
+            rig.roll();
+            rig.fill(1);
+            rig.wait(10_000);
+        }
+        rig.crash();
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        rig.tell(A, Ack { request_id: None, ..ack(&ids[3..]) });
+        rig.disconnect(A);
+        assert_eq!(rig.unacked().contains(&3), !is_replayed);
+    }
+}
+
 /// As pulsar-rs acks: with the id that it was sent, and the message's index.
 fn ack_by_index(rig: &mut Rig, id: MessageId, index: i32, ack_type: AckType) {
     let id = AckId { batch_index: Some(index), batch_size: id.batch_size, ..AckId::new(id.ledger, id.entry) };

@@ -121,10 +121,11 @@ fn move_knowingly(
     for (reader, names_ids) in places {
         readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
     }
-    let subscription = shard.table.subscription(key).0;
+    let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
     subscription.unsent_since_seek = offset;
     subscription.was_sought_by_id |= known.is_some();
+    subscription.end_at_seek = chain.end();
     // An application that replays need not ack, and must not be taken for deaf.
     subscription.has_lost_consumer = false;
     if !unacked.is_empty() {
