@@ -33,7 +33,8 @@ At a planned move the same goes for a client that is over 4 s behind, or whose b
 3. *The loss cannot be repaired afterwards.* Take two runs in which 1 and 2 are sent, the broker dies, and a cumulative ack of 2 reaches the next owner. In one the application had taken both before the crash. In the other 1 was
    dropped from Q. The client writes the same bytes in both: its epoch rises only at a nack or an ack timeout, its count of permits begins anew, and a message from an old connection earns none. In the first run message 1 is
    acked and must never come again, and in the second it must. Whatever a broker does is wrong in one of them.
-4. *Even to err towards a repeat is no cure.* The client discards all that is not above its last cumulative ack, and forgets that only at a seek of its own. So 1 would have to come under another message's ID, after every crash and to every such consumer.
+4. *Even to err towards a repeat is no cure.* The client discards all that is not above its last cumulative ack, and forgets that only at a seek of its own, or
+   [at a price that is too high](what-consumers-decide-alone.md#an-operators-rewind-under-cumulative-acks). So 1 would have to come under another message's ID, after every crash and to every such consumer.
 
 One command does make a round trip through S: a delivery with an epoch below zero is discarded there, and earns a permit. It could prove that S is empty before a planned move. But permits come by the half queue, so it takes over
 a thousand forged messages for each consumer, each of which the client logs. It is of no use after a crash. Keep slow work out of interceptors and the callbacks of `receiveAsync`, which run on that thread, or ack individually.

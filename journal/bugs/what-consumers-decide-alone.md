@@ -5,7 +5,8 @@ Three faults of stock clients were said to be beyond any broker. We checked each
 ## Java's grouped cumulative ack succeeds before its receipt
 
 With ack receipts on and acks grouped, `acknowledgeCumulativeAsync` succeeded while all storage nodes were paused. The client records the ack, finds that it equals the last one
-recorded, which is itself, and returns a future that is complete. It has written nothing by then, and the branch depends on no state that a broker sets. The options that choose
+recorded, which is itself, and returns a future that is complete. It has written nothing by then. The only thing in that branch that a broker sets is its protocol version, and under one
+that is too old for receipts the future is complete too. The options that choose
 it are not in the subscribe, so the broker cannot refuse them either. **No fix is possible.** The message may come again, but none is lost. Set `acknowledgmentGroupTime` to zero.
 The case is `clients/java-cumulative-receipt`.
 
@@ -16,6 +17,9 @@ delivery up to that ID. It forgets that only when the application itself seeks o
 the messages under higher IDs, which breaks the promise that IDs name one message and rise. To refuse the rewind would refuse it also to those who restart their consumers
 afterwards, and for whom it works. **No fix is possible.** The messages stay unacked until the next cumulative ack passes them. Stop the consumers before the rewind, or let them seek.
 The case is `clients/rewind-under-cumulative-acks`.
+
+Java's client alone has one more way to forget: the command that says that a topic has migrated to another cluster. But the consumer then makes every later lookup at the address in that command, for as long as
+it lives. A broker does not know the client's service URL, and the brokers that it could name instead may all be replaced, after which the consumer would stall for good. That is worse than a restart after a rewind.
 
 ## Java's `receiveAsync` without a queue
 
