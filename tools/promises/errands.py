@@ -5,6 +5,7 @@ says what each place holds, and a place is a topic and a subscription's name, or
 """
 
 import contextlib
+import ctypes
 import itertools
 import random
 import time
@@ -25,6 +26,7 @@ class Errands:
         self.administrator, self.cluster, self.random = administrator, administrator.cluster, random.Random(seed)
 
     def play(self):
+        ctypes.CDLL(None).setfsgid(self.cluster.group["clients"])  # Whatever cuts the clients off now cuts this thread off too.
         for name in itertools.cycle(self.random.sample(NAMES, len(NAMES))):
             if self.administrator.calm.wait(self.random.uniform(0, 1)):
                 return

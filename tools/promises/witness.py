@@ -35,7 +35,7 @@ def is_yes(reply):
 
 
 class Witness(contextlib.ExitStack):
-    """Its connections end with it. No fault's firewall applies to them."""
+    """Its connections end with it. Unless its thread has joined the clients' group, no firewall applies to them."""
 
     def __init__(self, cluster, random):
         super().__init__()
