@@ -124,3 +124,16 @@ fn known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redel
     };
     assert!(rig.messages(A).iter().any(is_taken), "the pattern's consumer discards it");
 }
+
+/// Java's client leaves such a consumer behind if it is closed while it subscribes to a new partition.
+#[test]
+#[should_panic(expected = "the consumer that wants messages is a standby")]
+fn known_issue_a_failover_consumer_that_never_grants_a_permit_holds_up_no_other() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    greet(&mut rig, A, JAVA);
+    rig.ask(A, subscribe(SubType::Failover));
+    rig.consume(B, subscribe(SubType::Failover), 10);
+    rig.wait(600_000);
+    assert_eq!(rig.received(B), [0], "the consumer that wants messages is a standby");
+}
