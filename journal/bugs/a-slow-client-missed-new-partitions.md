@@ -11,6 +11,7 @@ notes its own end under the subscription's name, as a *bookmark*. If the subscri
 call, and nothing from before it. No clock is involved, and the growth's timer is gone.
 
 A bookmark is kept like the place of a reader that is away: for six hours, of which the first two minutes hold up the retention. Stock clients poll once a minute.
+An operator who empties a single partition also deletes its bookmarks, or in the first one the record of the growths.
 
 **Rejected, by reasoning.** A new partition could ask the first when its subscription began, and start at that time. But a topic knows its messages'
 times only to a quarter of a second, by another broker's clock, so every ordinary subscription to a topic that has grown would get older messages. To make
