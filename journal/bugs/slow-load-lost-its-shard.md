@@ -10,8 +10,7 @@ all of a topic's names, as every snapshot of earlier builds does, so such a reco
 
 **Cost.** A millisecond for each further turn.
 
-**What still grows.** Housekeeping visits all of a shard's names in one turn, and a shard that is lost is freed in one. With 2.7 million names, neither cost a
-takeover; much larger states were not tried. A salvage after `accept-loss` decodes what is left in one turn if the last snapshot is not whole.
+[Other work that grew with the names](long-turns-over-names.md) was divided later.
 
 **Tests.** `a_large_state_is_loaded_over_many_turns_with_few_reads_at_a_time` in `pulsar/src/tests/large_state.rs`, and
 `one_record_with_all_of_a_topics_names_is_applied_a_name_at_a_time` in `replay.rs`. The simulator now draws tiny turns.

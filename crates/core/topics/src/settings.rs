@@ -64,7 +64,8 @@ pub struct TopicTuning {
     pub state_entry_bytes: usize,
     /// What a lane's shards together leave unconfirmed of their state ledgers. The rest of a large write waits.
     pub state_window_bytes: usize,
-    /// How many records, names and runs of fingerprints a lane loads in one turn after a takeover.
+    /// How many records, names and runs of fingerprints a lane loads in one turn after a takeover. It also paces the
+    /// reviewing and freeing of names.
     pub load_steps_per_turn: usize,
     /// How long a connection has to answer a ping before a rival takes its producer or consumer.
     pub probe_millis: u64,

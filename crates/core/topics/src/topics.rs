@@ -119,6 +119,9 @@ impl Topics {
     /// Drops the shard, and sends its clients to the broker at `next_address` or to a lookup. Whatever waited for its log
     /// may or may not have happened, so requests get an error that clients retry, and producers resend their sends.
     pub fn abandon(self, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {
+        if let Phase::Loading(loader) = self.phase {
+            loader.into_table().leave_names_to(&mut shared.leftovers);
+        }
         handover::abandon(self.shard, next_address, events, shared);
     }
 

@@ -1,6 +1,7 @@
 //! Neither what a shard leaves unconfirmed nor what it does in one turn may grow with its state.
 
-use ledger::LedgerId;
+use ledger::log::LogEvent;
+use ledger::{LedgerId, Payload};
 use pulsar_wire::{SubType, Subscribe};
 use topics::ClientId;
 
@@ -139,4 +140,50 @@ fn a_large_state_is_loaded_over_many_turns_with_few_reads_at_a_time() {
     assert!(turns as u64 >= NAMES / 200, "{turns}");
     rig.settle();
     assert!(rig.topics.is_ready());
+}
+
+#[test]
+fn names_that_expire_together_go_over_many_turns() {
+    let mut rig = large();
+    // The first look finds them absent.
+    rig.wait(5_000);
+    (0..1_000).for_each(|_| rig.wait(1));
+    let mut before = rig.shared.stats().fingerprints_expired;
+    for millis in [7 * 3_600_000].into_iter().chain([1; 1_000]) {
+        rig.wait(millis);
+        let expired = rig.shared.stats().fingerprints_expired;
+        assert!(expired - std::mem::replace(&mut before, expired) <= 100);
+    }
+    assert_eq!((before, rig.name_bytes()), (2 * NAMES, 0));
+    rig.crash();
+    assert_eq!(rig.name_bytes(), 0);
+}
+
+#[test]
+fn the_names_of_a_lost_shard_are_freed_over_many_turns() {
+    let mut rig = large();
+    let lost = rig.claim(|_| true);
+    let freed_by = |work: &mut dyn FnMut()| -allocation_counter::measure(work).count_current;
+    let (mut lost, Rig { shared, outbox, now, .. }) = (Some(lost), &mut rig);
+    let at_once = freed_by(&mut || {
+        lost.take().unwrap().abandon(None, &mut Wire(outbox, &mut Default::default()), shared)
+    });
+    let later: Vec<_> = (0..100).map(|_| freed_by(&mut || shared.tick(now.time))).collect();
+    assert!(later.iter().all(|&freed| freed.max(at_once) < 1_000), "{at_once}, and then {later:?}");
+    assert!(later.iter().sum::<i64>() >= NAMES as i64 && later[99] == 0);
+}
+
+#[test]
+fn a_salvage_takes_many_turns() {
+    let mut rig = large();
+    super::loss::entries(&mut rig, LedgerId::STATE).push(Payload::lost());
+    rig.claim(|_| true);
+    rig.settle();
+    rig.log.skip_ahead();
+    rig.report(Some(LogEvent::LossAccepted));
+    while rig.answer_one() {}
+    let turns = std::iter::from_fn(|| rig.load_some().then_some(())).count();
+    assert!(turns as u64 >= NAMES / 200, "{turns}");
+    rig.settle();
+    assert_eq!(rig.inspect().subscriptions.len(), 1);
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::Rule;
 use super::name::NameId;
 use super::names::Names;
+use super::review::{Elapsed, Review};
 use super::session::Stage;
 use crate::api::{Events, MessageId};
 use crate::connections::Connections;
@@ -18,17 +19,92 @@ use crate::stored::Record;
 
 /// A resend of an entry that lies more deleted ledgers back than this gets a receipt without an id.
 const BYGONE_MAX: usize = 16;
+/// A topic with more names keeps those ids without searching whether any name needs them.
+const SEARCHED_NAMES_MAX: usize = 1 << 16;
+/// Freeing this many costs about as much as the rest of their topic.
+const FEW_NAMES: usize = 16;
+
+/// The names of lost shards and deleted topics, which are freed a few at a time.
+#[derive(Default)]
+pub struct Leftovers(Vec<Box<dyn Iterator<Item = ()> + Send>>);
+
+impl Leftovers {
+    /// Takes the memory of `names`, which must not be used again. A few are not worth it.
+    pub fn take(&mut self, names: &mut Names) {
+        if names.len() <= FEW_NAMES {
+            return;
+        }
+        let (all, by_text) = (std::mem::take(&mut names.all), std::mem::take(&mut names.by_text));
+        self.0.push(Box::new(all.into_iter().zip(by_text).map(drop)));
+    }
+
+    /// Frees up to `count` names, and returns how many those were.
+    pub fn free(&mut self, count: usize) -> usize {
+        let mut freed = 0;
+        while let Some(names) = self.0.last_mut() {
+            freed += names.take(count - freed).count();
+            if freed == count {
+                return freed;
+            }
+            self.0.pop();
+        }
+        self.0.shrink_to_fit();
+        freed
+    }
+}
 
 impl Names {
-    /// Call it every few seconds. Pings the producers that have gone quiet, and takes the answers to earlier pings.
-    pub fn ask_quiet_producers(
+    /// Call it every few seconds, with the `end` of the topic's entries, and then [`Self::review`] until that is done.
+    pub fn begin_review(&mut self, elapsed: Elapsed, end: Offset, tuning: &TopicTuning) {
+        let (old_end, age) = (self.ageing.0, self.ageing.1 + elapsed.since_start);
+        let is_due = age >= Duration::from_secs(tuning.producer_memory_seconds);
+        self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
+        let (left, expires_before) = (NameId(0)..self.next, is_due.then_some(old_end));
+        self.review = Some(Box::new(Review { left, elapsed, expires_before, has_deserters: false }));
+    }
+
+    /// Whether a review has begun and has names left.
+    pub fn is_under_review(&self) -> bool {
+        self.review.is_some()
+    }
+
+    /// Goes on with the review, for at most `quota` names, which it counts down. Returns how many names and
+    /// fingerprints have expired.
+    pub fn review(
         &mut self,
+        quota: &mut usize,
+        rule: Rule,
+        tuning: &TopicTuning,
+        connections: &mut Connections,
+        events: &mut impl Events,
+    ) -> u64 {
+        let Some(mut review) = self.review.take() else { return 0 };
+        let next = self.all.range(review.left.clone()).nth(*quota).map(|(&id, _)| id);
+        *quota = quota.saturating_sub(self.all.len());
+        let ids = review.left.start..next.unwrap_or(review.left.end);
+        self.ask_quiet_producers(ids.clone(), tuning, connections, events);
+        let expired = self.expire(ids, &mut review, rule, tuning);
+        match next {
+            Some(next) => {
+                probe::reached("deduplication: a review of a topic's names takes another turn");
+                review.left.start = next;
+                self.review = Some(review);
+            }
+            None => self.has_deserters = review.has_deserters,
+        }
+        expired
+    }
+
+    /// Pings the producers that have gone quiet, and takes the answers to earlier pings.
+    pub(super) fn ask_quiet_producers(
+        &mut self,
+        ids: Range<NameId>,
         tuning: &TopicTuning,
         connections: &mut Connections,
         events: &mut impl Events,
     ) {
         let mut rested = Vec::new();
-        self.edit_all(|id, name| {
+        self.edit_some(ids, |id, name| {
             let mut room = 0;
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
@@ -49,38 +125,33 @@ impl Names {
         rested.into_iter().for_each(|id| self.note_change(id));
     }
 
-    /// Call it every few seconds, with the time that has `elapsed` since, and the `end` of the topic's entries. Gives
-    /// up what nobody has come back for, and returns how many names and fingerprints those were.
-    pub fn expire(&mut self, elapsed: Duration, end: Offset, rule: Rule, tuning: &TopicTuning) -> u64 {
+    /// Gives up what nobody has come back for, and returns how many names and fingerprints those were.
+    fn expire(&mut self, ids: Range<NameId>, review: &mut Review, rule: Rule, tuning: &TopicTuning) -> u64 {
         let patience = Duration::from_secs(tuning.producer_memory_seconds);
-        let (old_end, age) = (self.ageing.0, self.ageing.1 + elapsed);
-        let is_due = age >= patience;
-        self.ageing = if is_due { (end, Duration::ZERO) } else { (old_end, age) };
-
-        let (mut expired, mut long_absent, mut has_deserters) = (0, Vec::new(), false);
-        self.edit_all(|id, name| {
+        let (mut expired, mut long_absent) = (0, Vec::new());
+        // The last review may have found the name absent only at its very end.
+        let Elapsed { since_start, since_end } = review.elapsed;
+        let add_elapsed = |away: Duration| if away.is_zero() { since_end } else { away + since_start };
+        self.edit_some(ids, |id, name| {
             // A name that is in use has these too: those of its earlier attachments, for which no pong can speak.
             // One that has just asked to return is about to resend, however long it has been refused.
             let is_returning = match &name.session {
                 Some(session) => session.stage == Stage::Attaching,
                 None => name.away() < Some(RECONNECTION),
             };
-            if is_due && !is_returning {
+            if let Some(old_end) = review.expires_before.filter(|_| !is_returning) {
                 expired += name.history.remove(0..old_end);
             }
-            name.set_away(
-                name.is_absent().then(|| name.away().map_or(Duration::ZERO, |away| away + elapsed)),
-            );
+            name.set_away(name.is_absent().then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
             if name.away() >= Some(patience) {
                 expired += 1 + name.history.len();
                 long_absent.push(id);
             } else if name.left_spent && name.is_spent(rule) && name.away() >= Some(RECONNECTION) {
                 long_absent.push(id);
             }
-            has_deserters |= name.away() >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
+            review.has_deserters |= name.away() >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
         });
         long_absent.into_iter().for_each(|id| self.forget(id));
-        self.has_deserters = has_deserters;
         self.settle();
         expired as u64
     }
@@ -88,8 +159,8 @@ impl Names {
     /// Retention is about to delete the ledgers of `chain` before `start`. Keeps the ids of the entries that may yet be
     /// resent, or of all if the shard `owes_receipts`, since those may wait for longer than a fingerprint is kept.
     pub fn keep_ids(&mut self, chain: &Chain, start: Offset, owes_receipts: bool) {
-        let oldest =
-            self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset).min();
+        let firsts = self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset);
+        let oldest = if self.all.len() > SEARCHED_NAMES_MAX { Some(0) } else { firsts.min() };
         let mut first = chain.start().offset;
         for link in chain.links().iter().take_while(|link| link.end <= start) {
             self.bygone.push((

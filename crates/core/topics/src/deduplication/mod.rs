@@ -28,6 +28,7 @@ mod names;
 mod naming;
 mod numbers;
 mod piece;
+mod review;
 mod saved;
 mod session;
 mod stragglers;
@@ -35,10 +36,12 @@ mod stragglers;
 mod tests;
 
 pub use self::fingerprint::HashKey;
+pub use self::forgetting::Leftovers;
 pub use self::name::NameId;
 pub use self::names::{Names, Stamp, Verdict};
 pub use self::naming::Naming;
 pub use self::piece::Piece;
+pub use self::review::Elapsed;
 
 /// What makes a send a duplicate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

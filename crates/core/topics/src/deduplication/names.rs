@@ -16,6 +16,7 @@ use super::history::{Entry, first_match};
 use super::name::{Name, NameId};
 use super::naming::Naming;
 use super::numbers::Sequence;
+use super::review::Review;
 use super::session::{Session, Stage};
 use super::stragglers::Objection;
 use crate::api::{Address, Counting, Events, Habits};
@@ -73,7 +74,7 @@ pub struct Names {
     /// Boxed, since most topics have a few names, for which the map's nodes would be mostly empty.
     pub(super) all: BTreeMap<NameId, Box<Name>>,
     /// The same names, by the hash of their text.
-    by_text: BTreeSet<(u64, NameId)>,
+    pub(super) by_text: BTreeSet<(u64, NameId)>,
     pub(super) next: NameId,
     /// The names that the snapshot which is being written has yet to reach. It will say all there is to say of them.
     pub(super) uncopied: Range<NameId>,
@@ -90,6 +91,7 @@ pub struct Names {
     pub(super) bygone: Vec<(Range<Offset>, i64)>,
     /// Whether producers have left this topic with unread receipts, and have not come back.
     pub(super) has_deserters: bool,
+    pub(super) review: Option<Box<Review>>,
 }
 
 /// Attaching and detaching.
@@ -626,8 +628,12 @@ impl Names {
         Some(edit(id, name, &mut self.bytes, &mut self.changed, change))
     }
 
-    pub(super) fn edit_all(&mut self, mut change: impl FnMut(NameId, &mut Name)) {
-        for (&id, name) in &mut self.all {
+    pub(super) fn edit_all(&mut self, change: impl FnMut(NameId, &mut Name)) {
+        self.edit_some(NameId(0)..self.next, change);
+    }
+
+    pub(super) fn edit_some(&mut self, ids: Range<NameId>, mut change: impl FnMut(NameId, &mut Name)) {
+        for (&id, name) in self.all.range_mut(ids) {
             edit(id, name, &mut self.bytes, &mut self.changed, |name| change(id, name));
         }
     }

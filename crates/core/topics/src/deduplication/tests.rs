@@ -180,7 +180,7 @@ fn the_memory_of_a_burst_is_given_back() {
     let memory = allocation_counter::measure(|| {
         for _ in 0..4 {
             connections.on_pong(CLIENT, 0);
-            names.ask_quiet_producers(tuning, connections, &mut Deaf);
+            names.ask_quiet_producers(NameId(0)..NameId::LIMIT, tuning, connections, &mut Deaf);
         }
     });
     assert!(memory.bytes_current < -160_000, "{memory:?}");

@@ -76,6 +76,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
         }
     }
     shared.stats.topics -= shard.table.live();
+    shard.table.leave_names_to(&mut shared.leftovers);
 }
 
 /// Answers whoever waits for an action that will now never run.

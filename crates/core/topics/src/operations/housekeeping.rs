@@ -1,5 +1,6 @@
 //! Looking over a shard's topics every few seconds, to let go of old ledgers, producer names and lost readers.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::log::Log;
@@ -8,12 +9,16 @@ use records::{LimitKinds, Retention};
 
 use super::{create, epochs, readers, retention};
 use crate::api::Events;
+use crate::deduplication::Elapsed;
+use crate::settings::TIMER_RESOLUTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::topic::{Life, ROLL_BYTES_MIN, overdue};
 
 /// A shard may roll this many times in a row for less than [`ROLL_BYTES_MIN`].
 const SMALL_ROLLS_BURST: u32 = 4;
+/// What it costs to review a name, if that has it forgotten.
+const STEPS_PER_NAME: usize = 4;
 
 /// Spaces out the rolls that would free next to nothing. Each leaves a record in etcd and a ledger in every busy topic
 /// of the shard, for as long as any of those is retained. One byte every few seconds must not buy that.
@@ -44,19 +49,49 @@ pub struct Housekeeper {
     /// The open generation, and when housekeeping first saw it.
     opened: (GenerationId, Time),
     small_rolls: SmallRolls,
+    /// The topics whose names the last look has yet to finish with, and when it last worked at them.
+    unreviewed: VecDeque<LedgerId>,
+    reviewed_at: Time,
 }
 
 impl Housekeeper {
     pub fn new(now: Time) -> Self {
-        Self { due_at: now, last_at: now, opened: Default::default(), small_rolls: SmallRolls::default() }
+        Self {
+            due_at: now,
+            last_at: now,
+            opened: Default::default(),
+            small_rolls: SmallRolls::default(),
+            unreviewed: VecDeque::new(),
+            reviewed_at: now,
+        }
     }
 
     pub fn deadline(&self) -> Time {
-        self.due_at
+        if self.unreviewed.is_empty() { self.due_at } else { self.reviewed_at + TIMER_RESOLUTION }
     }
 
-    /// Looks over every topic. Call it at the deadline.
+    /// Looks over every topic, or goes on with their names. Call it at the deadline.
     pub fn run(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        let since_end = cx.now.time - std::mem::replace(&mut self.reviewed_at, cx.now.time);
+        let granted = cx.shared.steps_left(cx.now.time).div_ceil(STEPS_PER_NAME);
+        let mut quota = granted;
+        if self.unreviewed.is_empty() {
+            self.look(shard, since_end, &mut quota, cx);
+        } else {
+            while self.unreviewed.front().is_some_and(|&ledger| review_names(shard, ledger, &mut quota, cx)) {
+                self.unreviewed.pop_front();
+            }
+        }
+        cx.shared.spend((granted - quota) * STEPS_PER_NAME);
+    }
+
+    fn look(
+        &mut self,
+        shard: &mut Shard,
+        since_end: Duration,
+        quota: &mut usize,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
         self.due_at = cx.now.time + Duration::from_millis(cx.shared.tuning.retention_interval_millis.max(1));
         let elapsed = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
         shard.shrink();
@@ -83,7 +118,12 @@ impl Housekeeper {
             readers::review(shard, ledger, elapsed, cx);
             epochs::review(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
-            review_producers(shard, ledger, elapsed, cx);
+            let topic = &mut shard.table[ledger];
+            let between = Elapsed { since_start: elapsed, since_end };
+            topic.producers.names.begin_review(between, topic.entries.chain.end(), &cx.shared.tuning);
+            if !review_names(shard, ledger, quota, cx) {
+                self.unreviewed.push_back(ledger);
+            }
             if let Some(policy) = policy.filter(|_| !retention::may_drop(shard, ledger, cx)) {
                 retention::limit_backlog(shard, ledger, policy.without(LimitKinds::ALL).in_force(), cx);
             } else if let Some(policy) = policy {
@@ -111,23 +151,26 @@ impl Housekeeper {
     }
 }
 
-/// Lets fingerprints and producer names go.
-fn review_producers(
+/// Lets fingerprints and producer names go, as far as the `quota` of names lasts. Returns whether the topic is done.
+fn review_names(
     shard: &mut Shard,
     ledger: LedgerId,
-    elapsed: Duration,
+    quota: &mut usize,
     cx: &mut Context<impl Log, impl Events>,
-) {
+) -> bool {
     let topic = &mut shard.table[ledger];
+    if topic.life != Life::Live {
+        return true;
+    }
     let shared = &mut *cx.shared;
     topic.producers.rule = shared.policies.rule_of(&topic.name);
     let names = &mut topic.producers.names;
-    names.ask_quiet_producers(&shared.tuning, &mut shared.connections, cx.events);
     shared.stats.fingerprints_expired +=
-        names.expire(elapsed, topic.entries.chain.end(), topic.producers.rule, &shared.tuning);
+        names.review(quota, topic.producers.rule, &shared.tuning, &mut shared.connections, cx.events);
     if names.has_changes() {
         shard.writer.touch(ledger, cx.now);
     }
+    !names.is_under_review()
 }
 
 /// Trims a deleted topic's chain until nothing is left. Returns how many of its bytes only a roll can free.

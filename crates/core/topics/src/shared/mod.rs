@@ -36,7 +36,11 @@ pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
+use crate::deduplication::Leftovers;
 use crate::settings::{RECONNECTION, TopicTuning};
+
+/// When others have taken all of a turn's steps, a shard still gets this part of them, so small ones need not wait.
+const ASSURED_SHARE: usize = 256;
 
 /// The parts that all of a lane's shards use. Each keeps its own state.
 pub struct Shared {
@@ -64,8 +68,9 @@ pub struct Shared {
     pub(crate) backlog_pace: BacklogPace,
     /// What each shard has appended to its state ledger and not had confirmed.
     pub(crate) state_window: Budget<ShardId>,
-    /// The steps that shards have taken to load their state.
-    pub(crate) loading: Effort,
+    /// The steps that shards have taken to load their state, or to review their names.
+    upkeep: Effort,
+    pub(crate) leftovers: Leftovers,
     /// The size of the largest message that was too large for a consumer, and until when that consumer may return.
     outgrown: (usize, Time),
     /// For what clients must not be able to guess.
@@ -88,7 +93,8 @@ impl Shared {
             connections: Connections::default(),
             secrets: StdRng::from_seed(secret),
             state_window: Budget::new(tuning.state_window_bytes),
-            loading: Effort::new(tuning.load_steps_per_turn),
+            upkeep: Effort::new(tuning.load_steps_per_turn),
+            leftovers: Leftovers::default(),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),
@@ -105,12 +111,22 @@ impl Shared {
     /// Call this several times a second, so that the pace of backlogs can follow the publishes.
     pub fn tick(&mut self, now: Time) {
         self.errands.tick(now);
+        self.leftovers.free(2 * self.tuning.load_steps_per_turn);
         let publishes = Publishes {
             count: self.latencies.count(),
             bytes: self.stats.published_bytes,
             took: self.latencies.total,
         };
         self.backlog_pace.observe(now, publishes, self.tuning.backlog_bytes_per_second);
+    }
+
+    /// How many steps a shard may take `now` at work that grows with its state. It must then [spend](Self::spend) them.
+    pub(crate) fn steps_left(&mut self, now: Time) -> usize {
+        self.upkeep.left(|| "", now).max(self.tuning.load_steps_per_turn / ASSURED_SHARE + 1)
+    }
+
+    pub(crate) fn spend(&mut self, steps: usize) {
+        self.upkeep.spend(|| "", steps);
     }
 
     /// Whether so much has been read that nobody should keep more than it is about to deliver.

@@ -17,7 +17,7 @@ use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
 
 /// All that is taken from a record whose neighbours are missing: names.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Remains {
     name: Option<TopicName>,
     ordinal: Option<u64>,
@@ -47,134 +47,152 @@ impl LostTopicNamer {
     }
 }
 
-/// The topics that any readable commit speaks of, with their subscriptions at the start.
-/// Fails if something that is not lost cannot be read, because skipping it would give it up too.
-pub fn gather<'a>(
-    entries: impl Iterator<Item = (GenerationId, &'a Payload)>,
-    namer: LostTopicNamer,
-) -> Result<Table, Unreadable> {
-    let mut topics = BTreeMap::<LedgerId, Remains>::new();
-    for commit in beginnings_of_commits(entries)? {
-        for (ledger, record) in commit.records()? {
-            let topic = topics.entry(ledger).or_default();
-            match record {
-                Record::Created(name) => *topic = Remains { name: Some(name), ..Remains::default() },
-                // A later use of the ledger may be among what is lost, so its entries are kept.
-                Record::Deleted | Record::Vacant => *topic = Remains::default(),
-                Record::Ordinal(ordinal) => topic.ordinal = Some(ordinal.into()),
-                Record::LateOrdinal(ordinal) => topic.ordinal = Some(ordinal),
-                Record::ExclusiveEpoch(epoch) => topic.exclusive_epoch = Some(epoch),
-                Record::Subscribed(id, name) => drop(topic.subscriptions.insert(id, name)),
-                Record::Unsubscribed(id) => drop(topic.subscriptions.remove(&id)),
-                Record::Trimmed(_)
-                | Record::Checkpoint { .. }
-                | Record::Aged(_)
-                | Record::Bygone(_)
-                | Record::Place(..)
-                | Record::Anchor(_)
-                | Record::Uploads(_)
-                | Record::EarlyChunks(_)
-                | Record::Crossings(_)
-                | Record::TrackedFrom(_)
-                | Record::Counted(_)
-                | Record::LimitsSeen(_)
-                | Record::Acked(..)
-                | Record::Rewound(_)
-                | Record::Grown(_)
-                | Record::Terminated
-                | Record::Held(_)
-                | Record::InUse(..)
-                | Record::UnackedMax(_)
-                | Record::Properties(..)
-                | Record::Stored(_)
-                | Record::Postponed(..) => {}
-            }
-        }
-    }
-    let mut table = Table::default();
-    for (ledger, remains) in topics {
-        if let Some(name) = remains.name.clone().filter(|name| table.find(name).is_none()) {
-            fill_up_to(&mut table, LedgerId(ledger.0.saturating_sub(1)), namer);
-            table.add(name);
-        }
-        fill_up_to(&mut table, ledger, namer);
-        table.get_mut(ledger).into_iter().for_each(|topic| remains.restore(topic));
-    }
-    Ok(table)
+/// Collects the topics that any readable commit speaks of, an entry at a time. Each commit is read up to its first lost
+/// entry. It fails if something that is not lost cannot be read, because skipping that would give it up too.
+#[derive(Debug, Default)]
+pub struct Gathering {
+    topics: BTreeMap<LedgerId, Remains>,
+    /// That of the last entry.
+    generation: GenerationId,
+    /// The last commit, while it is unbroken.
+    commit: Option<Commit>,
 }
 
-/// A commit, up to its first lost entry.
-struct Beginning {
-    bytes: Vec<u8>,
-    is_whole: bool,
-    /// Where its generations' numbers first leap. The generations between may have been empty, or may be gone.
-    leap_at: Option<usize>,
+#[derive(Debug, Default)]
+struct Commit {
+    entries: u64,
+    /// Where its latest entry says that the snapshot begins.
+    distance: Option<u64>,
+    undecoded: Vec<u8>,
+    /// How much was left over when it was last decoded. A long record is tried again only when that has doubled.
+    left_over: usize,
+    /// The records that follow a leap in the generations' numbers. Those between may have been empty, or may be gone.
+    /// So these are believed only if the commit is whole, and can be read to its last byte.
+    doubtful: Option<Vec<(LedgerId, Record)>>,
 }
 
-impl Beginning {
-    /// What follows a leap is believed only if the commit is whole, and can be read to its last byte.
-    fn records(&self) -> Result<Vec<(LedgerId, Record)>, Unreadable> {
-        let Some(leap_at) = self.leap_at else { return decode(&self.bytes, self.is_whole) };
-        let whole = self.is_whole.then(|| decode(&self.bytes, true).ok()).flatten();
-        whole.map_or_else(|| decode(&self.bytes[..leap_at], false), Ok)
-    }
-}
-
-fn decode(mut rest: &[u8], is_whole: bool) -> Result<Vec<(LedgerId, Record)>, Unreadable> {
-    let mut records = Vec::new();
-    while !rest.is_empty() {
-        match postcard::take_from_bytes(rest) {
-            Ok((record, after)) => {
-                records.push(record);
-                rest = after;
-            }
-            Err(postcard::Error::DeserializeUnexpectedEnd) if !is_whole => break,
-            Err(error) => return Err(STATE_LEDGER.undecodable(error)),
-        }
-    }
-    Ok(records)
-}
-
-fn beginnings_of_commits<'a>(
-    entries: impl Iterator<Item = (GenerationId, &'a Payload)>,
-) -> Result<Vec<Beginning>, Unreadable> {
-    let mut commits = Vec::new();
-    // While the last commit is unbroken: how many entries it has, and where its latest says that the snapshot begins.
-    let mut unbroken: Option<(u64, Option<u64>)> = None;
-    let mut previous = GenerationId::default();
-    for (generation, entry) in entries {
-        let has_leapt = generation > std::mem::replace(&mut previous, generation).next();
-        match Header::unwrap(entry) {
-            Ok((header, part)) => {
-                if header.first {
-                    commits.push(Beginning { bytes: Vec::new(), is_whole: false, leap_at: None });
-                    unbroken = Some((1, header.snapshot_distance));
-                } else {
-                    // A generation that is gone altogether leaves no lost entry behind, only a leap in the distances.
-                    let follows = |&(count, distance): &(u64, Option<u64>)| {
-                        header.snapshot_distance == distance.map(|distance| distance + 1)
-                            || (header.last && header.snapshot_distance == Some(count))
-                    };
-                    unbroken =
-                        unbroken.filter(follows).map(|(count, _)| (count + 1, header.snapshot_distance));
-                }
-                if let Some(commit) = commits.last_mut().filter(|_| unbroken.is_some()) {
-                    if has_leapt && !header.first {
-                        commit.leap_at.get_or_insert(commit.bytes.len());
-                    }
-                    commit.bytes.extend_from_slice(part);
-                    commit.is_whole = header.last;
-                }
-                unbroken.take_if(|_| header.last);
-            }
+impl Gathering {
+    pub fn take(&mut self, generation: GenerationId, entry: &Payload) -> Result<(), Unreadable> {
+        let has_leapt = generation > std::mem::replace(&mut self.generation, generation).next();
+        let (header, part) = match Header::unwrap(entry) {
+            Ok(entry) => entry,
             Err(StateError::Unreadable(cause)) => return Err(cause),
-            Err(StateError::Lost | StateError::NoSnapshot | StateError::Mismatch(_)) => unbroken = None,
+            Err(StateError::Lost | StateError::NoSnapshot | StateError::Mismatch(_)) => {
+                return self.end_commit();
+            }
+        };
+        // A generation that is gone altogether leaves no lost entry behind, only a leap in the distances.
+        let follows = |commit: &Commit| {
+            header.snapshot_distance == commit.distance.map(|distance| distance + 1)
+                || (header.last && header.snapshot_distance == Some(commit.entries))
+        };
+        if header.first || !self.commit.as_ref().is_some_and(follows) {
+            self.end_commit()?;
+            self.commit = header.first.then(Commit::default);
+        } else if has_leapt {
+            self.decode(false)?;
+            self.commit.iter_mut().for_each(|commit| _ = commit.doubtful.get_or_insert_default());
         }
+        let Some(commit) = &mut self.commit else { return Ok(()) };
+        commit.entries += 1;
+        commit.distance = header.snapshot_distance;
+        commit.undecoded.extend_from_slice(part);
+        if header.last || commit.undecoded.len() >= 2 * commit.left_over {
+            self.decode(header.last)?;
+        }
+        let doubtful = self.commit.take_if(|_| header.last).and_then(|commit| commit.doubtful);
+        for (ledger, record) in doubtful.into_iter().flatten() {
+            self.topics.entry(ledger).or_default().note(record);
+        }
+        Ok(())
     }
-    Ok(commits)
+
+    /// Takes what is left of a commit that has lost its end.
+    fn end_commit(&mut self) -> Result<(), Unreadable> {
+        self.decode(false)?;
+        self.commit = None;
+        Ok(())
+    }
+
+    fn decode(&mut self, is_whole: bool) -> Result<(), Unreadable> {
+        let Some(commit) = &mut self.commit else { return Ok(()) };
+        let mut rest = commit.undecoded.as_slice();
+        while !rest.is_empty() {
+            match (postcard::take_from_bytes(rest), &mut commit.doubtful) {
+                (Ok(((ledger, record), after)), doubtful) => {
+                    match (doubtful, record) {
+                        // These are the bulk of a state, and a salvage takes nothing from them.
+                        (Some(_), Record::Checkpoint { .. }) => {}
+                        (Some(doubtful), record) => doubtful.push((ledger, record)),
+                        (None, record) => self.topics.entry(ledger).or_default().note(record),
+                    }
+                    rest = after;
+                }
+                (Err(postcard::Error::DeserializeUnexpectedEnd), _) if !is_whole => break,
+                (Err(error), None) => return Err(STATE_LEDGER.undecodable(error)),
+                (Err(_), Some(_)) => {
+                    self.commit = None;
+                    return Ok(());
+                }
+            }
+        }
+        commit.left_over = rest.len();
+        commit.undecoded.drain(..commit.undecoded.len() - commit.left_over);
+        Ok(())
+    }
+
+    /// The topics, with their subscriptions at the start.
+    pub fn finish(mut self, namer: LostTopicNamer) -> Result<Table, Unreadable> {
+        self.end_commit()?;
+        let mut table = Table::default();
+        for (ledger, remains) in self.topics {
+            if let Some(name) = remains.name.clone().filter(|name| table.find(name).is_none()) {
+                fill_up_to(&mut table, LedgerId(ledger.0.saturating_sub(1)), namer);
+                table.add(name);
+            }
+            fill_up_to(&mut table, ledger, namer);
+            table.get_mut(ledger).into_iter().for_each(|topic| remains.restore(topic));
+        }
+        Ok(table)
+    }
 }
 
 impl Remains {
+    fn note(&mut self, record: Record) {
+        match record {
+            Record::Created(name) => *self = Remains { name: Some(name), ..Remains::default() },
+            // A later use of the ledger may be among what is lost, so its entries are kept.
+            Record::Deleted | Record::Vacant => *self = Remains::default(),
+            Record::Ordinal(ordinal) => self.ordinal = Some(ordinal.into()),
+            Record::LateOrdinal(ordinal) => self.ordinal = Some(ordinal),
+            Record::ExclusiveEpoch(epoch) => self.exclusive_epoch = Some(epoch),
+            Record::Subscribed(id, name) => drop(self.subscriptions.insert(id, name)),
+            Record::Unsubscribed(id) => drop(self.subscriptions.remove(&id)),
+            Record::Trimmed(_)
+            | Record::Checkpoint { .. }
+            | Record::Aged(_)
+            | Record::Bygone(_)
+            | Record::Place(..)
+            | Record::Anchor(_)
+            | Record::Uploads(_)
+            | Record::Crossings(_)
+            | Record::TrackedFrom(_)
+            | Record::Counted(_)
+            | Record::LimitsSeen(_)
+            | Record::Acked(..)
+            | Record::Rewound(_)
+            | Record::EarlyChunks(_)
+            | Record::Grown(_)
+            | Record::Terminated
+            | Record::Held(_)
+            | Record::InUse(..)
+            | Record::UnackedMax(_)
+            | Record::Properties(..)
+            | Record::Stored(_)
+            | Record::Postponed(..) => {}
+        }
+    }
+
     fn restore(&self, topic: &mut Topic) {
         topic.ordinal = self.ordinal.unwrap_or(topic.ordinal);
         topic.producers.exclusive_epoch = self.exclusive_epoch;
@@ -249,6 +267,15 @@ fn fill_up_to(table: &mut Table, last: LedgerId, namer: LostTopicNamer) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn gather<'a>(
+        mut entries: impl Iterator<Item = (GenerationId, &'a Payload)>,
+        namer: LostTopicNamer,
+    ) -> Result<Table, Unreadable> {
+        let mut gathering = Gathering::default();
+        entries.try_for_each(|(generation, entry)| gathering.take(generation, entry))?;
+        gathering.finish(namer)
+    }
 
     #[test]
     fn the_parts_of_two_commits_are_not_joined_across_a_generation_that_is_gone() {

@@ -11,6 +11,7 @@ use super::meter::Meter;
 use super::places::Places;
 use super::producers::Producers;
 use super::{Life, Topic};
+use crate::deduplication::Leftovers;
 use crate::entries::{Chain, Late};
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
@@ -116,6 +117,11 @@ impl Table {
         topic.producers = Producers::default();
         topic.places = Places::default();
         topic.subscriptions.own_unacked_max = None;
+    }
+
+    /// Drops the topics. Freeing millions of names at once would stall the lane, so those are left for later.
+    pub fn leave_names_to(mut self, leftovers: &mut Leftovers) {
+        self.iter_mut().for_each(|topic| leftovers.take(&mut topic.producers.names));
     }
 
     /// Lets a deleted topic's ledger id be used again, once its entries have all gone.
