@@ -557,6 +557,20 @@ def lying_batch(site):
 
 
 @case
+def unreadable_batch(site):
+    """A batch claims to be compressed with LZ4, and is not. Control: it claims no compression."""
+    cluster = Cluster(site)
+
+    def publish():
+        with cluster.connect(TOPIC) as connection:
+            name = connection.attach(TOPIC)[2].decode()
+            claims = [(11, 2)] + ([] if CONTROL else [(8, 1), (9, 100)])
+            connection.publish([wire.message(name, 0, b"\xff" * 20, *claims)])
+
+    return java(cluster, "lying-batch", publish=publish)
+
+
+@case
 def ids_fall(site):
     """A topic is deleted and made anew until its shard's tags wrap: 2,048 times with 65,536 shards. Control: 1,024."""
     cluster = Cluster(site, "--shards", 1024 if CONTROL else 65536)

@@ -4,6 +4,7 @@
 //! each message of a batch. A claim that cannot be true is therefore refused before it is stored, since once stored
 //! it would meet every consumer of the topic, again at each redelivery.
 
+use crate::compression::uncompressed;
 use crate::{BatchEntries, Metadata};
 
 /// The most messages that one batch may hold.
@@ -41,7 +42,7 @@ pub enum FalseClaim {
 }
 
 impl Metadata<'_> {
-    /// Checks the claims against the payload. Of a compressed or encrypted one, only the size can be checked.
+    /// Checks the claims against the payload. Of one that cannot be decompressed or is encrypted, only the size can be checked.
     pub fn check_claims(&self, payload: &[u8]) -> Result<(), FalseClaim> {
         if self.compression > LAST_COMPRESSION {
             return Err(FalseClaim::Compression(self.compression));
@@ -69,9 +70,9 @@ impl Metadata<'_> {
             return Err(FalseClaim::BatchSize { claimed, possible });
         }
         // Java's client drops its connection at a batch that it cannot unpack, and is then sent the same batch again.
-        if self.batch_size.is_some() && self.compression == 0 && !self.is_encrypted {
-            let found =
-                BatchEntries::new(payload).take(claimed as usize).map_while(Result::ok).count() as u32;
+        // One that only this broker cannot decompress may be honest.
+        if let Some(batch) = self.batch_size.and_then(|_| uncompressed(self, payload)) {
+            let found = BatchEntries::new(&batch).take(claimed as usize).map_while(Result::ok).count() as u32;
             if found < claimed {
                 return Err(FalseClaim::BatchSize { claimed, possible: found });
             }

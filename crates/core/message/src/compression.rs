@@ -23,16 +23,22 @@ impl Body {
     /// The payload of a message with this `metadata`, as its application or its batch had it. `None` if it is encrypted,
     /// malformed, a compressed chunk, or too large to decompress.
     pub fn uncompressed(&self, metadata: &Metadata) -> Option<Cow<'_, [u8]>> {
-        let payload = self.payload().ok().filter(|_| !metadata.is_encrypted)?;
-        if metadata.compression == 0 {
-            return Some(payload.into());
-        }
-        let size = metadata.uncompressed_size as usize;
-        if metadata.chunk.is_some() || size > UNCOMPRESSED_BYTES_MAX.min(payload.len() * GROWTH_MAX) {
-            return None;
-        }
-        decompress(metadata.compression, payload, size).filter(|plain| plain.len() == size).map(Cow::from)
+        uncompressed(metadata, self.payload().ok()?)
     }
+}
+
+pub(crate) fn uncompressed<'a>(metadata: &Metadata, payload: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+    if metadata.is_encrypted {
+        return None;
+    }
+    if metadata.compression == 0 {
+        return Some(payload.into());
+    }
+    let size = metadata.uncompressed_size as usize;
+    if metadata.chunk.is_some() || size > UNCOMPRESSED_BYTES_MAX.min(payload.len() * GROWTH_MAX) {
+        return None;
+    }
+    decompress(metadata.compression, payload, size).filter(|plain| plain.len() == size).map(Cow::from)
 }
 
 /// It stops soon after `size` bytes.
@@ -89,6 +95,19 @@ mod tests {
                 damaged[index] ^= 1 << bit;
                 read(compression, &damaged, plain.len());
             }
+        }
+    }
+
+    #[test]
+    fn a_compressed_batch_must_hold_as_many_messages_as_it_claims() {
+        let mut batch = Vec::new();
+        (0..3).for_each(|_| crate::append_to_batch(b"scan", &mut batch));
+        for (compression, payload) in compressed(&batch) {
+            let metadata =
+                Metadata { compression, uncompressed_size: batch.len() as u32, ..Metadata::default() };
+            let is_accepted =
+                |size| Metadata { batch_size: Some(size), ..metadata }.check_claims(&payload).is_ok();
+            assert_eq!([3, 4].map(is_accepted), [true, false], "{compression}");
         }
     }
 
