@@ -14,10 +14,14 @@ disks were old, accepting the loss would give up whole generations.
 **Cost.** A new file and a new key for each disk. Three syncs and one write to etcd at each start, and every second on a busy node.
 Disks that are restored from copies older than etcd's now stop their shards until an operator accepts the loss.
 
+**Narrowed since.** The mark rose at fixed seconds, and not when the node was told to stop. So a copy from just before an orderly stop passed for current, and so did a quiet node's copy of any age if the node died
+in the second after its next entry. A node now raises its mark as it stops, and one that has been quiet does so within 20 ms of a sync, eight times in a row. A stop takes up to two seconds longer if etcd is away.
+
 **What cannot be fixed.** A copy that was taken after the last mark, or restored together with etcd, is a state that the disk could have
 had after a crash. Only a write to etcd before every receipt would tell them apart, once the owner and the other copy have gone. Publishing would then stop
 whenever etcd does. The interval was ten seconds at first, which left more of this than need be.
 
 **Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`,
-and `a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old`.
+`a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old`, `a_disk_that_was_copied_just_before_its_node_was_stopped_knows_that_it_is_old`
+and `a_quiet_node_raises_its_mark_at_once_and_a_busy_one_every_second`.
 The remainder is shown by `known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing` in the same file.

@@ -145,6 +145,23 @@ fn a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old() {
 }
 
 #[test]
+fn a_disk_that_was_copied_just_before_its_node_was_stopped_knows_that_it_is_old() {
+    let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 3"));
+    cluster.start_all_with_spares(&["storage-2"]);
+    // So many that the node is busy, and raises its mark only once a second.
+    (0..30).for_each(|_| cluster.produce("topic", &["first"]));
+    let old = cluster.snapshot("storage-0");
+    cluster.produce("topic", &["second"]);
+    cluster.stop("storage-0");
+    ["broker", "storage-1"].iter().for_each(|nodes| cluster.kill(nodes));
+    cluster.roll_back(&old);
+    cluster.start("storage-0");
+    // A node does not wait for ever for an etcd that is slow.
+    let signs = ["this disk is an old copy", "stopping without a last mark"];
+    eventually("it knows", || signs.iter().any(|sign| cluster.log("storage-0").contains(sign)));
+}
+
+#[test]
 fn a_read_whose_holders_are_all_down_raises_an_alert_until_one_returns() {
     let mut cluster = Cluster::init(&format!("{ONE_SHARD} --storage 6"));
     let (first, spares) = (["storage-0", "storage-1", "storage-2"], ["storage-3", "storage-4", "storage-5"]);

@@ -32,11 +32,13 @@ mod tests;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::{DiskId, Incarnation, Standing, StorageRecord, StorageState};
 use storage_engine::Setup;
 use storage_engine::identity::Identity;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 
 pub use crate::config::Config;
 pub use crate::directory::{Directory, sync_names};
@@ -48,7 +50,10 @@ pub use crate::page_cache::drop_cached_pages;
 pub use crate::server::Server;
 use crate::status::NodeStatus;
 
-/// Runs a storage node until a signal ends it. It saves nothing first, since it must survive a crash anyway.
+/// How long a node that is told to stop waits for etcd to take its disk's last mark.
+const LAST_MARK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Runs a storage node until a signal ends it. It saves nothing first but its mark, since it must survive a crash anyway.
 pub fn run(config: Config) -> Result<(), Error> {
     let directory = Arc::new(Directory::lock(&config.data_dir)?);
     let listener = bind(config.listen)?;
@@ -60,11 +65,21 @@ pub fn run(config: Config) -> Result<(), Error> {
         let status = Arc::new(NodeStatus::default());
         let hosts = transport::browser::Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
         let http_port = http.local_addr()?.port();
+        let stop = Notify::new();
+        let stopping = async {
+            tokio::select! {
+                _ = terminate.recv() => stop.notify_one(),
+                _ = interrupt.recv() => stop.notify_one(),
+            }
+            if status.is_serving() {
+                tokio::time::sleep(LAST_MARK_PATIENCE).await;
+                tracing::info!("stopping without a last mark of the disk's age");
+            }
+        };
         tokio::select! {
-            outcome = serve(&config, directory, listener, http_port, &status) => outcome,
+            outcome = serve(&config, directory, listener, http_port, &status, &stop) => outcome,
             outcome = transport::status::serve(http, status.router(), hosts) => Ok(outcome?),
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
+            () = stopping => Ok(()),
         }
     });
     runtime.shutdown_background();
@@ -77,6 +92,7 @@ async fn serve(
     listener: TcpListener,
     http_port: u16,
     status: &NodeStatus,
+    stop: &Notify,
 ) -> Result<(), Error> {
     let refused = |source| Error::Refused { path: config.data_dir.clone(), source };
     let metadata_failed = |source| Error::Metadata { path: config.data_dir.clone(), source };
@@ -118,13 +134,19 @@ async fn serve(
     status.serving(&server, reconciling.clone());
     tracing::info!(name = %seat.node, disk = %seat.disk, incarnation = %seat.incarnation, state = ?record.state, "serving");
 
+    let keeping = async {
+        tokio::select! {
+            outcome = marker.run(&reconciling, stop) => outcome,
+            Err(error) = limits.run(&config.name, &status.word) => Err(error),
+        }
+    };
     tokio::select! {
         error = server.failed() => Err(error),
         fatal = etcd.fatal() => Err(metadata_failed(fatal)),
         // If etcd has gone backwards, the process must not end before `fatal` has begun a roll call.
-        Err(error) = async { tokio::try_join!(marker.run(&reconciling), limits.run(&config.name, &status.word)) } => match error {
-            Error::Metadata { source: metadata::Fatal::Backwards { .. }, .. } => Err(metadata_failed(etcd.fatal().await)),
-            error => Err(error),
+        outcome = keeping => match outcome {
+            Err(Error::Metadata { source: metadata::Fatal::Backwards { .. }, .. }) => Err(metadata_failed(etcd.fatal().await)),
+            outcome => outcome,
         },
     }
 }

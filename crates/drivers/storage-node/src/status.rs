@@ -36,6 +36,10 @@ impl NodeStatus {
         self.serving.get_or_init(|| (server.hub.clone(), server.directory.clone(), reconciling));
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.serving.get().is_some()
+    }
+
     pub fn router(self: &Arc<Self>) -> Router {
         let own = Router::new()
             .route("/caught-up", get(caught_up))

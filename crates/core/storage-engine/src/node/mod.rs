@@ -257,6 +257,11 @@ impl Node {
         self.outputs.pop_front()
     }
 
+    /// How many commits of the journal have ended. It is cheaper to ask for than [`Node::stats`].
+    pub fn journal_syncs(&self) -> u64 {
+        self.stats.journal_syncs
+    }
+
     /// The counters and sizes for the node's metrics.
     pub fn stats(&self) -> Stats {
         let mut stats = Stats {
