@@ -103,6 +103,18 @@ def full_restart(folder):
         return is_read and resumes, figure
 
 
+def filled_by_another(folder):
+    """Another program takes all the room on all three disks. What is stored must still be readable."""
+    with on_small_disks(folder, "size=160m", *EIGHTH, shards=1) as cluster:
+        for name in cluster.names("storage")[: 1 if CONTROL else 3]:
+            with contextlib.suppress(OSError), open(cluster.data(name) / "ballast", "wb", buffering=0) as ballast:
+                while True:
+                    ballast.write(bytes(MIB))
+        require(wait_until(lambda: cluster.metric("storage_full", "storage") == (1 if CONTROL else 3), 30), "never full")
+        read = len(cluster.read("kept", 15)[0])
+        return read > 0, f"{read} messages were read in 15 s"
+
+
 def full_inodes(folder):
     """Many small generations use up the file system's inodes before its bytes."""
     options = "size=160m" if CONTROL else "size=2g,nr_inodes=12000"
@@ -278,4 +290,4 @@ def all_disks_slow(folder):
         return worst >= rate / 10 and takeovers == 0, figure
 
 
-CASES = by_name(dead_seat, full_restart, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow)
+CASES = by_name(dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow)

@@ -195,6 +195,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it does not start")]
+    fn known_issue_standalone_starts_although_a_byte_of_its_metadata_is_damaged() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("metadata");
+        let settings = ClusterSettings { id: ClusterId(1), shards: 1, replication: Default::default() };
+        drop(Embedded::open(&path, settings).unwrap());
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[crate::stamped_file::first_page().len()] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        Embedded::open(&path, settings).expect("it does not start");
+    }
+
+    #[test]
     fn a_file_of_another_version_is_refused_by_name_and_left_alone() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("metadata");
