@@ -21,6 +21,12 @@ in the second after its next entry. A node now raises its mark as it stops, and 
 had after a crash. Only a write to etcd before every receipt would tell them apart, once the owner and the other copy have gone. Publishing would then stop
 whenever etcd does. The interval was ten seconds at first, which left more of this than need be.
 
+Nor can the messages be saved, since both of their copies are gone. All that a fix could add is to stop and say so, and it would then have to stop in the same way when only one disk is bad.
+
+**Tried, and undone.** We counted every restarted seat as one that may have lost entries, once another seat of its write set admits a loss. That stops the shard in the test below. But a restart beside one emptied or damaged disk is within
+the promises, and in 41 of 500 simulated runs a shard that had lost nothing then waited for ever for `accept-loss`. Doing so only while a third seat is empty still stopped 16 of the 500, and misses the same loss when that seat
+was merely behind. Neither notices two old disks, which look like any power cut. The operator could learn nothing more than the broker, and would come to accept losses unread.
+
 **Test.** `an_old_disk_beside_an_empty_one_waits_for_an_operator_and_keeps_what_it_has` in `tests/scenarios/lost_data.rs`,
 `a_disk_that_was_copied_while_its_node_ran_knows_that_it_is_old`, `a_disk_that_was_copied_just_before_its_node_was_stopped_knows_that_it_is_old`
 and `a_quiet_node_raises_its_mark_at_once_and_a_busy_one_every_second`.

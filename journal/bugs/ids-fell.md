@@ -21,7 +21,8 @@ is behind, or absurdly far ahead, gives a random leap instead, and all clocks to
 generations by its own clock, since any one wrong clock would then move every shard that it owns.
 
 Two things remain. That a restore which leaves no trace on any running disk serves the shortened history cannot be mended, since that cluster is byte for byte
-one that has lost nothing. And a copy of etcd that goes on without a cold start, as from a snapshot of its memory, makes no leap.
+one that has lost nothing. [The disks' marks](an-old-disk-admitted-nothing.md) do not help, because etcd's count goes back with them, and a broker keeps nothing from one run to the next. The clock shows only
+that time has passed, as it has after any shutdown, so the one rule that would catch it is to stop every shard at every cold start. And a copy of etcd that goes on without a cold start, as from a snapshot of its memory, makes no leap.
 
 That second case has a fix left to try. A takeover could raise its number to the lowest free one plus the seconds since the last cold start, by its broker's clock. Since that is a
 floor and not a sum, a cap on it bounds what any wrong clock can do. Brokers would have to watch that start's time, and the supervisors would have to move it on before the cap is
