@@ -15,4 +15,5 @@ Two other designs lost. *Joining only after a call to its own address* keeps out
 and then hourly, or only hourly while the broker cannot reach itself. A broker without clients makes up to four HTTP calls a second. A broker that even one client uses
 is not judged, so a firewall that bars only some clients or some lanes is not noticed. Neither are clients that look topics up over HTTP.
 
-**Test.** Those in `unreached.rs`, the last in `pulsar/tests/lookups.rs`, and the cases `hangs/mistyped-address` and `hangs/firewalled-broker`.
+**Test.** Those in `unreached.rs`, the last in `pulsar/tests/lookups.rs`, and the cases `hangs/mistyped-address`, `hangs/firewalled-broker` and
+`hangs/firewall-before-the-clients`. In the last, default clients stalled for 25 to 29 s. `hangs/every-address-mistyped` shows that no broker stands aside if all are equally badly off.

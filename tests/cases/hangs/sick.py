@@ -57,6 +57,50 @@ def firewalled_broker(folder):
         return judge_the_unreachable(stage, traffic)
 
 
+def bar_only_clients(stage, *which):
+    """Unlike `bar_clients`, this lets the nodes through, so no broker can notice it by calling itself or another."""
+    rule = f"add rule {stage.firewall.table} cut ct mark 0 tcp dport"
+    stage.firewall.nft(*(f"{rule} {stage.port(name)} reject with tcp reset" for name in stage.names(*which)))
+
+
+def firewall_before_the_clients(folder):
+    """Only clients are kept from one broker of three. Once they are let through again, it must get shards back."""
+    with Stage(folder, storage=3, brokers=3, shards=64) as stage:
+        stage.up()
+        clients = [Traffic(stage, client, url=stage.url_of("broker-1", "broker-2")) for client in CLIENTS]
+        for traffic in clients * 2:
+            traffic.await_flow()
+        stage.kill("broker-0") if CONTROL else bar_only_clients(stage, "broker-0")
+        time.sleep(LIMIT)
+        readings = [traffic.ask() for traffic in clients]
+        stage.heal()
+        stage.start("broker-0")
+        is_back = wait_until(lambda: stage.shards("broker-0"), 150)
+        figure = ", ".join(f"{it.client} stalled for {got.seconds:.0f} s" for it, got in zip(clients, readings))
+        return is_back and not any(it.stalled for it in readings), f"{figure}; the broker has {'' if is_back else 'not '}got shards again"
+
+
+def every_address_mistyped(folder):
+    """Lookups work, but every broker names an address at which nothing listens. No move can help, so all must stay."""
+    with Stage(folder, storage=3, brokers=3, shards=64) as stage:
+        for name in stage.names("broker"):
+            http = f'http="0.0.0.0:{stage.nodes[name]["ports"][-1]}"'
+            stage.nodes[name]["command"] += ["--advertise", "127.0.0.2", "--insecure", "--set", http]
+        stage.up()
+        with wire.Connection(stage.port("broker-0")) as connection:
+
+            def look_up_for(seconds):
+                for index in range(10 * seconds):
+                    connection.lookup(f"scans-{index % 40}")
+                    time.sleep(0.1)
+
+            look_up_for(20)
+            ports = {connection.lookup(name) for name in topics("scans", 40)}
+            look_up_for(20)
+            later = {connection.lookup(name) for name in topics("scans", 40)}
+        return len(ports) == len(later) == 3, f"lookups name {len(ports)} and then {len(later)} of 3 brokers"
+
+
 def acknowledged_per_second(stage, seconds):
     count = lambda: sum(stage.metric("broker_published_messages_total", name) or 0 for name in stage.names("broker"))
     before, began = count(), time.monotonic()
@@ -190,6 +234,7 @@ def overload_on_one_core(folder):
 
 
 CASES = [
-    healed_partition, silent_broker, mistyped_address, firewalled_broker, lookup_circle, early_broker, lone_broker, many_topics,
+    healed_partition, silent_broker, mistyped_address, firewalled_broker, firewall_before_the_clients, every_address_mistyped,
+    lookup_circle, early_broker, lone_broker, many_topics,
     power_cut_loses_a_node, two_absent_at_a_cold_start, overload_on_one_core,
 ]
