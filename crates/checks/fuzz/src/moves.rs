@@ -77,18 +77,16 @@ fn a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_e
 
 #[test]
 fn the_target_of_a_move_gives_the_owner_notice() {
-    assert_eq!(shards_owned_after_each_tick(false, 0), [0, 1]);
+    assert_eq!(shards_owned_after_each_tick(0), [0, 1]);
 }
 
 #[test]
 fn the_notice_begins_anew_whenever_the_moves_are_announced() {
-    for is_leaving in [false, true] {
-        assert_eq!(shards_owned_after_each_tick(is_leaving, 3), [0, 0, 0, 0, 1]);
-    }
+    assert_eq!(shards_owned_after_each_tick(3), [0, 0, 0, 0, 1]);
 }
 
 /// The lane is the target of a move, which is announced again after each of the first ticks.
-fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize) -> Vec<usize> {
+fn shards_owned_after_each_tick(repeats: usize) -> Vec<usize> {
     let mut rig = Rig::new(Default::default());
     let client = rig.connect(PROTOCOL_VERSION);
     rig.send(client, Producer { topic: "t".into(), ..Default::default() });
@@ -104,11 +102,10 @@ fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize) -> Vec<usize> 
         port: 1,
         lanes: 1,
         http_port: 0,
-        leaving: is_leaving,
+        leaving: false,
         build: "".into(),
     };
-    let moves =
-        Vec::from_iter((!is_leaving).then_some(Move { shard: SHARD, epoch: record.value.epoch, to: me }));
+    let moves = vec![Move { shard: SHARD, epoch: record.value.epoch, to: me }];
     for change in [
         Change::Broker("other".into(), Some(other)),
         Change::Shard(SHARD, record),

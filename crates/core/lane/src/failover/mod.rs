@@ -21,7 +21,7 @@ use crate::directory::{Directory, KnownShard};
 const PLANNED_HEARTBEATS: u32 = 12;
 /// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
 /// that is still sorting messages into its queue when it is sent on can lose their order. An owner that needs
-/// longer announces the moves again, which puts off those of a broker that is leaving too.
+/// longer announces the balancer's moves again.
 const NOTICE: Duration = Duration::from_millis(400);
 
 /// Why a lane has claimed a shard.
@@ -112,7 +112,7 @@ impl Failover {
             |since: Time| now - since < NOTICE + (PLANNED_HEARTBEATS + 2) * self.timeouts.heartbeat();
         let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
         let me = directory.member(directory.me());
-        me.is_some_and(|me| me.record.leaving && is_recent(me.since.max(directory.moves_since)))
+        me.is_some_and(|me| me.record.leaving && is_recent(me.since))
             || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
     }
 
@@ -143,8 +143,7 @@ impl Failover {
         } else if namesake.record.leaving {
             // The successor before this one spreads its claims out, and has not failed until well after that.
             let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.silence();
-            is_due(unchanged_for.min(now - directory.moves_since), NOTICE, stagger)
-                .then_some(Reason::OwnerLeaving)
+            is_due(unchanged_for, NOTICE, stagger).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
             let grace = self.timeouts.first_opening() + allowance;
             is_due(now - known.since, grace, stagger).then_some(Reason::OwnerFailed)

@@ -315,11 +315,13 @@ impl Lane {
         }
     }
 
-    /// Announces the planned moves again while a consumer is not ready for its own, so that their notice begins anew.
+    /// Announces the balancer's moves again while a consumer is not ready for its own, so that their notice begins anew.
     fn put_off_moves(&mut self) {
         let now = self.cluster.env.now.time;
         let mut open = self.shards.table.iter().filter_map(|owned| owned.open());
-        if open.any(|open| open.topics.wants_move_put_off(now)) {
+        let directory = &self.cluster.directory;
+        let is_leaving = directory.member(directory.me()).is_some_and(|me| me.record.leaving);
+        if !is_leaving && open.any(|open| open.topics.wants_move_put_off(now)) {
             let moves = self.cluster.directory.moves.clone();
             self.cluster.env.ask_meta(None, MetaRequest::PublishMoves(moves));
         }
