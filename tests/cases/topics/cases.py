@@ -153,11 +153,12 @@ def reader_with_queue_of_one(site):
     return read == ["1", "2"], f"it read {read}"
 
 
-def inclusive_reader(site, is_batched):
-    """An inclusive reader has taken two of three messages when its topic is unloaded. Control: it is not inclusive."""
+@case
+def inclusive_reader_in_a_batch(site):
+    """An inclusive reader has taken two of a batch's three messages when its topic is unloaded. Control: it is not inclusive."""
     cluster = Cluster(site)
     client = cluster.python_client()
-    producer = client.create_producer(TOPIC, batching_enabled=is_batched, batching_max_publish_delay_ms=10_000)
+    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_publish_delay_ms=10_000)
     for text in numbers(3):
         producer.send_async(text.encode(), lambda *_: None)
     producer.flush()
@@ -168,16 +169,6 @@ def inclusive_reader(site, is_batched):
     time.sleep(3)
     read += drain(reader, 5)
     return read == numbers(3), f"it read {' '.join(read)}"
-
-
-@case
-def inclusive_reader_reconnects(site):
-    return inclusive_reader(site, False)
-
-
-@case
-def inclusive_reader_in_a_batch(site):
-    return inclusive_reader(site, True)
 
 
 @case
@@ -207,6 +198,12 @@ def go_slow_reader(site):
 def go_reader_repeats_its_last(site):
     cluster = Cluster(site)
     return go(cluster, "reader-repeats-its-last", unload=cluster.unload)
+
+
+@case
+def go_inclusive_reader_in_a_batch(site):
+    cluster = Cluster(site)
+    return go(cluster, "inclusive-reader-in-a-batch", unload=cluster.unload)
 
 
 @case

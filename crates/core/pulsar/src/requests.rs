@@ -248,6 +248,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
             (None, InitialPosition::Earliest) => StartAt::Earliest,
             (None, InitialPosition::Latest) => StartAt::Latest,
         },
+        start_index: request.start_message_id.and_then(|id| id.batch_index?.try_into().ok()),
         rollback_seconds: request.start_rollback_seconds,
         priority: request.priority_level,
         epoch: request.consumer_epoch,

@@ -282,6 +282,8 @@ pub struct SavedPlace {
     pub away_seconds: u64,
     /// Whether its first request named a message id.
     pub began_at_id: bool,
+    /// The index in a batch that it named with `asked`.
+    pub index: Option<u32>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
 }

@@ -325,6 +325,19 @@ fn an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_
     }
 }
 
+#[test]
+fn an_inclusive_reader_is_not_sent_what_it_has_taken_of_a_batch() {
+    let mut rig = rig_for(JAVA);
+    let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
+    for (step, (index, wanted)) in
+        [(0, Some(vec![])), (0, Some(vec![])), (1, Some(vec![0b100])), (2, None)].into_iter().enumerate()
+    {
+        rig.consume(A, nth((1 << 60) + step as u64, MessageId { batch_index: Some(index), ..batch }), 100);
+        assert_eq!(rig.messages(A).pop().map(|(_, message)| message.ack_set), wanted, "at {index}");
+        rig.crash();
+    }
+}
+
 /// Go's reader has begun at the third of four messages, and has sought to a time before them all.
 fn sought_back() -> (Rig, Vec<MessageId>, impl Fn(u64, MessageId) -> Subscribe) {
     let mut rig = rig_for(GO);

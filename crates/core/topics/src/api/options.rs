@@ -83,6 +83,8 @@ pub struct ConsumerOptions {
     pub durable: bool,
     /// Where a new subscription starts.
     pub start: StartAt,
+    /// If that is a message of a batch, and the client says which.
+    pub start_index: Option<u32>,
     /// If not zero, a new reader starts this many seconds in the past instead.
     pub rollback_seconds: u64,
     /// Kept with the subscription, if it has none yet.

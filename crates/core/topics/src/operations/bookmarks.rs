@@ -61,6 +61,7 @@ pub fn set(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<imp
         floor,
         away: Duration::ZERO,
         began_at_id: false,
+        index: None,
         reason: StartReason::Chosen,
         subscription: None,
         client: None,

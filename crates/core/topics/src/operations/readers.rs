@@ -124,7 +124,11 @@ impl<'a> Arrival<'a> {
             None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
                 StartReason::Chosen
             }
-            Some(place) if place.asked == Some(self.request.start) => place.reason,
+            Some(place)
+                if (place.asked, place.index) == (Some(self.request.start), self.request.start_index) =>
+            {
+                place.reason
+            }
             Some(_) => StartReason::Taken,
         }
     }
@@ -165,7 +169,10 @@ impl<'a> Arrival<'a> {
         consumer.needs_mark = self.needs_mark();
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
-            consumer.taken = named.ok().filter(|_| reason == StartReason::Taken);
+            consumer.taken = named
+                .ok()
+                .filter(|_| reason == StartReason::Taken)
+                .map(|offset| (offset, self.request.start_index));
             if discards_since.is_some() {
                 consumer.opening = Some(Opening::AskAgain);
             } else if self.opens_slowly(topic) {
@@ -189,6 +196,7 @@ impl<'a> Arrival<'a> {
             floor,
             away: Duration::ZERO,
             began_at_id,
+            index: self.request.start_index,
             reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),

@@ -72,8 +72,8 @@ pub struct Consumer {
     pub needs_mark: bool,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
     pub has_begun: bool,
-    /// The entry at which it starts, if its application is known to have taken a message of that.
-    pub taken: Option<Offset>,
+    /// The entry at which it starts, if its application is known to have taken that; with an index, its batch up to there.
+    pub taken: Option<(Offset, Option<u32>)>,
     /// What its first deliveries wait for.
     pub opening: Option<Opening>,
     /// The chunked message that it is being sent.

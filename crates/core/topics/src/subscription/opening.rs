@@ -14,9 +14,9 @@ use std::time::Duration;
 use ledger::Time;
 use ledger::log::Log;
 
-use super::Subscription;
 use super::chunks::piece_of;
 use super::round::Round;
+use super::{ACK_SET_WORDS_MAX, Subscription};
 use crate::api::{Events, Handle};
 use crate::entries::{CachedEntry, Offset};
 
@@ -82,19 +82,24 @@ impl Subscription {
         false
     }
 
-    /// Acks an entry instead of sending it, if the reader that is served has had it. Its client would hand it over again
-    /// if it is chunked, or if the reader is inclusive. Only the client knows how much of a batch it has had.
+    /// Acks what the reader that is served has had of an entry, and returns whether that is all. Its client would hand
+    /// its last message over again if that is chunked, or if the reader is inclusive.
     #[inline]
     pub(super) fn pass_taken(&mut self, taker: usize, offset: Offset, entry: &CachedEntry) -> bool {
-        let consumer = &self.consumers[taker];
-        // Other clients also name a batch of which they have had nothing.
-        let is_whole =
-            entry.summary.batch_size.is_none_or(|size| size == 1 && consumer.habits.misplaces_readers);
-        let is_taken = consumer.taken == Some(offset) && is_whole && !self.is_shared();
-        if is_taken {
-            self.ack(offset, &[]);
+        let (taken, habits) = (self.consumers[taker].taken, &self.consumers[taker].habits);
+        let Some((_, index)) = taken.filter(|&(start, _)| start == offset && !self.is_shared()) else {
+            return false;
+        };
+        match (entry.summary.batch_size, index) {
+            (None, _) => self.ack(offset, &[]),
+            // Go's client names no index. Others name none if they have had nothing of the batch.
+            (Some(1), None) if habits.misplaces_readers => self.ack(offset, &[]),
+            (Some(size), Some(index)) if index < size && size.div_ceil(64) as usize <= ACK_SET_WORDS_MAX => {
+                self.ack_messages(offset, 0..index + 1, size)
+            }
+            (Some(_), _) => {}
         }
-        is_taken
+        self.cursor.is_acked(offset)
     }
 
     /// Call it when an entry is sent to the consumer that is served.

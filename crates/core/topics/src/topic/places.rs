@@ -33,6 +33,8 @@ pub struct Place {
     pub away: Duration,
     /// Whether its first request named a message id, as a reader's does and a consumer's does not.
     pub began_at_id: bool,
+    /// The index in a batch that it named with `asked`.
+    pub index: Option<u32>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
     /// Its subscription, while it is attached.
@@ -167,7 +169,7 @@ fn stage(away: Duration) -> (u64, u64) {
 
 impl Place {
     fn save(&self) -> SavedPlace {
-        let Self { request_id, origin, floor, began_at_id, reason, .. } = *self;
+        let Self { request_id, origin, floor, began_at_id, index, reason, .. } = *self;
         let asked = self.asked.map(|start| match start {
             StartAt::Earliest => SavedAsk::Earliest,
             StartAt::Latest => SavedAsk::Latest,
@@ -180,12 +182,13 @@ impl Place {
             floor,
             away_seconds: self.away.as_secs(),
             began_at_id,
+            index,
             reason,
         }
     }
 
     fn load(
-        SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id, reason }: SavedPlace,
+        SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id, index, reason }: SavedPlace,
     ) -> Self {
         let asked = asked.map(|saved| match saved {
             SavedAsk::Earliest => StartAt::Earliest,
@@ -199,6 +202,7 @@ impl Place {
             floor,
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
             began_at_id,
+            index,
             reason,
             subscription: None,
             client: None,
