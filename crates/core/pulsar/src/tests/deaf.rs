@@ -81,6 +81,21 @@ fn a_consumer_that_keeps_its_permits_is_busy_and_not_deaf() {
 }
 
 #[test]
+fn a_failover_consumer_that_never_grants_a_permit_holds_up_no_other() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    rig.ask(A, subscribe(SubType::Failover));
+    rig.consume(B, subscribe(SubType::Failover), 10);
+    (0..25).for_each(|_| rig.wait(1000));
+    assert_eq!(rig.received(B), [0; 0], "the first may still be subscribing to other partitions");
+    (0..15).for_each(|_| rig.wait(1000));
+    assert_eq!(rig.received(B), [0, 1]);
+    rig.ask(B, ack(&ids[..1]));
+    rig.flow(A, 10);
+    assert_eq!(rig.received(A), [1]);
+}
+
+#[test]
 fn a_consumer_whose_unsubscribe_crosses_a_move_is_sent_on() {
     let mut rig = Rig::new();
     rig.consume(A, subscribe(SubType::Exclusive), 0);
@@ -123,17 +138,4 @@ fn known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redel
         message.consumer_epoch.is_none_or(|it| it >= patterns_epoch)
     };
     assert!(rig.messages(A).iter().any(is_taken), "the pattern's consumer discards it");
-}
-
-/// Java's client leaves such a consumer behind if it is closed while it subscribes to a new partition.
-#[test]
-#[should_panic(expected = "the consumer that wants messages is a standby")]
-fn known_issue_a_failover_consumer_that_never_grants_a_permit_holds_up_no_other() {
-    let mut rig = Rig::new();
-    rig.fill(1);
-    greet(&mut rig, A, JAVA);
-    rig.ask(A, subscribe(SubType::Failover));
-    rig.consume(B, subscribe(SubType::Failover), 10);
-    rig.wait(600_000);
-    assert_eq!(rig.received(B), [0], "the consumer that wants messages is a standby");
 }

@@ -12,7 +12,7 @@ use crate::entries::Offset;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::subscription::{ACK_SET_WORDS_MAX, Opening};
+use crate::subscription::{ACK_SET_WORDS_MAX, Appetite, Opening};
 use crate::topic::{Intake, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
@@ -41,6 +41,9 @@ pub fn flow(
     consumer.has_begun = consumer.welcomed;
     consumer.has_queue |= permits > 1;
     consumer.permits.grant(permits, &shard.pending);
+    if std::mem::replace(&mut consumer.appetite, Appetite::Shown) == Appetite::Lacking {
+        subscription.choose_again(cx.events);
+    }
     if subscription.oldest_unsent() < chain.end() {
         shard.agenda.wake(key.ledger);
     }

@@ -64,6 +64,7 @@ pub struct Consumer {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
+    pub appetite: Appetite,
     /// Whether it has ever granted more than one permit at a time.
     pub has_queue: bool,
     /// Whether it has asked for any entry again.
@@ -79,6 +80,17 @@ pub struct Consumer {
     /// The chunked message that it is being sent.
     pub(super) parcel: Option<Box<Parcel>>,
     seed: u64,
+}
+
+/// Whether a consumer wants any entries. A Failover subscription serves one that does not only if it has no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Appetite {
+    /// It has granted no permit yet, as housekeeping has seen since this time.
+    Awaited(Option<Time>),
+    /// It has granted none for so long that its client has probably forgotten it.
+    Lacking,
+    /// It has granted one.
+    Shown,
 }
 
 /// What is known of a consumer that may be discarding all that it is sent.
@@ -124,6 +136,7 @@ impl Consumer {
             allows_disorder: request.allows_disorder,
             place: None,
             is_forgetful: false,
+            appetite: Appetite::Awaited(None),
             has_queue: false,
             has_given_back: false,
             needs_mark: false,
