@@ -179,3 +179,23 @@ everything at once, it had given none in 8. It delivered nothing stale even with
 **The rule for chunks in `wire-order` was compared with its first form once more**, by someone who wrote neither. On a record whose topics without chunks were spoiled in 609 places, both found the
 same 848 faults. Of 600 single spoilings of the topic with chunks, it caught every repeat and every swap, and 186 of 200 omissions. The other 14 left out the last or only entry of a message, whose ack
 stays in the record and excuses it, as under the first form. One thing had been lost beside it. A broker now shows no reader a chunk's second copy, so `stored-once` could not see one. It now counts the entries.
+
+## Runs of the wider check
+
+All eleven scenarios ran at `c756c8a` with the seed 96843, and at `2e9374d` with 57820, on an overloaded machine. Neither build had the fixes for
+[finding 14](bugs/python-took-an-error-for-success.md) and [finding 16](bugs/go-reader-repeated-its-last-message.md). **Outside finding 1, which each run showed once with Java, no acknowledged message was lost or stored twice,
+no durably acked one came again, no deposed owner gave a stale answer, and no node crashed.** They showed findings 6, 7 and 14 to 17 again, and two more, each once.
+
+**18. Nobody read one partition of a Failover subscription** (`recovers`, in `tls`; breaks B12). [A Java consumer that had been closed seems to have stayed active on it](bugs/a-closed-consumer-stayed-active.md).
+
+**19. Behind the proxy, a producer of pulsar-rs waited 45 s for a silent broker** (`stall-any-client`, in `proxy`; breaks B11). Its one host was that broker's port on the proxy, as in finding 17.
+The shipped settings have no port that leads to any live broker.
+
+A reader of pulsar-rs under a chosen name also read its whole topic again after a move, twice. The subscription's name that its client had drawn [looked like a chosen one](bugs/reader-loses-its-place.md).
+
+**Four mistakes of the check showed in those runs.**
+
+- The last reading of an errand took a planned move for an empty subscription. That failed D21, D49, D70 and D80 in one scenario, where the wire shows the broker's close. It now attaches again.
+- `wire-order` ignored acks that followed a subscribe without an answer, and those that a reader of pulsar-rs sent after it had attached again. The broker had taken them, and rightly passed those entries over.
+- `seek-answered` took a failed ack for the start of a seek.
+- The errands were not cut off with the other clients, so a broker that nobody else could reach did not stand aside. Once they were, the probes waited 14 s under that fault instead of 45.
