@@ -417,3 +417,22 @@ fn a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late() {
         }
     }
 }
+
+/// Each refusal doubles its client's backoff, which reaches a minute.
+#[test]
+#[should_panic(expected = "the next owner refuses it again")]
+fn known_issue_gos_reader_is_asked_only_twice_although_its_topic_moves_in_between() {
+    let request = |name: &str, request_id, start| Subscribe {
+        subscription: "reader-qwxyz".into(),
+        consumer_name: name.into(),
+        ..nth(request_id, start)
+    };
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(5);
+    let name = go_reader(&mut rig, A, request("kjhgf", 1, MessageId::EARLIEST));
+    take(&mut rig, A, &ids[..1]);
+    rig.crash();
+    assert_eq!(error_in(&rig.ask(B, request(&name, 2, ids[1]))), Some(ServerError::ServiceNotReady));
+    rig.crash();
+    assert_eq!(error_in(&rig.ask(A, request(&name, 3, ids[0]))), None, "the next owner refuses it again");
+}
