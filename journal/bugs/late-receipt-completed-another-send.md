@@ -14,6 +14,10 @@ again, were late again, and were resent for as long as the disks were slow. A na
 doubt about those. And a second run of a named pulsar-rs producer seemed to repeat IDs, and changes the bytes of its resends. That client never has two
 sends with one ID, so it is exempt.
 
+The fix also had two holes. A producer that had been sent away for another reason, as slow disks cause, still got its late receipts. And a topic's deletion forgot that
+a receipt had been withheld, so that later ones followed it, which the simulator found. Both facts now outlast the attachment. They are shown by
+`a_late_receipt_is_withheld_although_its_producer_has_been_sent_away_already` and `no_receipt_follows_one_that_was_withheld_although_the_topic_is_deleted`.
+
 **Rejected.** To hold a receipt while a later send with its ID is unconfirmed keeps that send from being lost, but still gives it the wrong
 ID. A producer that never pauses would get no receipt at all.
 

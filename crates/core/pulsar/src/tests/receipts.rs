@@ -282,3 +282,37 @@ fn resends_that_were_stored_again_for_being_late_double_no_later_message() {
         assert_eq!(rig.send_all(A, 0..3), [expected; 3]);
     }
 }
+
+/// Sends two messages with one sequence ID, which the disks keep for a second.
+fn two_slow_sends() -> Rig {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    (0..2).for_each(|nth| rig.tell(A, send_with(&metadata("p", 7), nth)));
+    rig.tick(1_000);
+    rig
+}
+
+#[test]
+fn a_late_receipt_is_withheld_although_its_producer_has_been_sent_away_already() {
+    let mut rig = two_slow_sends();
+    let producer = Address { client: A, attachment: Attachment::Producer(0) };
+    rig.with(|topics, cx| topics.refuse_send(producer, cx));
+    rig.settle();
+    let heard = rig.heard(A);
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+    rig.produce(A, again("p"));
+    rig.tell(A, send_with(&metadata("p", 7), 1));
+    rig.settle();
+    assert_eq!((rig.receipts(A), rig.stored()), (vec![id_of(1, 1)], vec![0, 1]));
+}
+
+#[test]
+fn no_receipt_follows_one_that_was_withheld_although_the_topic_is_deleted() {
+    let mut rig = two_slow_sends();
+    while rig.detached.is_empty() {
+        assert!(rig.confirm_one());
+    }
+    assert_eq!(super::operator::run(&mut rig, topics::admin::Verb::Delete), topics::admin::Outcome::Done);
+    let heard = rig.heard(A);
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+}

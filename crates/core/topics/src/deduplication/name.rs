@@ -53,6 +53,8 @@ pub struct Name {
     pub(super) is_settled: bool,
     /// Whether the sends that are not confirmed yet get no receipts, because one of theirs would have come too late.
     pub(super) is_unanswered: bool,
+    /// Whether a producer that repeats sequence IDs has been sent away, and may yet be sent receipts.
+    pub(super) left_repeating: bool,
     /// No receipt has been sent for at least this many of its newest entries.
     pub(super) withheld: u16,
     /// Whether its producer was sent away for what may have been a twin of its newest entry.
@@ -87,6 +89,7 @@ impl Name {
             is_closed_for_good: false,
             is_settled: false,
             is_unanswered: false,
+            left_repeating: false,
             withheld: 0,
             is_twin_refused: false,
             has_namesake: false,

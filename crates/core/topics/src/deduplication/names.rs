@@ -92,6 +92,8 @@ pub struct Names {
     /// Whether producers have left this topic with unread receipts, and have not come back.
     pub(super) has_deserters: bool,
     pub(super) review: Option<Box<Review>>,
+    /// Once the topic is deleted, the names whose last sends still get no receipts.
+    unanswered: Vec<NameId>,
 }
 
 /// Attaching and detaching.
@@ -167,7 +169,7 @@ impl Names {
             session.resends_from = may_resend.then_some(0);
             session.accepted = name.numbers;
             session.may_overtake = habits.counting != Counting::Rising;
-            name.is_unanswered = false;
+            (name.is_unanswered, name.left_repeating) = (false, false);
             self.edit_count(id, |count, _, _| count.welcome());
         }
         last
@@ -206,6 +208,8 @@ impl Names {
         self.edit(id, |name| {
             // A client also closes an attach that has timed out, and then tries again. That one has sent nothing.
             let Some(session) = name.session.as_mut().filter(|session| session.has_sent) else { return };
+            // It will not resend what gets no receipt.
+            session.repeats_numbers = false;
             if habits.closes_for_good || probe::planted(Bug::EveryCloseIsFinal) {
                 probe::reached("deduplication: a producer closes for good");
                 name.is_closed_for_good = true;
@@ -221,6 +225,7 @@ impl Names {
         self.edit(id, |name| {
             let mut session = name.session.take().expect("its producer was attached");
             session.collect_pong(connections, &mut name.history);
+            name.left_repeating |= session.repeats_numbers;
             name.history.shrink(0);
             // An overdraft must not lock out those that it found attached. But each return can leave fingerprints
             // behind, so what is owed never rises while the overdraft lasts.
@@ -375,8 +380,9 @@ impl Names {
     /// So a producer that repeats IDs gets none that `is_late`, nor any after it. It resends what it still waits for.
     /// A send that `seems_old` by its publish time may have timed out too, but that may be its clock's fault.
     pub fn withholds_receipt(&mut self, id: NameId, is_late: bool, seems_old: bool) -> bool {
-        let Some(name) = self.all.get_mut(&id) else { return false };
-        name.is_unanswered |= is_late && name.session.as_ref().is_some_and(|session| session.repeats_numbers);
+        let Some(name) = self.all.get_mut(&id) else { return self.unanswered.contains(&id) };
+        let repeats_numbers = name.session.as_ref().is_some_and(|session| session.repeats_numbers);
+        name.is_unanswered |= is_late && (repeats_numbers || name.left_repeating);
         if name.is_unanswered {
             name.withheld = name.withheld.saturating_add(1);
         } else if !(is_late || seems_old)
@@ -385,6 +391,12 @@ impl Names {
             count.note_timely_receipt(session);
         }
         name.is_unanswered
+    }
+
+    /// What is left when the topic is deleted. No receipt may follow one that was withheld, even then.
+    pub fn after_deletion(&self) -> Self {
+        let unanswered = self.all.iter().filter(|(_, name)| name.is_unanswered).map(|(&id, _)| id);
+        Self { unanswered: unanswered.collect(), ..Self::default() }
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent, and follows every so many with a ping.

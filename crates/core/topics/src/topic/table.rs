@@ -114,7 +114,9 @@ impl Table {
         self.by_name.remove(&name);
         let topic = &mut self[ledger];
         topic.life = Life::Dying;
+        let names = topic.producers.names.after_deletion();
         topic.producers = Producers::default();
+        topic.producers.names = names;
         topic.places = Places::default();
         topic.subscriptions.own_unacked_max = None;
     }
