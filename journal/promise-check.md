@@ -199,3 +199,12 @@ A reader of pulsar-rs under a chosen name also read its whole topic again after 
 - `wire-order` ignored acks that followed a subscribe without an answer, and those that a reader of pulsar-rs sent after it had attached again. The broker had taken them, and rightly passed those entries over.
 - `seek-answered` took a failed ack for the start of a seek.
 - The errands were not cut off with the other clients, so a broker that nobody else could reach did not stand aside. Once they were, the probes waited 14 s under that fault instead of 45.
+
+**At `0037e9f`, with the seed 79031, no acknowledged message was lost or stored twice, no reader met a gap, and no node crashed.** Findings 1, 14, 16, 18 and 19 did not come again, though only 14 and 16 had been mended.
+Findings 6, 7, 15 and 17 did. Under a broker that clients could not reach, only clients with default settings still waited 30 s. Finding 15 counts as broken where the tap is blind, or where a firewall dropped the answer.
+`wire-order` had to learn that pulsar-rs's reader now [keeps its queue through an eviction](bugs/pulsar-rs-got-its-queue-twice.md). Two findings were new.
+
+**20. Go's readers stayed away for four minutes** (`recovers`, in `mixed` and `known-restarts`; breaks B12). [Each new owner refused them once](bugs/each-owner-refused-gos-reader.md).
+
+**21. A Go reader that seeks back to a time gets nothing for 30 s, and is then closed** (`recovers` and `no-fatal-error`; breaks B12 and D24). That is the price of
+[no longer letting it skip](bugs/go-reader-skipped-after-a-seek-back.md), for an application that does not call `HasNext`.
