@@ -47,7 +47,8 @@ pub struct Config {
     /// The most connections that clients may have. The limit on open files can lower it.
     #[serde_inline_default(Limits::default().connections)]
     pub connections_max: usize,
-    /// The size of the largest message. Clients refuse a larger one, or cut it into chunks. It can only be lowered.
+    /// The size of the largest message. Clients refuse a larger one, or cut it into chunks. It can only be lowered,
+    /// and for the clients for Python and C++ only to 64 KiB.
     #[serde_inline_default(Tuning::default().message_bytes_max)]
     message_bytes_max: usize,
     /// A Shared or Key_Shared consumer is sent no more while it has this many entries unacked, unless its topic
@@ -99,7 +100,7 @@ pub struct Config {
     #[serde_inline_default(Tuning::default().log.roll_age_seconds)]
     roll_age_seconds: u64,
     /// While etcd holds more than this, only a namespace that has been given a quota of its own gets new topics and
-    /// schemas. That leaves room for what failover must write, since etcd refuses all writes at 8 GiB.
+    /// schemas. That leaves room on its disk for what failover must write.
     #[serde_inline_default(catalogue::Limits::default().store_bytes)]
     metadata_bytes_max: u64,
     /// How long a broker may be silent before its shards are taken over. One that dies and closes its connections is
