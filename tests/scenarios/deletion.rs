@@ -366,7 +366,7 @@ fn a_stock_librarys_request_that_is_held_up_on_its_way_does_nothing() {
             "POST /admin/v2/namespaces/public/default/clearBacklog",
             "DELETE N/orders/subscription/billing",
             "DELETE N/orders?force=true",
-            "DELETE N/orders?force=true&askedAt=1700000000000",
+            "DELETE N/orders?force=true&askedAt=1700000000000_2000",
         ] {
             let line = line.replace(" N", " /admin/v2/persistent/public/default");
             let answer = http(cluster.http_port("broker-1"), &line, &["Host: 127.0.0.1", agent], "");

@@ -58,7 +58,7 @@ def owner_and_other(cluster):
 
 def java(cluster, *words, url=None):
     url = url or cluster.nodes["broker-0"]["ready_url"].removesuffix("/ready")
-    output = PROCESSES.run(["java", "-Xmx256m", "Admin", url, *words], 60, subprocess.DEVNULL)[1]
+    output = PROCESSES.run(["java", "-Xmx256m", "Admin", url, *words], 200, subprocess.DEVNULL)[1]
     return (output.splitlines() or ["no answer"])[-1]
 
 
@@ -164,6 +164,16 @@ def held_up_deletion(folder):
             status = late.recv(12).decode()[9:]
         kept = holds_messages(client, full("orders"))
         return kept, f"the late request is answered with {status}, and the new message is {'kept' if kept else 'gone'}"
+
+
+def many_deletions(folder):
+    """Without any fault, Java asks for so many deletions at once that most of them wait in its own queue."""
+    count = 30 if CONTROL else 3000
+    with namespace(folder, brokers=2) as cluster:
+        list(BACKGROUND.map(lambda number: cluster.must("PUT", f"{NS}/topic-{number}/partitions", 16), range(count)))
+        answer = java(cluster, "delete-many", full("topic-"), count)
+        left = len(cluster.must("GET", f"{NS}/partitioned"))
+        return answer == "done" and not left, f"the answer is `{answer}`, and {left} of {count} topics are left"
 
 
 # Deletion, and clients that attach
@@ -386,6 +396,7 @@ CASES = by_name(
     late_deletion,
     late_skip,
     held_up_deletion,
+    many_deletions,
     deletion_after_takeover,
     deletion_crosses_attach,
     deletion_unlists_topic,

@@ -4,8 +4,6 @@
 //! have repeated it long ago and gone on. But the stock admin libraries follow redirects. So they are sent to the same URL
 //! with the time in it, which is good for a moment. A caller that has given up never asks for that one.
 
-use std::time::Duration;
-
 use axum::http::request::Parts;
 use axum::http::{Method, Uri};
 use ledger::WallTime;
@@ -15,8 +13,11 @@ use crate::path;
 /// What this project's own commands call themselves.
 pub const OWN_AGENT: &str = "ledgerline";
 const PARAMETER: &str = "askedAt=";
-/// It allows as much for the clocks of two brokers behind one address. A caller that is later is redirected again.
-const GOOD_FOR: Duration = Duration::from_secs(2);
+/// For how long the first URL is good.
+const GOOD_MILLIS: u64 = 2_000;
+/// A caller that is late gets another, which is good for so many times as long as it took. Java's library queues each
+/// redirect behind all its other calls, and follows only five. Two brokers behind one address may also differ in their clocks.
+const ALLOWANCE: u64 = 4;
 
 /// Where to send the caller, if the request must not be carried out yet. It takes the time out of the request's query.
 pub fn redirect(parts: &mut Parts, now: WallTime) -> Option<String> {
@@ -46,14 +47,16 @@ fn destroys(method: &Method, route: &str) -> bool {
 fn judge(uri: &Uri, now: WallTime) -> (Option<String>, Uri) {
     let pairs = uri.query().unwrap_or_default().split('&').filter(|pair| !pair.is_empty());
     let (times, others): (Vec<_>, Vec<_>) = pairs.partition(|pair| pair.starts_with(PARAMETER));
-    let is_fresh = |pair: &&str| {
-        let time = pair[PARAMETER.len()..].parse::<u64>();
-        time.is_ok_and(|time| Duration::from_millis(time.abs_diff(now.0)) < GOOD_FOR)
-    };
+    let age_and_limit = times.last().and_then(|pair| {
+        let (time, limit) = pair[PARAMETER.len()..].split_once('_')?;
+        Some((now.0.abs_diff(time.parse().ok()?), limit.parse().ok()?))
+    });
+    let (age, limit): (u64, u64) = age_and_limit.unwrap_or_default();
     let query: String = others.iter().flat_map(|pair| [pair, "&"]).collect();
     // It is relative, since a proxy may serve this API under another name and path.
     let last = uri.path().rsplit('/').next().unwrap_or_default();
-    let location = (!times.iter().any(is_fresh)).then(|| format!("./{last}?{query}{PARAMETER}{}", now.0));
+    let next_limit = age.saturating_mul(ALLOWANCE).max(GOOD_MILLIS);
+    let location = (age >= limit).then(|| format!("./{last}?{query}{PARAMETER}{}_{next_limit}", now.0));
     (location, format!("{}?{query}", uri.path()).parse().unwrap_or_else(|_| uri.clone()))
 }
 
@@ -63,13 +66,25 @@ mod tests {
 
     #[test]
     fn only_a_request_with_a_recent_time_passes() {
-        for (query, passes) in
-            [("", false), ("&askedAt=8000", false), ("&askedAt=8001", true), ("&askedAt=12000", false)]
-        {
+        for (query, next_limit) in [
+            ("", Some(2_000)),
+            ("&askedAt=8000_2000", Some(8_000)),
+            ("&askedAt=8001_2000", None),
+            ("&askedAt=12000_2000", Some(8_000)),
+        ] {
             let uri = format!("/admin/a%2Bb?force=true{query}").parse().unwrap();
             let (location, rest) = judge(&uri, WallTime(10_000));
-            assert_eq!(location.as_deref(), (!passes).then_some("./a%2Bb?force=true&askedAt=10000"));
+            assert_eq!(location, next_limit.map(|limit| format!("./a%2Bb?force=true&askedAt=10000_{limit}")));
             assert_eq!(rest, "/admin/a%2Bb?force=true&");
+        }
+    }
+
+    #[test]
+    fn a_caller_that_is_always_late_or_meets_two_clocks_gets_through() {
+        for clocks in [[0, 30_000, 60_000], [60_000, 0, 60_000]] {
+            let follow =
+                |uri: String, now| judge(&uri.trim_start_matches('.').parse().unwrap(), WallTime(now)).0;
+            assert_eq!(clocks.into_iter().try_fold("/topic".to_owned(), follow), None);
         }
     }
 }
