@@ -27,7 +27,7 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
     ("/ready", ".", Anyone, Nobody),
     ("/", ". metrics caught-up", Observers, Nobody),
     ("/console/", "overview bulletin takeovers/0/1 topic", Observers, Nobody),
-    ("/", "holdings/x admits-loss/x unknown admin/v3/unknown", Nobody, Nobody),
+    ("/", "holdings/x admits-loss/x vantage unknown admin/v3/unknown", Nobody, Nobody),
     ("/admin/v2/", "clusters clusters/c tenants tenants/port namespaces/port", Nobody, Nobody),
     ("/admin/v2/brokers", ". /c /health /ready /version /leaderBroker /configuration", Nobody, Nobody),
     ("/admin/v2/quotas/port/yard", ".", Administrators, Nobody),

@@ -5,6 +5,7 @@ import json
 import os
 import time
 
+import pulsar
 import wire
 from harness import CONTROL, PROCESSES, PROGRAMS, require, wait_until
 from stalls import LIMIT, stalls
@@ -99,6 +100,35 @@ def every_address_mistyped(folder):
             look_up_for(20)
             later = {connection.lookup(name) for name in topics("scans", 40)}
         return len(ports) == len(later) == 3, f"lookups name {len(ports)} and then {len(later)} of 3 brokers"
+
+
+def under_a_monitor(folder, has_idle_clients):
+    """The shards of each broker, before and after a caller has only looked topics up for 25 s. One topic is busy."""
+    with Stage(folder, "broker:balance=false", storage=3, brokers=3) as stage:
+        stage.up()
+        stage.fill(names := topics("scans", 60))
+        Traffic(stage, topics=1).await_flow()
+        client = pulsar.Client(stage.url, logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
+        idle = [client.subscribe(name, "billing") for name in names if has_idle_clients]
+        shards = lambda: [stage.shards(name) for name in stage.names("broker")]
+        before = shards()
+        with wire.Connection(stage.port("broker-0")) as monitor:
+            for name in names * 5 * (not CONTROL):
+                monitor.lookup(name)
+                time.sleep(25 / 300)
+            return before, shards(), f"with {len(idle)} idle consumers, the brokers had {before} shards, and then {shards()}"
+
+
+def monitor_beside_idle_clients(folder):
+    """Lookups that no attach follows must move no client."""
+    before, after, figure = under_a_monitor(folder, True)
+    return before == after, figure
+
+
+def monitor_beside_no_clients(folder):
+    """They look like a firewall, but must not pile all shards on one broker."""
+    _, after, figure = under_a_monitor(folder, False)
+    return after.count(0) <= 1, figure
 
 
 def acknowledged_per_second(stage, seconds):
@@ -235,6 +265,6 @@ def overload_on_one_core(folder):
 
 CASES = [
     healed_partition, silent_broker, mistyped_address, firewalled_broker, firewall_before_the_clients, every_address_mistyped,
-    lookup_circle, early_broker, lone_broker, many_topics,
+    monitor_beside_idle_clients, monitor_beside_no_clients, lookup_circle, early_broker, lone_broker, many_topics,
     power_cut_loses_a_node, two_absent_at_a_cold_start, overload_on_one_core,
 ]

@@ -30,6 +30,8 @@ pub enum Input {
     Admin(admin::RequestId, admin::Request),
     /// What has come of one of [`Lane::relays`](crate::Lane::relays).
     Relayed(admin::RequestId, admin::Outcome),
+    /// The broker doubts that clients can reach it. Those that have a producer or a consumer are to show that they can.
+    Doubted,
 }
 
 /// The way to the rest of the cluster.

@@ -188,6 +188,7 @@ impl Server {
             Parsed::Attach(attach) => self.lane.attach(*attach, wire),
             Parsed::Lookup { request_id, topic, is_search } => {
                 if is_search {
+                    self.lane.client_arrived();
                     self.lane.expect_attach(client, &topic);
                 }
                 self.lane.look_up(client, request_id, &topic, is_search, wire);

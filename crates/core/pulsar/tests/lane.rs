@@ -160,6 +160,22 @@ fn the_first_attach_to_a_shard_waits_for_a_roll_call_and_then_has_the_shard_clai
 }
 
 #[test]
+fn a_doubted_lane_pings_and_hears_only_the_clients_that_have_attached() {
+    let port = &mut Port::default();
+    let server = &mut server_with_an_early_client(port);
+    let (attached, stranger) = (ClientId(1), ClientId(2));
+    batch(server, port, [Input::ClientOpened(stranger), Input::Client(stranger, Connect::default().into())]);
+    port.sent.clear();
+    batch(server, port, [Input::Cluster(lane::Input::Doubted)]);
+    assert_eq!(port.sent, [Command::Ping]);
+    let later = Now { time: ledger::Time(200_000), ..Now::default() };
+    for (client, is_heard) in [(stranger, false), (attached, true)] {
+        server.handle(later, Input::Client(client, Command::Pong.into()), port);
+        assert_eq!(server.lane.stats().client_heard.unwrap().is_zero(), is_heard);
+    }
+}
+
+#[test]
 fn an_attach_that_waits_for_a_roll_call_ends_with_its_close_its_time_or_the_store() {
     let close = Input::Client(ClientId(1), CloseProducer::default().into());
     for (input, seconds) in [(Some(close), 0), (None, 21), (Some(change(Change::Following(false))), 0)] {

@@ -216,3 +216,11 @@ fn a_lane_reports_where_it_has_just_sent_a_client_and_whether_one_has_come_for_m
     assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::from_secs(1)));
     assert!(referred_to(broker).is_empty());
 }
+
+#[test]
+fn a_client_that_follows_a_redirect_has_arrived() {
+    let mut broker = Broker::new("a", "b");
+    let lookup = Lookup { topic: "t".into(), authoritative: true, ..Default::default() };
+    broker.feed(Input::Client(CLIENT, lookup.into()));
+    assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::ZERO));
+}

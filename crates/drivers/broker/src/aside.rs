@@ -77,6 +77,14 @@ impl Surroundings for Neighbourhood<'_> {
     fn set_doubted(&self, is_doubted: bool) {
         self.overview.set_doubted(is_doubted);
     }
+
+    fn ping_clients(&self) {
+        self.overview.ping_clients();
+    }
+
+    fn can_be_spared(&self, is_aside: bool) -> bool {
+        self.overview.can_be_spared(is_aside)
+    }
 }
 
 async fn follow(
@@ -163,6 +171,12 @@ mod tests {
         }
 
         fn set_doubted(&self, _: bool) {}
+
+        fn ping_clients(&self) {}
+
+        fn can_be_spared(&self, _: bool) -> bool {
+            true
+        }
     }
 
     #[tokio::test]

@@ -31,6 +31,8 @@ struct State {
     is_doubted: bool,
     /// The other brokers that could take this one's shards, each with the origin of its HTTP port.
     heirs: BTreeMap<NodeName, String>,
+    /// The other brokers that stand aside, or are stopping.
+    leavers: BTreeSet<NodeName>,
 }
 
 impl Overview {
@@ -59,9 +61,15 @@ impl Overview {
                 }
                 Change::Broker(name, Some(record)) if !record.leaving => {
                     state.heirs.insert(name.clone(), format!("http://{}:{}", record.host, record.http_port));
+                    state.leavers.remove(name);
                 }
-                Change::Broker(name, _) => {
+                Change::Broker(name, Some(_)) => {
                     state.heirs.remove(name);
+                    state.leavers.insert(name.clone());
+                }
+                Change::Broker(name, None) => {
+                    state.heirs.remove(name);
+                    state.leavers.remove(name);
                 }
                 _ => {}
             }
@@ -87,6 +95,17 @@ impl Overview {
 
     pub fn heirs(&self) -> Vec<(NodeName, String)> {
         self.state().heirs.clone().into_iter().collect()
+    }
+
+    /// Whether half of the brokers take shards without this one. Of several that have stood aside at once, the first by name
+    /// may stay so.
+    pub fn can_be_spared(&self, is_aside: bool) -> bool {
+        let state = self.state();
+        state.leavers.iter().filter(|name| !is_aside || **name < self.name).count() < state.heirs.len()
+    }
+
+    pub fn ping_clients(&self) {
+        self.state().lanes.iter().for_each(|lane| lane.send(vec![lane::Input::Doubted]));
     }
 
     /// The storage nodes that are out of reach, and without which some read cannot go on.
@@ -171,5 +190,29 @@ impl Status for Overview {
     fn metrics(&self, metrics: &mut Metrics) {
         metrics.gauge("broker_ready", "Whether /ready answers 200", self.ready().is_ok().into());
         crate::metrics::export(&self.reports(), metrics);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::BrokerRecord;
+
+    use super::*;
+
+    #[test]
+    fn a_broker_can_be_spared_only_while_half_of_all_take_shards() {
+        let overview = Overview::new("b".into());
+        let hear = |name: &str, leaving: Option<bool>| {
+            let (incarnation, host, build) = (Incarnation(1), "".into(), "".into());
+            let record =
+                |leaving| BrokerRecord { incarnation, host, port: 1, lanes: 1, http_port: 2, leaving, build };
+            overview.observe(&[Change::Broker(name.into(), leaving.map(record))]);
+            [false, true].map(|is_aside| overview.can_be_spared(is_aside))
+        };
+        assert_eq!(hear("a", Some(false)), [true, true]);
+        assert_eq!(hear("c", Some(true)), [false, true], "c returns, if both have stood aside at once");
+        assert_eq!(hear("a", Some(true)), [false, false]);
+        assert_eq!(hear("c", Some(false)), [false, false]);
+        assert_eq!(hear("a", None), [true, true]);
     }
 }

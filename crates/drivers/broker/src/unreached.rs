@@ -5,6 +5,9 @@
 //!
 //! It also needs an heir that is not in doubt itself, and a broker stays in doubt until a client has reached it. So the brokers
 //! never all stand aside, and two that nobody reaches do not pass their shards back and forth.
+//!
+//! A caller that only looks topics up cannot be told from a client that is barred. So idle clients are pinged first, and half of
+//! the brokers always stay, unless they cannot reach their own addresses either.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -37,6 +40,12 @@ pub trait Surroundings {
     async fn reaches_itself(&self) -> bool;
 
     fn set_doubted(&self, is_doubted: bool);
+
+    /// Pings the clients that have a producer or a consumer here. One that answers is heard.
+    fn ping_clients(&self);
+
+    /// Whether enough other brokers take shards for this one to stand aside, or to stay so.
+    fn can_be_spared(&self, is_aside: bool) -> bool;
 }
 
 pub async fn follow(world: &impl Surroundings, stand_aside: impl Fn(bool)) -> Infallible {
@@ -69,11 +78,16 @@ async fn until_clients_are_missing(world: &impl Surroundings, rest: &mut Duratio
         misses = if missed_at.elapsed() > MEMORY { 1 } else { misses + 1 };
         missed_at = Instant::now();
         world.set_doubted(true);
+        if misses == 1 {
+            world.ping_clients();
+        }
         if misses >= MISSES {
             // If an heir has no clients to show, it is better off only if the fault is plainly this broker's.
             let is_barred = !world.reaches_itself().await;
             let is_reached = |heir: &Vantage| heir.client_heard.is_some_and(|ago| ago < MEMORY);
-            if heirs.iter().any(|heir| !heir.is_doubted && (is_barred || is_reached(heir))) {
+            let is_better_off =
+                |heir: &Vantage| is_barred || (is_reached(heir) && world.can_be_spared(false));
+            if heirs.iter().any(|heir| !heir.is_doubted && is_better_off(heir)) {
                 return is_barred;
             }
         }
@@ -85,7 +99,8 @@ async fn until_a_trial_is_due(world: &impl Surroundings, is_barred: bool, rest: 
     while began.elapsed() < rest && looks_alone < LOOKS_ALONE && !has_heard(world) {
         let has_heir = look(world).await.iter().any(|heir| !heir.is_doubted);
         looks_alone = if has_heir { 0 } else { looks_alone + 1 };
-        if is_barred && world.reaches_itself().await {
+        let is_due = if is_barred { world.reaches_itself().await } else { !world.can_be_spared(true) };
+        if is_due {
             return;
         }
     }
@@ -120,6 +135,9 @@ mod tests {
         heir_has_clients: bool,
         heir_is_doubted: fn(u64) -> bool,
         is_doubted: Cell<bool>,
+        has_idle_clients: bool,
+        pinged_at: Cell<Option<Instant>>,
+        can_be_spared: fn(u64) -> bool,
     }
 
     impl World {
@@ -132,6 +150,9 @@ mod tests {
                 heir_has_clients: true,
                 heir_is_doubted: |_| false,
                 is_doubted: Cell::new(false),
+                has_idle_clients: false,
+                pinged_at: Cell::new(None),
+                can_be_spared: |_| true,
             }
         }
 
@@ -150,7 +171,8 @@ mod tests {
 
     impl Surroundings for World {
         fn own(&self) -> Option<Vantage> {
-            let client_heard = (self.has_clients)(self.second()).then_some(Duration::ZERO);
+            let ponged = self.pinged_at.get().filter(|_| self.has_idle_clients).map(|at| at.elapsed());
+            let client_heard = (self.has_clients)(self.second()).then_some(Duration::ZERO).or(ponged);
             Some(Vantage { name: "me".into(), client_heard, ..Vantage::default() })
         }
 
@@ -169,6 +191,14 @@ mod tests {
 
         fn set_doubted(&self, is_doubted: bool) {
             self.is_doubted.set(is_doubted);
+        }
+
+        fn ping_clients(&self) {
+            self.pinged_at.set(Some(Instant::now()));
+        }
+
+        fn can_be_spared(&self, _: bool) -> bool {
+            (self.can_be_spared)(self.second())
         }
     }
 
@@ -192,6 +222,17 @@ mod tests {
         assert!(World { has_clients: |it| it % 6 == 0, ..translated() }.changes().await.is_empty());
         assert!(World { is_sent_clients: |_| false, ..translated() }.changes().await.is_empty());
         assert!(World { is_sent_clients: |it| it % 100 < 4, ..translated() }.changes().await.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lookups_alone_move_no_idle_client_and_no_broker_that_is_needed() {
+        assert!(World { has_idle_clients: true, ..World::new() }.changes().await.is_empty());
+        assert_eq!(
+            World { can_be_spared: |it| (10..50).contains(&it), ..World::new() }.changes().await,
+            [10, 50]
+        );
+        let barred = World { can_be_spared: |_| false, reaches_itself: |_| false, ..World::new() };
+        assert_eq!(barred.changes().await, [7]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -18,7 +18,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Vantage {
     pub name: NodeName,
-    /// How long ago a client last attached, or tried to, or used what it had attached.
+    /// How long ago a client last attached or followed a redirect, or an attached one was heard.
     pub client_heard: Option<Duration>,
     /// The brokers to which it has just sent a client.
     pub referred_to: BTreeSet<NodeName>,

@@ -56,6 +56,9 @@ impl Lane {
 
     /// Notes that a client has answered a ping.
     pub fn client_ponged(&mut self, client: ClientId, commands: u64, out: &mut impl Protocol) {
+        if self.shards.routes.is_attached(client) {
+            self.client_arrived();
+        }
         if let Some(paused) = self.shards.shared.connections.on_pong(client, commands) {
             self.request(paused, Request::Resume, out);
         }

@@ -54,7 +54,7 @@ pub struct Lane {
     catalogue: Catalogue,
     lookups: Lookups,
     limits: LimitsCheck,
-    /// When a client last attached here, or tried to, or used what it had attached.
+    /// When a client last attached or followed a redirect here, or an attached one was heard.
     client_heard_at: Option<Time>,
     /// When to do the periodic work, which is once in each heartbeat.
     next_tick: Time,
@@ -135,6 +135,9 @@ impl Lane {
                 self.shards.shared.errands.finish(id, outcome, out)
             }
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
+            Input::Doubted => {
+                self.shards.routes.attached_clients().into_iter().for_each(|client| self.ping(client, out))
+            }
             Input::Admin(id, request) => {
                 if matches!(request.verb.bare(), Verb::Hold { .. }) {
                     let shard = self.cluster.shard_of(&request.topic);

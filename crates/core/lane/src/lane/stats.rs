@@ -26,7 +26,7 @@ pub struct LaneStats {
     pub refusal: Option<String>,
     /// Its open client connections.
     pub clients: usize,
-    /// How long ago a client last attached, or tried to, or used what it had attached.
+    /// How long ago a client last attached or followed a redirect, or an attached one was heard.
     pub client_heard: Option<Duration>,
     /// The brokers to which it has sent a client within [`REFERRAL_LASTS`](crate::REFERRAL_LASTS).
     pub referred_to: Vec<ledger::NodeName>,

@@ -77,6 +77,15 @@ impl Routes {
         }
     }
 
+    /// Whether the client has a producer or a consumer.
+    pub fn is_attached(&self, client: ClientId) -> bool {
+        self.0.get(client).is_some_and(|routes| !routes.is_empty())
+    }
+
+    pub fn attached_clients(&self) -> Vec<ClientId> {
+        self.0.iter().map(|(client, _)| client).filter(|&client| self.is_attached(client)).collect()
+    }
+
     /// The clients with a producer or consumer on any of these shards, which are in order.
     pub fn clients_of(&self, shards: &[ShardId]) -> Vec<ClientId> {
         let is_chosen = |route: &Route| shards.binary_search(&route.shard).is_ok();
