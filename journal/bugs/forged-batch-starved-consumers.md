@@ -14,7 +14,7 @@ The same could still be done with a compressed batch. So that is now decompresse
 
 **Cost.** A broker decompresses every compressed batch of up to 16 MiB once. It is stored and delivered as it came.
 
-**What is left.** A broker has no key to an encrypted batch. And a payload that it cannot decompress is stored, because honest clients send such: Java's zlib stream has no end, and pulsar-rs frames
+**What is left.** A broker has no key to an encrypted batch. And a payload that it cannot decompress is stored, because honest clients send such: pulsar-rs frames
 its Snappy. A refusal would stop those producers, where the bug needs a faulty one. An operator's skip ends it. `topics/unreadable-batch` shows this.
 
 **Tests.** `a_compressed_batch_must_hold_as_many_messages_as_it_claims`, `topics/lying-batch`, `a_claim_that_cannot_be_true_is_refused_by_name`,

@@ -120,6 +120,34 @@ def key_updates(_):
         return wait < 3 and not cluster.deaths(), " ".join([figure, *cluster.deaths()])
 
 
+def costly_batches(codec, payload, size, count):
+    """A tenant sends batches that take long to decompress. Control: they are said to be encrypted."""
+    claims = [(8, codec), (9, size), (11, 1)] + ([(13, encode((1, "key"), (2, "value")))] if CONTROL else [])
+    with Cluster() as cluster, Bystander(cluster) as bystander, guest(cluster) as (connection, topic, *_):
+        name = connection.attach(topic)[2]
+        with contextlib.suppress(*REBUFFS):
+            connection.publish([message(name, number, payload, *claims) for number in range(count)])
+        wait = bystander.longest_wait()
+        return wait < 2 and not cluster.deaths(), " ".join([f"a tenant waited {wait:.1f} s for a receipt", *cluster.deaths()])
+
+
+def empty_blocks(_):
+    four_blocks = (2 | 2 << 10 | 2 << 20 | 2 << 30).to_bytes(5, "little")
+    return costly_batches(2, b"\x78\x9c" + four_blocks * 1_000_000, 100, 1)
+
+
+def swelling_batches(_):
+    def block(kind, content, is_last=False):
+        return (len(content) << 3 | kind << 1 | is_last).to_bytes(3, "little") + content
+
+    # Each of these blocks of Zstandard repeats the last byte 65,539 times.
+    repeats, size = block(2, bytes([0, 1, 0x54, 0, 2, 52, 0, 0, 4])) * 240, 16_000 + 240 * 65_539
+    header = encode((3, size))
+    start = len(header).to_bytes(4, "big") + header
+    payload = b"\x28\xb5\x2f\xfd\x00\x58" + block(0, start + bytes(16_000)) + repeats + block(0, b"", True)
+    return costly_batches(3, payload, len(start) + size, 64)
+
+
 def alike_names(count, shard, shards):
     """Topics of one shard whose names have one FxHash, which has no key. The control's are as long, and hash apart."""
 
@@ -286,5 +314,7 @@ CASES = by_name(
     schema_memory,
     oversized_message,
     key_updates,
+    empty_blocks,
+    swelling_batches,
     relayed_question,
 )

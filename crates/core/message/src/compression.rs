@@ -1,10 +1,12 @@
 //! Reading inside a compressed payload. An entry is still stored and delivered as it came.
 //!
 //! The work is bounded by the size that the metadata claims, and that by the payload's own size. Otherwise a few bytes
-//! could keep a thread busy for long.
+//! could keep a thread busy for long. So could many empty blocks, for each of which a codec builds its tables anew.
 
 use std::borrow::Cow;
 
+use miniz_oxide::inflate::TINFLStatus;
+use miniz_oxide::inflate::core::{DecompressorOxide, inflate_flags};
 use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 
 use crate::{Body, Metadata};
@@ -13,6 +15,9 @@ use crate::{Body, Metadata};
 const UNCOMPRESSED_BYTES_MAX: usize = 16 << 20;
 /// Nor is one that claims to grow by more than this factor.
 const GROWTH_MAX: usize = 1024;
+/// A payload may have this many blocks, and one more for so many bytes that it holds. Encoders make far larger ones.
+const BLOCKS_ASSURED: usize = 16;
+const BYTES_PER_BLOCK: usize = 4 << 10;
 
 const LZ4: u32 = 1;
 const ZLIB: u32 = 2;
@@ -43,26 +48,58 @@ pub(crate) fn uncompressed<'a>(metadata: &Metadata, payload: &'a [u8]) -> Option
 
 /// It stops soon after `size` bytes.
 fn decompress(compression: u32, payload: &[u8], size: usize) -> Option<Vec<u8>> {
+    let blocks_max = BLOCKS_ASSURED + size / BYTES_PER_BLOCK;
+    if compression == ZSTD {
+        return decompress_zstd(payload, size, blocks_max);
+    }
     let mut plain = vec![0; size];
     let length = match compression {
         LZ4 => lz4_flex::block::decompress_into(payload, &mut plain).ok()?,
-        ZLIB => {
-            let input = std::iter::once(payload);
-            miniz_oxide::inflate::decompress_slice_iter_to_slice(&mut plain, input, true, false).ok()?
-        }
-        ZSTD => {
-            // A stream would decode a whole window ahead, however little is read from it.
-            let (mut decoder, mut input) = (FrameDecoder::new(), payload);
-            decoder.init(&mut input).ok()?;
-            let is_finished =
-                decoder.decode_blocks(input, BlockDecodingStrategy::UptoBytes(size + 1)).ok()?;
-            return decoder.collect().filter(|_| is_finished);
-        }
+        ZLIB => decompress_zlib(payload, &mut plain, blocks_max)?,
         SNAPPY => snap::raw::Decoder::new().decompress(payload, &mut plain).ok()?,
         _ => return None,
     };
     plain.truncate(length);
     Some(plain)
+}
+
+fn decompress_zlib(mut input: &[u8], plain: &mut [u8], blocks_max: usize) -> Option<usize> {
+    let flags = inflate_flags::TINFL_FLAG_PARSE_ZLIB_HEADER
+        | inflate_flags::TINFL_FLAG_USING_NON_WRAPPING_OUTPUT_BUF
+        | inflate_flags::TINFL_FLAG_STOP_ON_BLOCK_BOUNDARY;
+    let (mut decoder, mut length) = (DecompressorOxide::new(), 0);
+    for _ in 0..blocks_max {
+        let (status, read, written) =
+            miniz_oxide::inflate::core::decompress(&mut decoder, input, plain, length, flags);
+        (input, length) = (input.get(read..)?, length + written);
+        match status {
+            TINFLStatus::BlockBoundary => {}
+            // Java's client flushes its stream, and does not end it.
+            TINFLStatus::Done | TINFLStatus::FailedCannotMakeProgress => return Some(length),
+            _ => break,
+        }
+    }
+    None
+}
+
+/// A stream would decode a whole window ahead, however little is read from it.
+fn decompress_zstd(mut input: &[u8], size: usize, blocks_max: usize) -> Option<Vec<u8>> {
+    let mut decoder = FrameDecoder::new();
+    decoder.init(&mut input).ok()?;
+    let blocks = std::iter::successors(Some(input), |blocks| next_zstd_block(blocks));
+    if blocks.take(blocks_max + 1).count() > blocks_max {
+        return None;
+    }
+    let is_finished = decoder.decode_blocks(input, BlockDecodingStrategy::UptoBytes(size + 1)).ok()?;
+    decoder.collect().filter(|_| is_finished)
+}
+
+/// A block's header has one bit for whether it is the last, two for its kind, and then its size. A run is one byte long.
+fn next_zstd_block(blocks: &[u8]) -> Option<&[u8]> {
+    let (&[low, middle, high], rest) = blocks.split_first_chunk()?;
+    let header = u32::from_le_bytes([low, middle, high, 0]) as usize;
+    let (is_last, is_run) = (header & 1 == 1, header >> 1 & 3 == 1);
+    rest.get(if is_run { 1 } else { header >> 3 }..).filter(|_| !is_last)
 }
 
 #[cfg(test)]
@@ -116,5 +153,29 @@ mod tests {
         let plain = vec![0; 1 << 20];
         let [.., (compression, payload), _] = compressed(&plain);
         assert_eq!(read(compression, &payload, plain.len()), None);
+    }
+
+    /// One stored block of zlib that is not the last.
+    fn stored(bytes: &[u8]) -> Vec<u8> {
+        let length = bytes.len() as u16;
+        [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), bytes].concat()
+    }
+
+    #[test]
+    fn a_zlib_stream_is_read_although_it_has_no_end() {
+        let payload = [vec![0x78, 0x9c], stored(b"scan"), stored(b"")].concat();
+        assert_eq!([3, 4, 5].map(|size| read(ZLIB, &payload, size)), [None, Some(b"scan".into()), None]);
+    }
+
+    #[test]
+    fn a_payload_of_many_empty_blocks_is_not_read() {
+        for (blocks, is_read) in [(BLOCKS_ASSURED, true), (BLOCKS_ASSURED + 1, false)] {
+            let zlib = miniz_oxide::deflate::compress_to_vec_zlib(b"scan", 6);
+            let zlib = [&zlib[..2], &stored(b"").repeat(blocks - 1), &zlib[2..]].concat();
+            // The frame's header, an empty run and empty raw blocks, and the last block.
+            let zstd = [&b"\x28\xb5\x2f\xfd\0\0\x02\0\0x"[..], &[0; 3].repeat(blocks - 2), b"\x21\0\0scan"];
+            assert_eq!(read(ZLIB, &zlib, 4).is_some(), is_read);
+            assert_eq!(read(ZSTD, &zstd.concat(), 4).is_some(), is_read);
+        }
     }
 }

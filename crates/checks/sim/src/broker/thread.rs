@@ -100,7 +100,7 @@ impl Thread {
         let mut slice = None;
         loop {
             let work = env.network.peek_due(env.now(), socket).and_then(|packet| match packet {
-                Packet::Frame(frame) => Some(pulsar::work_of(&frame.command)),
+                Packet::Frame(frame) => Some(pulsar::work_of(frame)),
                 _ => None,
             });
             let Some(work) = work.filter(|_| self.wiring.clients.contains_key(&socket)) else {

@@ -31,7 +31,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// Some requests cost far more time than their bytes suggest. So a turn that has lasted this long has only as
 /// long again for any one holder, and the other requests wait for the next turn.
 const TIME_SLICE: Duration = Duration::from_millis(10);
-/// Publishes, acks and grants are so cheap that the clock is read only after this many of them.
+/// Plain publishes, acks and grants are so cheap that the clock is read only after this many of them.
 const CHEAP_REQUESTS_PER_CLOCK_READ: usize = 64;
 
 /// What pacing and admission need to know of a request.
@@ -39,6 +39,8 @@ const CHEAP_REQUESTS_PER_CLOCK_READ: usize = 64;
 pub enum Work {
     /// A message to store.
     Publish,
+    /// One that may have to be decompressed, which can be slow.
+    CompressedPublish,
     /// A consumer's acknowledgement.
     Ack,
     /// A consumer makes room for more messages.
@@ -183,7 +185,7 @@ impl Traffic {
     /// Decides about the client's next request. `has_room` says whether the lane accepts publishes.
     #[inline]
     pub fn admit(&mut self, slice: &mut TimeSlice, work: Work, has_room: bool) -> Verdict {
-        if work == Work::Publish && !has_room {
+        if matches!(work, Work::Publish | Work::CompressedPublish) && !has_room {
             probe::reached("traffic: a publisher is throttled");
             self.throttle.hold(slice.client, slice.requests > 0);
             return Verdict::Throttle;
@@ -194,14 +196,17 @@ impl Traffic {
             Work::Grant { consumer, permits } if self.pace.count_grant(slice.client, consumer, permits) => {
                 Verdict::TakeAndHurry
             }
-            Work::Publish | Work::Ack | Work::Grant { .. } | Work::Other => Verdict::Take,
+            Work::Publish | Work::CompressedPublish | Work::Ack | Work::Grant { .. } | Work::Other => {
+                Verdict::Take
+            }
         }
     }
 
     /// Whether the client's other requests must wait for the next turn, now that `work` is done.
     #[inline]
     pub fn is_out_of_time(&mut self, slice: &TimeSlice, work: Work, clock: impl FnOnce() -> Time) -> bool {
-        let should_look = work == Work::Other || slice.requests.is_multiple_of(CHEAP_REQUESTS_PER_CLOCK_READ);
+        let should_look = matches!(work, Work::CompressedPublish | Work::Other)
+            || slice.requests.is_multiple_of(CHEAP_REQUESTS_PER_CLOCK_READ);
         let is_out_of_time = should_look && clock() >= slice.deadline;
         if is_out_of_time {
             probe::reached("traffic: a read runs out of time");
