@@ -14,6 +14,8 @@ Two other designs lost. *Joining only after a call to its own address* keeps out
 **Cost.** The topics still stall for about a quarter of a minute, and for as long as their clients then back off. They do so again at each trial: after two minutes, eight, 32,
 and then hourly, or only hourly while the broker cannot reach itself. A broker without clients makes up to four HTTP calls a second. A broker that even one client uses
 is not judged, so a firewall that bars only some clients or some lanes is not noticed. Neither are clients that look topics up over HTTP.
+With TLS and behind the shipped proxy, the stalls were 24 to 29 s. One producer of Go's needed a new connection at its return, which doubled its backoff, and its sends timed out.
+[A caller that only looks topics up](lookups-alone-emptied-brokers.md) can be taken for a barred client.
 
 **Test.** Those in `unreached.rs`, the last in `pulsar/tests/lookups.rs`, and the cases `hangs/mistyped-address`, `hangs/firewalled-broker` and
 `hangs/firewall-before-the-clients`. In the last, default clients stalled for 25 to 29 s. `hangs/every-address-mistyped` shows that no broker stands aside if all are equally badly off.
