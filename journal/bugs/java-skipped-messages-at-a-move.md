@@ -12,8 +12,12 @@ successor to them, so they back off for 100 ms more. If the move does not happen
 they have anything unacked. At first all this missed the older releases of the client, which announce only their number.
 
 That was still a guess at how long a client takes. With four runnable threads for each core, `topics/order-through-restarts` failed in 2 of 13 runs. So the owner now waits for proof: a consumer that has acked all that it
-was sent has also sorted it. Until then, and for at most 4 s after the last delivery, an unload does not evict it, and a balancer's move is put off. For that the owner announces the planned moves again at each heartbeat, and
-every target counts its 400 ms from the latest announcement.
+was sent has also sorted it. Until then, and for at most 4 s after the last delivery, an unload does not evict it, and a move is put off. For that the owner writes a *hold* for that shard beside the planned moves, at once
+and at each heartbeat, and no broker claims the shard for a planned move until three heartbeats after the latest.
+
+The first form of that wait announced all the moves again, so one tenant's slow consumer put off every move in the cluster, and with them the deliveries to other tenants' consumers. It gave way if one write was 150 ms
+late. It also left out clean stops, because the simulator demands that a broker which is leaving has handed over in 1.5 s, and one seed in 1,200 failed (49137700001196). A consumer that does not ack looks like one that has not
+sorted, so no wait of 4 s fits that limit. The drill now allows 4 s more for a shard only if it has an ordered consumer of Java's and its owner has written a hold. Every other shard keeps the 1.5 s.
 
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.
@@ -22,11 +26,7 @@ cumulative ack. To delay the close after the shard is lost would refuse acks and
 the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
 what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
-At an unload or a balancer's move the same goes for a client that is over 4 s behind, or whose broker is too starved to put the move off in time.
-
-A broker that is leaving does not wait, so there half a second is still enough, as `topics/java-sorts-slowly-at-a-stop` shows. The same announcements were made to put off its successors' claims too, and that case then
-passed. But the simulator demands that such a broker has handed over within 1.5 s, and one seed in 1,200 failed (49137700001196), since a consumer that does not ack looks like one that has not sorted. So that part was
-taken out again. It is a sound mend only if a clean stop may take 4 s longer.
+At a planned move the same goes for a client that is over 4 s behind, or whose broker is too starved to put the move off in time.
 
 **Why no broker can close it.** Call the queue of the sorting thread S, and the consumer's queue Q. This is argued from release 4.2.4.
 
@@ -44,10 +44,10 @@ One command does make a round trip through S: a delivery with an epoch below zer
 a thousand forged messages for each consumer, each of which the client logs. It is of no use after a crash. Keep slow work out of interceptors and the callbacks of `receiveAsync`, which run on that thread, or ack individually.
 
 **Cost.** A clean stop and a balancer's move take 400 ms longer. Deliveries to those consumers pause from the announcement until their shard has moved,
-which is 0.5 to 3.5 s. Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, all the balancer's moves
-in the cluster wait for up to 4 s more, and so do the deliveries that have paused for them.
+which is 0.5 to 3.5 s. Publishes do not pause. An unload may be answered up to 4 s before it evicts them. While one such consumer is slow to ack, its shard's move,
+and so a clean stop, takes up to 4.5 s more, and the other such consumers on that shard wait too. A hold is a move to nobody, which an older build ignores.
 
 **Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,
 `deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`,
-`an_unload_leaves_java_in_quiet_before_it_evicts`, `an_unload_waits_for_javas_acks_but_not_for_ever`, `a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_ever`,
-`the_notice_begins_anew_whenever_the_moves_are_announced`, `topics/java-sorts-slowly-at-an-unload`.
+`an_unload_leaves_java_in_quiet_before_it_evicts`, `an_unload_waits_for_javas_acks_but_not_for_ever`, `a_move_is_put_off_until_java_has_acked_what_it_was_sent_but_not_for_ever`,
+`a_hold_puts_off_the_move_of_its_own_shard_and_of_no_other`, `topics/java-sorts-slowly-at-a-stop`, `topics/java-sorts-slowly-at-an-unload`.

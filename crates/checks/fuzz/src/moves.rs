@@ -38,7 +38,7 @@ fn deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happen
 }
 
 #[test]
-fn a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_ever() {
+fn a_move_is_put_off_until_java_has_acked_what_it_was_sent_but_not_for_ever() {
     for is_acked in [true, false] {
         let mut rig = Rig::new(Default::default());
         let client = rig.connect_as("Pulsar-Java-v4.2.4", PROTOCOL_VERSION);
@@ -59,10 +59,9 @@ fn a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_e
         let is_put_off = |rig: &mut Rig| {
             let before = rig.meta.revision();
             rig.tick(None);
-            rig.meta
-                .changes_after(before)
-                .iter()
-                .any(|it| matches!(it, Change::Moves(moves) if moves.len() == 1))
+            let holds =
+                |moves: &[Move]| matches!(moves, [hold, step] if hold.is_hold() && step.to == "other");
+            rig.meta.changes_after(before).iter().any(|it| matches!(it, Change::Moves(moves) if holds(moves)))
         };
         assert!((0..8).all(|_| is_put_off(&mut rig)));
         if is_acked {
@@ -77,16 +76,24 @@ fn a_move_is_announced_again_until_java_has_acked_what_it_was_sent_but_not_for_e
 
 #[test]
 fn the_target_of_a_move_gives_the_owner_notice() {
-    assert_eq!(shards_owned_after_each_tick(0), [0, 1]);
+    assert_eq!(shards_owned_after_each_tick(false, 0, None), [0, 1]);
 }
 
 #[test]
 fn the_notice_begins_anew_whenever_the_moves_are_announced() {
-    assert_eq!(shards_owned_after_each_tick(3), [0, 0, 0, 0, 1]);
+    assert_eq!(shards_owned_after_each_tick(false, 3, None), [0, 0, 0, 0, 1]);
 }
 
-/// The lane is the target of a move, which is announced again after each of the first ticks.
-fn shards_owned_after_each_tick(repeats: usize) -> Vec<usize> {
+#[test]
+fn a_hold_puts_off_the_move_of_its_own_shard_and_of_no_other() {
+    for is_leaving in [false, true] {
+        assert_eq!(shards_owned_after_each_tick(is_leaving, 3, Some(SHARD)), [0, 0, 0, 0, 0, 1]);
+        assert_eq!(shards_owned_after_each_tick(is_leaving, 3, Some(ShardId(1))), [0, 1]);
+    }
+}
+
+/// The lane is the target of a move, which is announced again after each of the first ticks, perhaps beside a hold.
+fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize, held: Option<ShardId>) -> Vec<usize> {
     let mut rig = Rig::new(Default::default());
     let client = rig.connect(PROTOCOL_VERSION);
     rig.send(client, Producer { topic: "t".into(), ..Default::default() });
@@ -102,10 +109,11 @@ fn shards_owned_after_each_tick(repeats: usize) -> Vec<usize> {
         port: 1,
         lanes: 1,
         http_port: 0,
-        leaving: false,
+        leaving: is_leaving,
         build: "".into(),
     };
-    let moves = vec![Move { shard: SHARD, epoch: record.value.epoch, to: me }];
+    let epoch = record.value.epoch;
+    let mut moves = Vec::from_iter((!is_leaving).then_some(Move { shard: SHARD, epoch, to: me }));
     for change in [
         Change::Broker("other".into(), Some(other)),
         Change::Shard(SHARD, record),
@@ -113,13 +121,15 @@ fn shards_owned_after_each_tick(repeats: usize) -> Vec<usize> {
     ] {
         rig.input(Input::Cluster(lane::Input::Change(change)));
     }
-    let tick = |count| {
+    moves.extend(held.map(|shard| Move::hold(shard, epoch)));
+    let mut owned = Vec::new();
+    while owned.last() != Some(&1) && owned.len() < 10 {
         rig.now.time.0 += 250_000;
         rig.flush();
-        if count < repeats {
+        if owned.len() < repeats {
             rig.input(Input::Cluster(lane::Input::Change(Change::Moves(moves.clone()))));
         }
-        rig.server.lane.stats().owned_shards
-    };
-    (0..repeats + 2).map(tick).collect()
+        owned.push(rig.server.lane.stats().owned_shards);
+    }
+    owned
 }

@@ -1,11 +1,15 @@
 //! Failure detection and balancing. Under random faults any takeover is fair, however late or needless.
 //! So some seeds begin with a drill: one event in a healthy cluster, with a deadline and no false alarms.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledger::{ShardId, ShardRecord};
+use ledger::meta::Move;
+use ledger::{Revision, ShardId, ShardRecord};
+use records::Change;
 
 use crate::check::ensure;
+use crate::client::Client;
 use crate::fault::Fault;
 use crate::host::Host;
 use crate::network::Cut;
@@ -39,6 +43,8 @@ pub const DRILLS: [Drill; 10] = [
 
 /// Long enough for every topic to have an owner.
 pub const WARM_UP: Duration = Duration::from_millis(1_200);
+/// A broker that is leaving keeps a shard for so much longer if an ordered consumer of Java's there has not acked.
+const JAVAS_ACKS: Duration = Duration::from_secs(4);
 /// Longer than any successor waits.
 pub const VIGIL: Duration = Duration::from_secs(6);
 
@@ -76,20 +82,32 @@ impl World {
             _ => self.env.network.cut(Cut { from: vec![Host::Metadata], to: self.nodes() }),
         }
 
+        let check = |world: &Self, deadline: Duration, spared: &BTreeSet<ShardId>| {
+            let is_judged = |shard: &ShardId| fault != Fault::CutMetadata && !spared.contains(shard);
+            for (shard, record) in world.records().into_iter().filter(|(shard, _)| is_judged(shard)) {
+                let old = before.iter().find(|(other, _)| *other == shard).map(|(_, old)| old);
+                let seats = record.open.iter().flat_map(|open| open.seats.iter().flatten());
+                let mut names = seats.map(|seat| &seat.node).chain([&record.owner.name]);
+                let is_recovering =
+                    old.is_some_and(|old| old.epoch < record.epoch && old.open == record.open);
+                ensure!(
+                    old.is_none() || !(is_recovering || names.any(|name| *name == victim.name())),
+                    Detection,
+                    "{deadline:?} after {fault:?} of {victim}, shard {shard} is still {record:?}"
+                );
+            }
+        };
+        let revision = self.metadata.store.revision();
         self.run_for(deadline);
-        for (shard, record) in self.records().into_iter().filter(|_| fault != Fault::CutMetadata) {
-            let old = before.iter().find(|(other, _)| *other == shard).map(|(_, old)| old);
-            let seats = record.open.iter().flat_map(|open| open.seats.iter().flatten());
-            let mut names = seats.map(|seat| &seat.node).chain([&record.owner.name]);
-            let is_recovering = old.is_some_and(|old| old.epoch < record.epoch && old.open == record.open);
-            ensure!(
-                old.is_none() || !(is_recovering || names.any(|name| *name == victim.name())),
-                Detection,
-                "{deadline:?} after {fault:?} of {victim}, shard {shard} is still {record:?}"
-            );
+        let held = if fault == Fault::RetireBroker { self.held_for_java(revision) } else { BTreeSet::new() };
+        check(self, deadline, &held);
+        if held.is_empty() {
+            self.run_for(VIGIL);
+        } else {
+            self.run_for(JAVAS_ACKS);
+            check(self, deadline + JAVAS_ACKS, &BTreeSet::new());
+            self.run_for(VIGIL);
         }
-
-        self.run_for(VIGIL);
         if fault == Fault::MaroonBroker {
             let is_awaited = self.clients.iter().any(|client| client.is_attached_to(&self.env, victim));
             let keeps_any = is_awaited || self.brokers[victim.number()].attached() > 0;
@@ -104,6 +122,18 @@ impl World {
                 "{fault:?} of {victim} causes {claims} claims of shard {shard}"
             );
         }
+    }
+
+    /// The shards whose owners have put off their moves since `revision`, and on which Java consumes in order.
+    fn held_for_java(&self, revision: Revision) -> BTreeSet<ShardId> {
+        let topics = self.clients.iter().flat_map(Client::topics_that_java_sorts);
+        let shard_of = |topic| ShardId::of_topic(topic, self.scenario.settings.shards);
+        let changes = self.metadata.store.changes_after(revision);
+        let is_held = |shard: &ShardId| {
+            let holds = |step: &Move| step.is_hold() && step.shard == *shard;
+            changes.iter().any(|it| matches!(it, Change::Moves(steps) if steps.iter().any(holds)))
+        };
+        topics.map(shard_of).filter(is_held).collect()
     }
 
     pub(crate) fn records(&self) -> Vec<(ShardId, ShardRecord)> {

@@ -57,6 +57,8 @@ pub struct Directory {
     pub moves: Vec<Move>,
     /// When this lane heard of them.
     pub moves_since: Time,
+    /// When each shard's owner last asked that its move be put off.
+    held_at: BTreeMap<ShardId, Time>,
     /// The shards of which this broker is one of the first successors.
     watched: BTreeSet<ShardId>,
     /// The shards that no other broker has for good. Ticks look at these few, and not at every shard.
@@ -76,6 +78,7 @@ impl Directory {
             following_since: None,
             moves: Vec::new(),
             moves_since: Time::default(),
+            held_at: BTreeMap::new(),
             watched: BTreeSet::new(),
             unsettled: BTreeSet::new(),
             members_changed: false,
@@ -148,6 +151,24 @@ impl Directory {
             }
         }
         Some(wanted)
+    }
+
+    /// The moves that an owner has only written back beside its holds are not announced anew.
+    pub fn set_moves(&mut self, steps: Vec<Move>, now: Time) {
+        let (holds, moves): (Vec<_>, Vec<_>) = steps.into_iter().partition(Move::is_hold);
+        if holds.is_empty() || moves != self.moves {
+            self.moves_since = now;
+        }
+        self.moves = moves;
+        for hold in holds {
+            if self.is_pending(&hold) {
+                self.held_at.insert(hold.shard, now);
+            }
+        }
+    }
+
+    pub fn held_at(&self, shard: ShardId) -> Option<Time> {
+        self.held_at.get(&shard).copied()
     }
 
     /// Whether a planned move has yet to happen.

@@ -182,3 +182,15 @@ pub struct Move {
     /// The broker that is to claim it.
     pub to: NodeName,
 }
+
+impl Move {
+    /// A move to nobody, by which the shard's owner asks that any planned move of it be put off for a moment.
+    pub fn hold(shard: ShardId, epoch: Epoch) -> Self {
+        Self { shard, epoch, to: NodeName::default() }
+    }
+
+    /// Whether it is such a [hold](Self::hold).
+    pub fn is_hold(&self) -> bool {
+        self.to.is_empty()
+    }
+}

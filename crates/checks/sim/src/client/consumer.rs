@@ -128,6 +128,11 @@ impl Consumer {
             .then(|| format!("has read {:?} of {end:?}", self.reached))
     }
 
+    /// Whether it is promised any order, if only that of each key.
+    pub fn keeps_an_order(&self) -> bool {
+        self.plan.kind != SubType::Shared
+    }
+
     fn is_ordered(&self) -> bool {
         matches!(self.plan.kind, SubType::Exclusive | SubType::Failover)
     }

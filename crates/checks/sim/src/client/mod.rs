@@ -155,6 +155,14 @@ impl Client {
             .any(|handler| matches!(handler.phase, Phase::Attached { socket } if leads_there(socket)))
     }
 
+    /// The topics on which it has a consumer of Java's that keeps an order.
+    pub fn topics_that_java_sorts(&self) -> impl Iterator<Item = &str> {
+        let sorts = |role: &Role| matches!(role, Role::Consumer(consumer) if consumer.keeps_an_order());
+        let handlers =
+            self.handlers.iter().filter(move |it| self.temper.kind == Kind::Java && sorts(&it.role));
+        handlers.map(|handler| handler.topic.as_str())
+    }
+
     /// What it is still waiting for.
     pub fn unfinished(&self, env: &Env) -> Option<String> {
         self.unfinished_among(env, |_| true)

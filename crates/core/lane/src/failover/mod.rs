@@ -20,9 +20,10 @@ use crate::directory::{Directory, KnownShard};
 /// Planned moves are spread over this many heartbeats, so that their clients do not all reconnect at once.
 const PLANNED_HEARTBEATS: u32 = 12;
 /// A planned move begins this long after it is announced. Its owner stops some deliveries meanwhile, because a client
-/// that is still sorting messages into its queue when it is sent on can lose their order. An owner that needs
-/// longer announces the balancer's moves again.
+/// that is still sorting messages into its queue when it is sent on can lose their order.
 const NOTICE: Duration = Duration::from_millis(400);
+/// An owner that needs longer for a shard says so at every heartbeat. That puts its move off for so many more.
+const HELD_HEARTBEATS: u32 = 3;
 
 /// Why a lane has claimed a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,12 +109,20 @@ impl Failover {
     /// Whether another broker is about to claim one of this lane's shards. A move that has not happened in the usual
     /// time no longer counts, since its target may have failed.
     pub fn is_moving(&self, shard: ShardId, directory: &Directory, now: Time) -> bool {
-        let is_recent =
-            |since: Time| now - since < NOTICE + (PLANNED_HEARTBEATS + 2) * self.timeouts.heartbeat();
+        let is_recent = |since: Time| {
+            now < self.start_of_move(shard, since, directory)
+                + (PLANNED_HEARTBEATS + 2) * self.timeouts.heartbeat()
+        };
         let is_planned = |step: &Move| step.shard == shard && directory.is_pending(step);
         let me = directory.member(directory.me());
         me.is_some_and(|me| me.record.leaving && is_recent(me.since))
             || (is_recent(directory.moves_since) && directory.moves.iter().any(is_planned))
+    }
+
+    /// When a planned move may begin, if it was announced at `since`.
+    fn start_of_move(&self, shard: ShardId, since: Time, directory: &Directory) -> Time {
+        let held_until = directory.held_at(shard).map(|at| at + HELD_HEARTBEATS * self.timeouts.heartbeat());
+        (since + NOTICE).max(held_until.unwrap_or_default())
     }
 
     fn reason_in_records(&self, shard: ShardId, directory: &Directory, now: Time) -> Option<Reason> {
@@ -137,13 +146,14 @@ impl Failover {
             let absent_for = directory.absent_for(&record.owner.name, now).min(now - known.since);
             return is_due(absent_for, grace, stagger).then_some(Reason::OwnerGone);
         };
-        let unchanged_for = now - namesake.since.max(known.since);
+        let unchanged_since = namesake.since.max(known.since);
         if namesake.record.incarnation != record.owner.incarnation {
-            is_due(unchanged_for, Duration::ZERO, stagger).then_some(Reason::OwnerGone)
+            is_due(now - unchanged_since, Duration::ZERO, stagger).then_some(Reason::OwnerGone)
         } else if namesake.record.leaving {
             // The successor before this one spreads its claims out, and has not failed until well after that.
             let stagger = PLANNED_HEARTBEATS * self.timeouts.heartbeat() + self.timeouts.silence();
-            is_due(unchanged_for, NOTICE, stagger).then_some(Reason::OwnerLeaving)
+            let notice = self.start_of_move(shard, unchanged_since, directory) - unchanged_since;
+            is_due(now - unchanged_since, notice, stagger).then_some(Reason::OwnerLeaving)
         } else if record.open.is_none() && record.fork.is_none() {
             let grace = self.timeouts.first_opening() + allowance;
             is_due(now - known.since, grace, stagger).then_some(Reason::OwnerFailed)
@@ -151,8 +161,9 @@ impl Failover {
             let is_mine = |step: &Move| {
                 step.shard == shard && step.epoch == record.epoch && step.to == directory.me().name
             };
-            (now - directory.moves_since >= NOTICE && directory.moves.iter().any(is_mine))
-                .then_some(Reason::Balancing)
+            (now >= self.start_of_move(shard, directory.moves_since, directory)
+                && directory.moves.iter().any(is_mine))
+            .then_some(Reason::Balancing)
         }
     }
 

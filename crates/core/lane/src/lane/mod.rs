@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use std::mem;
 
-use ledger::meta::{MetaId, MetaReply, MetaRequest};
+use ledger::meta::{MetaId, MetaReply, MetaRequest, Move};
 use ledger::protocol::Reply;
 use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
@@ -127,8 +127,8 @@ impl Lane {
             Input::Change(change) => {
                 let may_announce_moves = matches!(change, Change::Broker(..) | Change::Moves(_));
                 self.on_change(change, out);
-                if may_announce_moves {
-                    self.review_moves(out);
+                if may_announce_moves && self.review_moves(out) {
+                    self.put_off_moves();
                 }
             }
             Input::Relayed(id, outcome) if Errands::is_errand(id) => {
@@ -306,27 +306,32 @@ impl Lane {
         self.cluster.has_news = true;
     }
 
-    /// Tells the topics of each shard whether it is about to move.
-    fn review_moves(&mut self, out: &mut impl Protocol) {
+    /// Tells the topics of each shard whether it is about to move. Returns whether that is news to any.
+    fn review_moves(&mut self, out: &mut impl Protocol) -> bool {
         let now = self.cluster.env.now;
         let changes = self.shards.table.iter().filter_map(|owned| {
             let is_moving = self.failover.is_moving(owned.id, &self.cluster.directory, now.time);
             (owned.open()?.topics.is_moving() != is_moving).then_some((owned.id, is_moving))
         });
-        for (shard, is_moving) in changes.collect::<Vec<_>>() {
+        let changes: Vec<_> = changes.collect();
+        for &(shard, is_moving) in &changes {
             self.shards.with_topics(shard, now, out, |topics, _| topics.set_moving(is_moving));
         }
+        !changes.is_empty()
     }
 
-    /// Announces the balancer's moves again while a consumer is not ready for its own, so that their notice begins anew.
+    /// Puts off the planned move of each shard that has a consumer which is not ready for it.
     fn put_off_moves(&mut self) {
         let now = self.cluster.env.now.time;
-        let mut open = self.shards.table.iter().filter_map(|owned| owned.open());
-        let directory = &self.cluster.directory;
-        let is_leaving = directory.member(directory.me()).is_some_and(|me| me.record.leaving);
-        if !is_leaving && open.any(|open| open.topics.wants_move_put_off(now)) {
-            let moves = self.cluster.directory.moves.clone();
-            self.cluster.env.ask_meta(None, MetaRequest::PublishMoves(moves));
+        let holds = self.shards.table.iter().filter_map(|owned| {
+            let open = owned.open().filter(|open| open.topics.wants_move_put_off(now))?;
+            Some(Move::hold(owned.id, open.log.record().value.epoch))
+        });
+        let mut steps: Vec<_> = holds.collect();
+        if !steps.is_empty() {
+            // They share one record with the balancer's moves.
+            steps.extend_from_slice(&self.cluster.directory.moves);
+            self.cluster.env.ask_meta(None, MetaRequest::PublishMoves(steps));
         }
     }
 
@@ -412,10 +417,7 @@ impl Lane {
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);
             }
-            Change::Moves(moves) => {
-                cluster.directory.moves = moves;
-                cluster.directory.moves_since = now;
-            }
+            Change::Moves(moves) => cluster.directory.set_moves(moves, now),
             Change::Retention(namespace, retention) => {
                 shards.shared.policies.hear_retention(namespace, retention)
             }
