@@ -15,7 +15,8 @@ const PLAIN_PROTOCOL: i32 = 12;
 /// What the broker appends to the name of a reader that takes a name, and removes again when that reader returns.
 pub const RETURNING: &str = "#ledgerline-returning";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
-const FIRST_CPP_THAT_IGNORES_TRY_AGAIN: [u32; 2] = [4, 1];
+/// It takes a consumer for connected as soon as it has sent its subscribe.
+const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
 
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,7 +70,6 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 shares_size_max: true,
-                doubles_first_permit: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
                 ..official
@@ -118,6 +118,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
     Habits {
         drops_chunks_below_its_ack: may_be_java,
         hides_its_epoch: may_be_java,
+        doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
         forgets_its_only_permit: may_be_java,
         needs_quiet_before_eviction: may_be_java,
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before_0_21(connect),
@@ -127,8 +128,12 @@ pub fn habits_of(connect: &Connect) -> Habits {
 
 /// Whether the client gives up on a first subscribe that is told to try again, unless its consumer is also closed.
 pub fn ignores_try_again(connect: &Connect) -> bool {
-    let cpp = connect.client_version.strip_prefix("Pulsar-CPP-v").unwrap_or_default();
-    release(cpp).ge(FIRST_CPP_THAT_IGNORES_TRY_AGAIN)
+    cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY)
+}
+
+/// Empty for any other client.
+fn cpp_release(connect: &Connect) -> impl Iterator<Item = u32> {
+    release(connect.client_version.strip_prefix("Pulsar-CPP-v").unwrap_or_default())
 }
 
 /// Why the client may not publish, if no broker can serve its producers rightly.

@@ -1,6 +1,6 @@
 //! The unanswered subscribes of a client that does not repeat one when it is only told to try again.
 //!
-//! From release 4.1 the C++ client takes a consumer for connected as soon as it has sent its subscribe, and a refusal
+//! From release 4.0.1 the C++ client takes a consumer for connected as soon as it has sent its subscribe, and a refusal
 //! of the first subscribe does not undo that. `CloseConsumer` does, so one goes before each such refusal. It must
 //! never follow a subscribe that the client has since closed or repeated: it would disconnect the newer one, which
 //! would then succeed and receive nothing. If the two have crossed on the wire, only a new connection is free of it.

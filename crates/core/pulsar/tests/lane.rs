@@ -277,7 +277,8 @@ fn only_a_client_that_needs_it_has_its_consumer_closed_before_it_is_told_to_try_
     for (version, needs_it) in [
         ("Pulsar-CPP-v4.1.0", true),
         ("Pulsar-CPP-v4.2.0-node-client", true),
-        ("Pulsar-CPP-v4.0.1", false),
+        ("Pulsar-CPP-v4.0.1", true),
+        ("Pulsar-CPP-v4.0.0", false),
         ("Pulsar-Java-v4.2.4", false),
         ("Pulsar-Go-v0.21.0", false),
         ("pulsar-rs-v6.9.1", false),

@@ -70,6 +70,17 @@ fn a_permit_of_pythons_that_crosses_the_answer_to_its_subscribe_does_not_count_t
     assert_eq!(rig.received(A), [1]);
 }
 
+/// It would not grant those permits again, and both calls would wait for ever.
+#[test]
+fn an_older_client_for_cpp_is_not_evicted_for_two_asynchronous_calls() {
+    let mut rig = Rig::new();
+    rig.fill(3);
+    greet(&mut rig, A, "Pulsar-CPP-v3.7.0");
+    rig.consume(A, subscribe(SubType::Exclusive), 1);
+    rig.flow(A, 1);
+    assert_eq!(rig.received(A), [0, 1]);
+}
+
 #[test]
 fn nothing_is_delivered_while_a_repeated_subscribe_waits_in_the_lane() {
     let mut rig = Rig::new();
