@@ -12,14 +12,21 @@ consumer's own connection. The client reads that in order, so all earlier delive
 nothing. A lookup that no attach follows is given up after a second and a ping's round trip, so a slow network does not end the wait. This holds for two minutes after each attach, for readers too, and on every
 kind of subscription but Shared. Those consumers are no longer told their next owner's address, since they would then skip the lookup. The wait of 100 ms stays, for Key_Shared too, and now holds up only the consumer itself.
 
-**Rejected.** A broker could force the second subscribe, by closing the consumer before it answers the first. But it cannot tell a new consumer from one that returns, and a new one that
-is closed so early [can hang](go-subscribe-never-returned.md). To send one entry at a time until it is acked proves nothing, because the client picks at random between an ack and the reconnection.
+With `MaxConnectionsPerBroker` above one, or an `http` service URL, the lookup may come by another way, and nothing says whose it is. So the owner also forces the second subscribe. It closes a returning
+consumer just before it answers, and ignores its permits. The client has room to note only one reconnection, so that close and any note that was left over become one. Exactly one more subscribe follows, and that one is served.
+The consumer keeps its place in the subscription meanwhile, and its acks count. A new consumer that is closed so early [can hang](go-subscribe-never-returned.md), so each is given a mark in its name with its
+first answer, by which it shows that it is returning. All this is for releases from 0.20. Earlier ones listen for a close only after the answer, so a connection that breaks under their subscribe leaves no note.
 
-**What is left.** With `MaxConnectionsPerBroker` above one, or an `http` service URL, the lookup may come by another way, and nothing says whose it is. Such a client has only the 100 ms.
-`known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced` shows that.
+**Rejected.** To send one entry at a time until it is acked proves nothing, because the client picks at random between an ack and the reconnection.
 
-**Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. A Key_Shared consumer of Go that may be returning gets its first message 100 ms later.
+**What is left.** A reader is not sent back, since each of its subscribes names a start, from which the owner infers what it has read and whether it has sought. That was not tried. If its lookup comes by
+another way it has only the 100 ms, as `known_issue_the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_unannounced` shows. The same goes for a client that does not say its release, and for a consumer's first
+return after an upgrade of the brokers.
+
+**Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. Each reconnection of an ordered consumer, also after a seek, takes one more lookup and subscribe.
+A Key_Shared consumer of Go that may be returning gets its first message 100 ms later.
 With several connections to a broker, a producer's lookup can pause a new consumer of the same client and topic for a second.
 
 **Test.** `nothing_is_delivered_between_gos_lookup_and_its_second_subscribe_however_long_that_takes`, `gos_second_subscribe_crosses_no_delivery_on_key_shared`,
-`deliveries_go_on_if_gos_lookup_was_a_producers_or_nothing_follows_it`, `topics/go-subscribes-twice`.
+`deliveries_go_on_if_gos_lookup_was_a_producers_or_nothing_follows_it`, `gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced`, `topics/go-subscribes-twice`,
+`topics/go-subscribes-twice-with-many-connections`.

@@ -431,8 +431,7 @@ class Relay:
                 client.shutdown(socket.SHUT_RDWR)
 
 
-@case
-def go_subscribes_twice(site):
+def subscribes_twice(site, name):
     """A connection breaks, and so does the next, under its subscribe. The network is then slow. Control: only the first breaks."""
     cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
     relays = {port: Relay(port) for port in cluster.ports}
@@ -462,7 +461,17 @@ def go_subscribes_twice(site):
         relay.cut()
 
     cluster.url = f"pulsar://127.0.0.2:{next(port for port in relays if relays[port] is not relay)}"
-    return go(cluster, "subscribes-twice", cut=cut)
+    return go(cluster, name, cut=cut)
+
+
+@case
+def go_subscribes_twice(site):
+    return subscribes_twice(site, "subscribes-twice")
+
+
+@case
+def go_subscribes_twice_with_many_connections(site):
+    return subscribes_twice(site, "subscribes-twice-with-many-connections")
 
 
 @case

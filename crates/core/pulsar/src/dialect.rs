@@ -121,7 +121,8 @@ pub fn habits_of(connect: &Connect) -> Habits {
         doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
         forgets_its_only_permit: may_be_java,
         needs_quiet_before_eviction: may_be_java,
-        trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before_0_21(connect),
+        trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before(connect, [0, 21]),
+        heeds_early_eviction: dialect == Dialect::Go && !is_go_before(connect, [0, 20]),
         ..dialect.habits()
     }
 }
@@ -175,9 +176,9 @@ fn is_drawn_by_pulsar_rs(name: &str, prefix: &str) -> bool {
     })
 }
 
-fn is_go_before_0_21(connect: &Connect) -> bool {
+fn is_go_before(connect: &Connect, first: [u32; 2]) -> bool {
     let version = [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix));
-    version.is_some_and(|version| release(version.trim_start_matches('v')).lt([0, 21]))
+    version.is_some_and(|version| release(version.trim_start_matches('v')).lt(first))
 }
 
 fn release(version: &str) -> impl Iterator<Item = u32> {

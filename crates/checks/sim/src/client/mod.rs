@@ -53,6 +53,8 @@ struct Handler {
     role: Role,
     phase: Phase,
     backoff: Duration,
+    /// Whether it was closed while its attach was unanswered, and will attach again for that.
+    owes_attach: bool,
 }
 
 /// What a role may do while it is attached.
@@ -123,6 +125,7 @@ impl Client {
             role,
             phase: Phase::Waiting { until: from },
             backoff: BACKOFF_MIN,
+            owes_attach: false,
         });
     }
 
@@ -249,6 +252,12 @@ impl Client {
                     Role::Producer(producer) => producer.on_attached(session, &command),
                     Role::Consumer(consumer) => consumer.on_attached(session, &command),
                 });
+                if std::mem::take(&mut self.handlers[index].owes_attach) {
+                    self.look_up(env, index, None);
+                }
+            }
+            (Phase::Attaching { .. }, Command::CloseConsumer(_)) if self.temper.kind == Kind::Go => {
+                self.handlers[index].owes_attach = true
             }
             (Phase::Attached { .. }, Command::CloseProducer(close)) => {
                 self.move_on(env, index, close.assigned_broker_url)

@@ -2,7 +2,7 @@
 
 use message::{Body, Metadata};
 use pulsar_wire::{
-    Ack, AckId, AckType, Command, Connect, Flow, Frame, MessageId, Seek, SendMessage, SubType,
+    Ack, AckId, AckType, Command, Connect, Flow, Frame, MessageId, Seek, SendMessage, SubType, Subscribe,
 };
 use topics::ClientId;
 use topics::admin::Verb;
@@ -201,10 +201,58 @@ fn gos_second_subscribe_crosses_no_delivery_on_key_shared() {
 }
 
 #[test]
+fn gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced() {
+    for kind in [SubType::Exclusive, SubType::Failover, SubType::KeyShared] {
+        let mut rig = Rig::new();
+        rig.fill(1);
+        greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+        let mut request = subscribe(kind);
+        if let [Command::Renamed(stats), ..] = &rig.ask(A, request.clone())[..] {
+            request.consumer_name = stats.consumer_name.clone();
+        }
+        rig.crash();
+        let heard = rig.ask(A, request.clone());
+        rig.tell(A, Flow { consumer_id: 0, permits: 10 });
+        rig.wait(5_000);
+        assert!(rig.received(A).is_empty(), "a delivery crosses the second subscribe");
+        assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_), ..]), "{heard:?}");
+        rig.consume(A, request, 10);
+        rig.wait(150);
+        assert_eq!(rig.received(A), [0]);
+    }
+}
+
+#[test]
+fn no_consumer_is_marked_whose_client_would_not_hear_an_early_close_or_that_has_no_order() {
+    for (version, kind) in [
+        ("Pulsar-Go-v0.19.0", SubType::Exclusive),
+        ("Pulsar-Go-version-unknown", SubType::Exclusive),
+        ("Pulsar-Go-v0.21.0", SubType::Shared),
+    ] {
+        let mut rig = Rig::new();
+        greet(&mut rig, A, version);
+        assert!(matches!(rig.ask(A, subscribe(kind))[..], [Command::Success(_)]));
+    }
+}
+
+#[test]
 #[should_panic(expected = "a delivery crosses the second subscribe")]
-fn known_issue_gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced() {
-    let crosses = is_sent_before_a_second_subscribe(SubType::Exclusive, 150);
-    assert!(!crosses, "a delivery crosses the second subscribe");
+fn known_issue_the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_unannounced() {
+    let mut rig = Rig::new();
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    let reader = || Subscribe {
+        durable: Some(false),
+        subscription: "reader-abcde".into(),
+        consumer_name: "fghij".into(),
+        start_message_id: Some(MessageId::LATEST),
+        ..subscribe(SubType::Exclusive)
+    };
+    rig.consume(A, reader(), 10);
+    rig.crash();
+    rig.consume(A, reader(), 10);
+    rig.fill(1);
+    rig.wait(150);
+    assert!(rig.received(A).is_empty(), "a delivery crosses the second subscribe");
 }
 
 #[test]

@@ -57,6 +57,8 @@ pub struct Habits {
     pub hides_its_epoch: bool,
     /// A consumer that reconnects may attach twice in a row, and then drop some of what the first attach brought.
     pub attaches_twice: bool,
+    /// A consumer that is evicted just before its attach is answered attaches exactly once more, whatever else it has noted.
+    pub heeds_early_eviction: bool,
     /// A producer that is closed while it reconnects may attach all the same, and then stays until its connection ends.
     pub attaches_after_closing: bool,
     /// A consumer keeps the first chunks of a message that was cut short, and drops the message when those come again.

@@ -26,7 +26,7 @@ pub fn flow(
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
-    if !consumer.welcomed && consumer.habits.starts_afresh_when_attached {
+    if (!consumer.welcomed && consumer.habits.starts_afresh_when_attached) || consumer.is_sent_back {
         return;
     }
     // If its first permit has crossed the answer, a second comes before the pong. Only a new attach tells how many it means.

@@ -35,6 +35,10 @@ pub fn admit_consumer(
     demand: Demand,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(SubscriptionKey, Consumer), Obstacle> {
+    let was_sent_back = shard.roster.get(attach.address).is_some_and(|handle| {
+        let key = cx.shared.attachments.subscription_of(handle);
+        key.is_some_and(|key| shard.table.subscription(key).0.consumer(handle).is_sent_back)
+    });
     // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
     detach::remove_attachment(shard, attach.address, cx);
     let (ranges, properties) = validate(attach, request)?;
@@ -94,6 +98,13 @@ pub fn admit_consumer(
     let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
     if let Some(reader) = reader {
         reader.settle(shard, key, &mut consumer, cx);
+    } else if request.durable
+        && request.kind != SubscriptionKind::Shared
+        && cx.shared.connections.habits(attach.address.client).heeds_early_eviction
+    {
+        // A new consumer could hang if it were evicted so early, and only a mark tells it from one that returns.
+        consumer.needs_mark = !request.is_marked;
+        consumer.is_sent_back = request.is_marked && !was_sent_back;
     }
     Ok((key, consumer))
 }
@@ -135,6 +146,9 @@ pub fn welcome_consumer(
     if subscription.kind != SubscriptionKind::Shared && subscription.consumer(handle).habits.attaches_twice {
         let second_attach = SecondAttach::new(cx.now.time, subscription.awaits_return());
         subscription.consumer(handle).second_attach = Some(second_attach.into());
+    }
+    if subscription.consumer(handle).is_sent_back {
+        cx.events.emit(address, Event::Evicted(None));
     }
     let answer = match subscription.consumer(handle) {
         Consumer { needs_mark: true, name, .. } => Event::Marked(request_id, name),

@@ -35,6 +35,8 @@ pub struct Consumer {
     pub epoch_doubt: Option<Box<EpochDoubt>>,
     /// Present if it keeps an order, and its client may attach it again unasked.
     pub second_attach: Option<Box<SecondAttach>>,
+    /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
+    pub is_sent_back: bool,
     /// It is sent nothing until its client has answered this ping.
     pub awaited_pong: Option<PingNumber>,
     /// Whether that pause is for its first permit, which it may grant again.
@@ -121,6 +123,7 @@ impl Consumer {
             epoch: request.epoch,
             epoch_doubt: None,
             second_attach: None,
+            is_sent_back: false,
             awaited_pong: None,
             is_permit_in_doubt: false,
             is_leaving: false,
