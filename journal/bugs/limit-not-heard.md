@@ -23,7 +23,7 @@ an owner before the request succeeds would turn every change of a limit into a t
 
 **Cost.** One small read of etcd each second for each lane, once a cluster has had any limit, or without etcd one request to each seat. A change of a limit takes 3.3 s while a
 broker is dead or cut off, and always with `retention set` unless it only adds limits. It is refused in the moment after an election in etcd, and is answered with an error while
-two seats of a shard are down. All changes of limits share one key, so etcd takes them one at a time. The format `node-api` has the new request `/limits`.
+two seats of a shard are down or cut off from etcd. The old limit then goes on dropping messages there, although etcd shows the new one. All changes of limits share one key, so etcd takes them one at a time. The format `node-api` has the new request `/limits`.
 
 **Test.** `a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_meanwhile`, `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`,
 `a_change_waits_only_for_a_word_that_may_have_been_given`, `a_change_just_after_a_restart_waits_for_the_last_runs_word` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
