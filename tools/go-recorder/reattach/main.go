@@ -30,6 +30,9 @@ var (
 	producers = flag.Int("producers", 8, "each has its own topic")
 	pending   = flag.Int("pending", 4, "how many sends each may have without a receipt")
 	size      = flag.Int("size", 4_000_000, "the largest message, in bytes")
+	chunk     = flag.Int("chunk", 0, "the size of a chunk, if messages are to be sent in chunks; each counts as a send")
+	cutting   = flag.Duration("cut-for", time.Hour, "how long to cut connections, at most")
+	slow      = flag.Duration("slow", 0, "how long the network takes for each send")
 	length    = flag.Duration("for", 30*time.Second, "how long to send")
 
 	isCutting                 atomic.Bool
@@ -83,6 +86,7 @@ func pump(id int, from, to net.Conn) {
 			log.Println("connection", id, "producer", command[2], "attaches, reconnection", command[8])
 		case 6:
 			log.Println("connection", id, "producer", command[1], "sends", command[2])
+			time.Sleep(*slow)
 			if sends++; sends == 40 && isCutting.Load() { // A ping follows the first 32 receipts.
 				time.Sleep(*stall * 18 / 10)
 			}
@@ -175,7 +179,10 @@ func main() {
 	for range *producers {
 		topic := fmt.Sprint("reattach-", rand.Int63())
 		consumer := must(direct.Subscribe(pulsar.ConsumerOptions{Topic: topic, SubscriptionName: "s", ReceiverQueueSize: 20}))
-		producer := must(proxied.CreateProducer(pulsar.ProducerOptions{Topic: topic, DisableBatching: true, SendTimeout: -1, MaxPendingMessages: *pending}))
+		producer := must(proxied.CreateProducer(pulsar.ProducerOptions{
+			Topic: topic, DisableBatching: true, SendTimeout: -1, MaxPendingMessages: *pending,
+			EnableChunking: *chunk > 0, ChunkMaxMessageSize: uint(*chunk),
+		}))
 		topics = append(topics, func(end time.Time) {
 			count := make(chan uint64)
 			go func() { count <- publish(producer, end) }()
@@ -185,7 +192,7 @@ func main() {
 		})
 	}
 	isCutting.Store(*unload == "")
-	time.AfterFunc(*length, func() { isCutting.Store(false) }) // Producers may be blocked until then.
+	time.AfterFunc(min(*length, *cutting), func() { isCutting.Store(false) }) // Producers may be blocked until then.
 	var all sync.WaitGroup
 	for _, run := range topics {
 		all.Add(1)

@@ -598,8 +598,44 @@ fn go_gets_no_early_receipt_when_it_repeats_its_attach_in_mid_message() {
     greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
     upload(&mut rig, &[10, 11]);
     let heard = rig.ask(CAMERA, pulsar_wire::Producer { epoch: 1, ..producer("camera") });
-    assert_eq!((count_receipts(&heard), &rig.shared.hang_up[..]), (0, &[CAMERA][..]));
+    assert_eq!(count_receipts(&heard), 0);
+    // The last chunk had not been written, so it follows the copies.
+    (10..13).for_each(|number| rig.tell(CAMERA, piece(number)));
+    rig.settle();
+    assert_eq!((count_receipts(&rig.heard(CAMERA)), &rig.shared.hang_up[..]), (0, &[CAMERA][..]));
     assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, vec![10, 11, 12]));
+}
+
+/// If the attach lost its connection, the client would repeat it on the next one, and so on.
+#[test]
+fn an_attach_that_go_repeats_in_mid_message_is_answered_and_its_chunks_are_stored_once() {
+    const SENDS: [u64; 6] = [10, 11, 12, 20, 21, 22];
+    // Some come before the attach, some before its answer, and the others after that.
+    let cuts = (1..6).flat_map(|before| (before..=6).map(move |unanswered| (before, unanswered)));
+    for ((before, unanswered), are_resends) in cuts.flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new();
+        greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+        if are_resends {
+            upload(&mut rig, &SENDS);
+            rig.crash();
+        }
+        let attach = |epoch| pulsar_wire::Producer { epoch, ..producer("camera") };
+        let write = |rig: &mut Rig, sends: &[u64]| sends.iter().for_each(|&it| rig.tell(CAMERA, piece(it)));
+        rig.produce(CAMERA, attach(1));
+        write(&mut rig, &SENDS[..before]);
+        rig.tell(CAMERA, attach(2));
+        write(&mut rig, &SENDS[before..unanswered]);
+        rig.settle();
+        let heard = rig.heard(CAMERA);
+        let answer = heard.iter().position(|it| matches!(it, Command::ProducerSuccess(_)));
+        let receipted = count_receipts(&heard[..answer.expect("the attach is answered")]);
+        assert_eq!(count_receipts(&heard), unanswered / 3 * 3, "{before}, {unanswered}");
+        write(&mut rig, &[&SENDS[unanswered..], &SENDS[receipted..], &[30, 31, 32]].concat());
+        rig.settle();
+        assert_eq!(count_receipts(&heard) + count_receipts(&rig.heard(CAMERA)), 9, "{before}, {unanswered}");
+        assert_eq!(rig.stored(), [&SENDS[..], &[30, 31, 32]].concat(), "{before}, {unanswered}");
+        assert_eq!(rig.shared.hang_up, []);
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ impl std::fmt::Debug for HashKey {
 }
 
 /// The hash of an entry's metadata and payload.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(pub u64);
 
 impl HashKey {

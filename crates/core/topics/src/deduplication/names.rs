@@ -190,6 +190,21 @@ impl Names {
         self.doubt_pongs(id);
     }
 
+    /// The repeated attach is being answered, while the receipts of the chunks at `offsets` are held. Returns whether
+    /// their copies will be recognised.
+    pub fn expect_copies(&mut self, id: NameId, offsets: &[Offset]) -> bool {
+        let outcome = self.edit(id, |name| {
+            let stragglers = name.session.as_mut()?.stragglers.as_mut()?;
+            offsets.iter().try_for_each(|&offset| {
+                let chunk = name.history.since(offset).next().filter(|it| it.offset == offset)?;
+                stragglers.watch_held(chunk.fingerprint);
+                Some(())
+            })
+        });
+        self.settle();
+        outcome.flatten().is_some()
+    }
+
     /// A producer asks for this name on the connection on which it was sent away, and so has read its receipts. If that
     /// was for a [`Verdict::Twin`], the same bytes can now only be a new message.
     pub fn note_return(&mut self, text: &str, subject: &str) {

@@ -4,6 +4,8 @@
 //! producer that is attached already, those *stragglers* arrive after the request. Once it is answered, the client writes
 //! every send without a receipt again. Nothing marks where the stragglers end and their copies begin.
 
+use std::collections::BTreeSet;
+
 use super::fingerprint::Fingerprint;
 
 /// Twice the sends that Go's client queues for a connection. All copies come before this many different sends have.
@@ -27,6 +29,8 @@ pub enum Objection {
 #[derive(Debug, Default)]
 pub struct Stragglers {
     latest: Vec<Fingerprint>,
+    /// The chunks whose receipts were held when the attach was answered. They are written again too.
+    held: BTreeSet<Fingerprint>,
     /// How many different sends have come since the attach was last repeated.
     count: usize,
     /// The highest sequence ID of the sends that were dropped since the last that was not.
@@ -42,6 +46,11 @@ impl Stragglers {
     /// stragglers if it `is_provoked`, by a broker that has asked an idle producer to.
     pub fn watch_anew(&mut self, is_provoked: bool) {
         (self.count, self.likely_for) = (0, if is_provoked { 0 } else { HOUSEKEEPINGS_LIKELY });
+    }
+
+    /// A chunk that may have come before the attach has no receipt yet.
+    pub fn watch_held(&mut self, chunk: Fingerprint) {
+        self.held.insert(chunk);
     }
 
     /// Call it at each housekeeping.
@@ -65,7 +74,7 @@ impl Stragglers {
         if is_twin && (self.has_dropped_twin || (self.likely_for == 0 && self.dropped.is_none())) {
             return Some(Objection::Twin);
         }
-        if self.latest.contains(&fingerprint) {
+        if self.latest.contains(&fingerprint) || self.held.contains(&fingerprint) {
             self.has_dropped_twin = is_twin && self.dropped.is_none();
             self.dropped = self.dropped.max(Some(sequence_id));
             return Some(Objection::Copy);
@@ -95,6 +104,6 @@ impl Stragglers {
 
     /// What it takes.
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.latest.capacity() * size_of::<Fingerprint>()
+        size_of::<Self>() + (self.latest.capacity() + 2 * self.held.len()) * size_of::<Fingerprint>()
     }
 }

@@ -179,9 +179,12 @@ pub fn welcome_producer(
     schema_version: Option<SchemaVersion>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    // It has repeated its attach in mid-message, and would write those chunks again among the others. Their receipts must
-    // not go ahead, and only on a new connection can the copies be told apart.
-    if shard.held_receipts.contains_key(&address) && shard.roster.get(address) == Some(handle) {
+    // It has repeated its attach in mid-message, and will write those chunks again, since their receipts must not go ahead.
+    // To hang up is a last resort: an attach that loses its connection is repeated on the next one too.
+    if let Some(held) = shard.held_receipts.get(&address)
+        && shard.roster.get(address) == Some(handle)
+        && !shard.table[held.first.ledger].producers.names.expect_copies(held.first.name, &held.offsets)
+    {
         return detach::hang_up(shard, address.client, cx);
     }
     let habits = cx.shared.connections.habits(address.client);
