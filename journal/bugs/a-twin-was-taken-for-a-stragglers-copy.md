@@ -16,5 +16,8 @@ their attaches, and so on. To store the match doubles ordinary messages.
 **Cost.** A copy that is held up for over five seconds costs the connection.
 
 **What remains.** The first pair of twins in those seconds, followed by a higher ID, is frame for frame a straggler and its copy. So are twins with other sends between them.
+That is no proof that nothing can be done, since what follows differs: only a twin is resent after its client has read the first one's receipt. A ping behind that receipt
+could show it, and the twin could then be stored out of turn. That has not been built. It would double an ordinary message whenever the client
+[throws its receipts away and still answers pings](attach-overtook-its-own-sends.md), which it does in just these seconds.
 
 **Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `known_issue_a_twin_right_after_go_s_repeated_attach_is_stored`.

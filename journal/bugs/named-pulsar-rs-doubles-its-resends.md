@@ -23,5 +23,5 @@ upgrade has its resends stored with the token still in their version, which a co
 **What remains.** An application may set a message's schema version itself, unless it batches. That message has no token, and the old argument holds for it.
 
 **Tests.** `a_named_producer_of_pulsar_rs_has_its_resends_stored_once_and_its_next_run_s_equal_messages_too`, `a_consumer_gets_the_version_of_a_schema_without_the_token`, the
-cases `producers/named-pulsar-rs-resends` and `producers/named-pulsar-rs-is-read-by-all`, and for what remains
+cases `producers/named-pulsar-rs-resends`, `producers/named-pulsar-rs-resends-through-a-crash` and `producers/named-pulsar-rs-is-read-by-all`, and for what remains
 `known_issue_a_resend_of_pulsar_rs_with_its_application_s_own_schema_version_is_stored_once`.

@@ -106,6 +106,31 @@ def go_chunk_takes_a_late_receipt(stage):
     return expect_all_read(client.acked, stage.read())
 
 
+@case
+def go_repeats_its_attach_among_chunks(stage):
+    """A connection breaks in the middle of an attach while chunked messages wait, so the client attaches twice on the next."""
+    network = stage.start(behind_network=True)
+    # As in a cluster, its lookups do not wait behind its sends.
+    client = stage.client("go", f"pulsar://127.0.0.1:{stage.port}")
+    client.do("create", "p", topic=TOPIC, chunk=50_000)
+
+    def crawls(kind, fields):
+        return kind != wire.SEND or not time.sleep(0.01)
+
+    def breaks_an_attach(kind, fields):
+        return kind != wire.PRODUCER or network.cut(crawls)
+
+    network.lose(wire.SEND)
+    client.do("send", "p", count=9, size=5_000_000)
+    time.sleep(1)
+    before = network.connections
+    network.cut(crawls if CONTROL else breaks_an_attach)
+    client.await_outcomes(9, 120)
+    connections = network.connections - before
+    expect(connections <= 4, f"two breaks cost {connections} connections")
+    return expect_once_and_in_order(client.acked, stage.read())
+
+
 def take_turns_in_a_chunked_message(stage, cut_both):
     """Two programs use one name in turn. Each is cut off after the first of two chunks, whose receipt it has read."""
     network = stage.start(behind_network=True)
@@ -208,6 +233,19 @@ def go_sends_from_many_goroutines(stage, **options):
     client.do("create", "p", topic=TOPIC, **options)
     client.do("send", "p", count=20_000, goroutines=1 if CONTROL else 8)
     client.await_outcomes(20_000)
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def python_batches_by_key_among_delayed_messages(stage):
+    """There is no fault. Each delayed message overtakes the batches that are being filled."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("python")
+    for codec in range(5):
+        client.do("create", f"p{codec}", topic=TOPIC, batch="keys", compression=codec)
+        client.do("send", f"p{codec}", count=2_000, keys=1 if CONTROL else 5, delayed=10, gap=1)
+    client.await_outcomes(10_000)
     return expect_all_read(client.acked, stage.read())
 
 
@@ -392,11 +430,11 @@ def late_receipt(stage):
 
 
 @case
-def go_repeats_compressed_batches(stage):
+def go_repeats_compressed_batches(stage, kind="go"):
     """With each codec, an application repeats IDs from inside a batch, and then sends one batch of a repeat and new messages."""
     stage.start()
     stage.turn_on_deduplication()
-    client = stage.client("go")
+    client = stage.client(kind)
     for codec in range(1, 5):
         key, topic, before = f"p{codec}", f"{TOPIC}-{codec}", client.outcomes()
         client.do("create", key, topic=topic, name="billing", batch=1, compression=codec)
@@ -409,6 +447,11 @@ def go_repeats_compressed_batches(stage):
         expect(read >= set(range(110, 120)), f"with codec {codec}, the new messages behind a repeat are lost")
         expect(not read & set(range(50, 60)), f"with codec {codec}, a repeat from inside a batch is stored")
     return "the repeats were dropped, and the new messages stored"
+
+
+@case
+def python_repeats_compressed_batches(stage):
+    return go_repeats_compressed_batches(stage, "python")
 
 
 @case
@@ -437,3 +480,27 @@ def named_pulsar_rs_is_read_by_all(stage):
 def named_pulsar_rs_resends(stage):
     client = resend(stage, producer_behind_a_network(stage, "rust", name="billing"), 20)
     return expect_once_and_in_order(client.acked, stage.read())
+
+
+@case
+def named_pulsar_rs_resends_through_a_crash(stage):
+    """The broker dies before any receipt has arrived, with and without a schema and batches. Every client then reads."""
+    network = stage.start(behind_network=True)
+    client, receipts = stage.client("rust"), []
+    kinds = {"plain": {}, "typed": {"schema": 1}, "batched": {"batch": 5}, "both": {"schema": 1, "batch": 5}}
+    for key, options in kinds.items():
+        client.do("create", key, topic=f"{TOPIC}-{key}", name="billing", **options)
+    network.passes = lambda kind, fields: kind not in (wire.SEND_RECEIPT, wire.PING) or receipts.append(kind)
+    for key in kinds:
+        client.do("send", key, count=20)
+    # A producer that batches has one send under way at a time.
+    require(wait_until(lambda: receipts.count(wire.SEND_RECEIPT) == 42, 30), "the sends were not stored")
+    stage.kill()
+    stage.start()
+    network.cut()
+    client.await_outcomes(80)
+    for key, options in kinds.items():
+        for kind in "python", "java", "go", "rust":
+            read = stage.read(f"{TOPIC}-{key}", kind, **options)
+            expect(read == [f"{key}:{index}" for index in range(20)], f"of 20 {key} messages, {kind} read {read}")
+    return "each client read each message once"

@@ -162,9 +162,9 @@ class Stage(contextlib.ExitStack):
         self.callback(client.stop)
         return client
 
-    def read(self, topic=TOPIC, kind="python", url=None):
+    def read(self, topic=TOPIC, kind="python", url=None, **options):
         """The labels of all the messages that a stock reader gets from the topic."""
         reader = self.client(kind, url)
-        reader.do("read", "reader", topic=topic, seconds=120)
+        reader.do("read", "reader", topic=topic, seconds=120, **options)
         reader.stop()
         return reader.got["reader"]
