@@ -86,3 +86,6 @@ Two look for a first chunk inside the consumer, while the last has not been sent
 so that no client is left with a part. The other two give each chunk a publish time of its own. These clients never do that by themselves, and the time is what
 [tells a namesake's chunks apart](bugs/chunked-message-acknowledged-with-a-chunk-missing.md). We could exempt a chunk whose uuid is not of the clients' usual
 form. That would serve these two tests and no application, so we left the rule as it is.
+
+A fifth, Go's `TestResendChunkWithAckHoleMessages`, failed in one run of two. It acks a message, and at once sends a chunk whose number is impossible. Go is
+refused with a code that makes it reconnect, since the usual one would end its producer for good. An ack that still waits to be sent can be lost then.
