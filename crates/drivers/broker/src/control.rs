@@ -19,7 +19,7 @@ use transport::{Clock, Network};
 use web_console::Console;
 
 use crate::event_loop::EventLoop;
-use crate::handle::LaneHandle;
+use crate::handle::{Batch, LaneHandle};
 use crate::limits::Seats;
 use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
@@ -174,7 +174,7 @@ struct IdleLane {
     index: u16,
     network: Network<Peer>,
     handle: LaneHandle,
-    inbox: Receiver<Vec<Input>>,
+    inbox: Receiver<Batch>,
 }
 
 impl IdleLane {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use lane::{Input, LaneStats, Timeline};
+use metadata::catalogue::Room;
 use tokio::sync::oneshot;
 use topics::admin::{Outcome, Request, RequestId};
 use transport::Waker;
@@ -40,11 +41,14 @@ pub struct SocketStats {
     pub age: Duration,
 }
 
+/// Inputs for a lane, and the room that they take up until it has handled them.
+pub type Batch = (Vec<Input>, Room);
+
 #[derive(Clone)]
 pub struct LaneHandle(Arc<Shared>);
 
 struct Shared {
-    inbox: SyncSender<Vec<Input>>,
+    inbox: SyncSender<Batch>,
     waker: Arc<Waker>,
     report: Mutex<(Instant, Report)>,
     askers: Mutex<BTreeMap<RequestId, oneshot::Sender<Outcome>>>,
@@ -52,14 +56,18 @@ struct Shared {
 }
 
 impl LaneHandle {
-    pub fn new(waker: Arc<Waker>, timelines: Timelines) -> (Self, Receiver<Vec<Input>>) {
+    pub fn new(waker: Arc<Waker>, timelines: Timelines) -> (Self, Receiver<Batch>) {
         let (inbox, receiver) = mpsc::sync_channel(INBOX_BATCHES);
         let report = Mutex::new((Instant::now(), Report::default()));
         (Self(Arc::new(Shared { inbox, waker, report, askers: Mutex::default(), timelines })), receiver)
     }
 
     pub fn send(&self, inputs: Vec<Input>) {
-        match self.0.inbox.try_send(inputs) {
+        self.send_batch((inputs, Room::default()));
+    }
+
+    pub fn send_batch(&self, batch: Batch) {
+        match self.0.inbox.try_send(batch) {
             Ok(()) => self.0.waker.wake().expect("a waker stays usable"),
             Err(TrySendError::Full(_)) => panic!("a lane has stopped taking input"),
             // The lane has ended, and has told the control thread why.

@@ -191,9 +191,8 @@ impl Peers for Ports<'_> {
 
     fn catalogue(&mut self, id: MetaId, question: Question) {
         let lane = self.wiring.lane.clone();
-        self.wiring
-            .metadata
-            .catalogue
-            .ask(question, move |answer| lane.send(vec![lane::Input::Catalogue(id, answer)]));
+        self.wiring.metadata.catalogue.ask(question, move |answer, room| {
+            lane.send_batch((vec![lane::Input::Catalogue(id, answer)], room))
+        });
     }
 }

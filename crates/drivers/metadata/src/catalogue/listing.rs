@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ledger::Revision;
 use records::TopicPath;
-use records::catalogue::{Refusal, Selection, TopicChanges, TopicList};
+use records::catalogue::{Answer, Refusal, Selection, TopicChanges, TopicList};
 use records::listing::{Filter, Names, Recent, TopicEvent};
 use records::pattern::Pattern;
 
@@ -95,6 +95,16 @@ pub(super) async fn changes(
             let (added, removed) = names.into_added_and_removed();
             Ok(TopicChanges { added, removed, revision: now })
         }
+    }
+}
+
+/// Whether an answer has so many names that it keeps its room until it is taken.
+pub(super) fn is_long(answer: &Answer) -> bool {
+    let bytes = |names: &[String]| names.iter().map(String::len).sum::<usize>();
+    match answer {
+        Answer::Topics(list) => bytes(&list.names) > SHORT_NEWS_BYTES,
+        Answer::Changes(news) => bytes(&news.added) + bytes(&news.removed) > SHORT_NEWS_BYTES,
+        _ => false,
     }
 }
 

@@ -26,5 +26,5 @@ pub mod watchers;
 
 pub use self::answer::answer;
 pub use self::failure::Failure;
-pub use self::service::{Limits, Pass, Service, Share, Work};
+pub use self::service::{Limits, Pass, Room, Service, Share, Work};
 pub use self::store::CatalogueStore;

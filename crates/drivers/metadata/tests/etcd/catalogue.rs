@@ -141,6 +141,39 @@ async fn a_namespace_that_holds_all_that_it_may_keeps_no_other_waiting() {
 }
 
 #[tokio::test]
+async fn a_long_list_keeps_its_room_until_it_is_taken_and_holds_up_no_other_namespace() {
+    let members = Members::start(1).await;
+    let service = broker(&members, Limits { work_bytes: 1, ..Limits::default() }).await;
+    let store = service.share(NAMESPACE);
+    let wide = format!("{NAMESPACE}/{}", "x".repeat(100));
+    eventually("the topic exists", async || {
+        topics::create(&store, &wide, 600).await.ok();
+        listed(&store).await.len() == 600
+    })
+    .await;
+    let untaken = async |question: Question| {
+        let ask = async || {
+            let (reply, replied) = tokio::sync::oneshot::channel();
+            service.ask(question.clone(), move |answer, room| drop(reply.send(answer.map(|_| room))));
+            replied.await.unwrap()
+        };
+        eventually_some("an answer", ask).await
+    };
+    let has_room = async || timeout(Duration::ZERO, unconstrained(store.enter(Work::Listing))).await.is_ok();
+
+    let _short = untaken(Question::Topics(matching("none"))).await;
+    assert!(has_room().await);
+    let news = Question::Changes { selection: matching(".*"), after: None };
+    for question in [Question::Topics(matching(".*")), news] {
+        let long = untaken(question).await;
+        assert!(!has_room().await, "lists can pile up before a lane that has no core");
+        untaken(Question::Topics(Selection { namespace: "harbor/west".into(), ..matching(".*") })).await;
+        drop(long);
+        assert!(has_room().await);
+    }
+}
+
+#[tokio::test]
 async fn a_flood_of_questions_waits_at_the_gate_and_not_in_etcd() {
     let members = Members::start(1).await;
     let service = broker(&members, Limits::default()).await;
@@ -153,7 +186,7 @@ async fn a_flood_of_questions_waits_at_the_gate_and_not_in_etcd() {
     let ask = |namespace: &'static str| {
         let answered = answered.clone();
         let question = Question::Partitions { topic: format!("{namespace}/t").into(), may_create: false };
-        service.ask(question, move |_| answered.send(namespace).unwrap());
+        service.ask(question, move |_, _| answered.send(namespace).unwrap());
     };
     (0..10_000).for_each(|_| ask(NAMESPACE));
     for _ in 0..10 {

@@ -12,7 +12,7 @@ mod gate;
 mod limits;
 mod resources;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ledger::{ClusterSettings, Revision};
 use records::catalogue::{Answer, Question, Selection};
@@ -25,6 +25,7 @@ pub use self::gate::Pass;
 pub use self::limits::Limits;
 use self::resources::Resources;
 pub use self::resources::Work;
+use super::listing::is_long;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
 use crate::kv::{Outcome, Store, Txn};
@@ -43,6 +44,14 @@ pub struct Service {
 pub struct Share {
     service: Service,
     namespace: SmolStr,
+    /// Where the pass for a list is kept, if it must outlast the gathering.
+    kept: Option<Arc<OnceLock<Arc<Pass>>>>,
+}
+
+/// The room that an answer takes up. Drop it once the answer has been dealt with, or long lists could pile up on their way.
+#[derive(Default)]
+pub struct Room {
+    _pass: Option<Arc<Pass>>,
 }
 
 impl Service {
@@ -60,20 +69,23 @@ impl Service {
 
     /// The store for work on behalf of a namespace. Work for the whole cluster may use any name that is none.
     pub fn share(&self, namespace: &str) -> Share {
-        Share { service: self.clone(), namespace: namespace.into() }
+        Share { service: self.clone(), namespace: namespace.into(), kept: None }
     }
 
     /// Calls `reply` exactly once, with `None` if the store did not answer.
     /// The caller must bound how many questions it leaves unanswered.
-    pub fn ask(&self, question: Question, reply: impl FnOnce(Option<Answer>) + Send + 'static) {
-        let share = self.share(question.namespace());
+    pub fn ask(&self, question: Question, reply: impl FnOnce(Option<Answer>, Room) + Send + 'static) {
+        let kept = Arc::new(OnceLock::new());
+        let share = Share { kept: Some(Arc::clone(&kept)), ..self.share(question.namespace()) };
         self.resources.runtime.spawn(async move {
             // A watcher waits for news first, so a list takes its pass only when it is gathered.
             let is_list = matches!(question, Question::Topics(_) | Question::Changes { .. });
             let _pass = if is_list { None } else { Some(share.enter(Work::Question).await) };
             // The future takes kilobytes, so it is not made for a question that still waits.
             let answer = Box::pin(super::answer(&share, question)).await;
-            reply(answer.inspect_err(|error| share.service.client().report(error)).ok());
+            let answer = answer.inspect_err(|error| share.service.client().report(error)).ok();
+            let room = Room { _pass: kept.get().filter(|_| answer.as_ref().is_some_and(is_long)).cloned() };
+            reply(answer, room);
         });
     }
 
@@ -107,7 +119,12 @@ impl CatalogueStore for Share {
     }
 
     async fn begin_listing(&self) -> impl Send {
-        self.enter(Work::Listing).await
+        let pass = Arc::new(self.enter(Work::Listing).await);
+        if let Some(kept) = &self.kept {
+            // A question gathers one list at most.
+            kept.get_or_init(|| Arc::clone(&pass));
+        }
+        pass
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
