@@ -57,6 +57,8 @@ impl Trial {
     pub fn start(&mut self, bug: Option<Bug>, tampering: &str) -> Client {
         let mut prefix = strace::prefix(&self.trace_file(), tampering);
         prefix.extend(bug.map(|bug| format!("--env=LEDGERLINE_PLANT={bug}")));
+        // The mark is written by the clock, so on a slow disk its threads would be the first to make their nth call.
+        prefix.extend(tampering.contains(":when=").then(|| "--env=LEDGERLINE_STILL_MARK=1".into()));
         let earlier_starts = self.disks_in_log().len();
         self.launch(prefix);
         self.cluster.await_ready(NODE);
@@ -70,6 +72,11 @@ impl Trial {
         let claims = client.finish();
         self.cluster.discard(NODE);
         let calls = strace::read(&self.trace_file());
+        let has_hit_the_mark = |call: &Call| call.was_made_to_fail() && call.path(0).ends_with("mark");
+        assert!(
+            !calls.iter().any(has_hit_the_mark),
+            "the disk's mark has taken an error that was meant for the workload"
+        );
         self.history.follow(&calls);
         let mut sent = commands_sent(&calls);
         sent.sort_by_key(|&(line, _)| line);

@@ -21,6 +21,7 @@ pub use self::bug::Bug;
 pub const ENABLED: bool = cfg!(all(feature = "planted-bugs", debug_assertions));
 
 static PLANTED_IN_PROCESS: OnceLock<Bug> = OnceLock::new();
+static MARK_IS_STILL: OnceLock<()> = OnceLock::new();
 
 thread_local! {
     static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
@@ -45,6 +46,17 @@ pub fn plant(bug: Option<Bug>) {
 pub fn plant_in_process(bug: Bug) {
     plant(Some(bug));
     PLANTED_IN_PROCESS.set(bug).expect("a process runs with one planted bug at most");
+}
+
+/// Whether a storage node raises its disk's mark only when it starts. Always false unless [`ENABLED`].
+pub fn is_mark_still() -> bool {
+    ENABLED && MARK_IS_STILL.get().is_some()
+}
+
+/// Makes that so in this process, for a test that counts system calls and so must have none that follow the clock.
+#[cfg(feature = "planted-bugs")]
+pub fn keep_mark_still() {
+    MARK_IS_STILL.get_or_init(|| ());
 }
 
 /// Counts a visit to a rare branch.

@@ -68,7 +68,7 @@ impl Marker {
         loop {
             let is_last = tokio::time::timeout(pace.wait(Instant::now()), stop.notified()).await.is_ok();
             let syncs = self.hub.call(|core, _| core.node.journal_syncs());
-            if std::mem::replace(&mut marked_at, syncs) != syncs {
+            if std::mem::replace(&mut marked_at, syncs) != syncs && !probe::is_mark_still() {
                 pace.count(Instant::now());
                 self.raise().await?;
             }
