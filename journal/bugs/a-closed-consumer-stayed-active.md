@@ -15,3 +15,7 @@ That also frees the partitions that [Java leaves paused](a-new-topics-subscribe-
 **Cost.** Such a partition still waits for 30 to 40 s. A consumer that starts paused, or has no queue and does not call `receive`, loses its turn meanwhile.
 
 **Test.** `a_failover_consumer_that_never_grants_a_permit_holds_up_no_other`. It scripts the consumer that is left behind, and does not force the client's race.
+
+**What stays open.** The client's code confirms the rest: a partition's consumer grants its whole queue at every attach but its first, whatever has become of its parent. It is then
+sent messages and acks none, as does an application that is slow or acks seldom. To take the partition from all of those would have two applications work on the same messages, so the broker does not.
+`known_issue_a_failover_consumer_that_was_left_behind_holds_up_no_other_after_a_reconnection` scripts it. It has not been seen with the real client.

@@ -26,6 +26,10 @@ writes its place every five seconds, and pulsar-rs's as often as a durable consu
 
 **What cannot be told apart.** An application on pulsar-rs that restarts under two chosen names sends the very bytes of a reader that reconnects.
 One wants the start that it names and the other its place, so both get whichever is earlier.
+That also hits about 1.5% of the readers that choose only their own name, since any drawn name could have been chosen. Two ways out were weighed, and not taken.
+A stricter test of what looks like a word would only make it rarer, and would make a restart under an odd name skip messages. A reader that has answered an eviction
+was alive just then, but if it is restarted before it attaches, as in a rolling upgrade of both sides, it would skip all that its last run had queued.
+`known_issue_pulsar_rs_keeps_its_place_although_its_names_look_chosen` shows the repeat.
 
 [pulsar-rs also repeated its queue](pulsar-rs-got-its-queue-twice.md).
 

@@ -95,6 +95,21 @@ fn a_failover_consumer_that_never_grants_a_permit_holds_up_no_other() {
     assert_eq!(rig.received(A), [1]);
 }
 
+/// Java's client fills the queue of a partition's consumer at each reconnection, even if its parent has been closed.
+#[test]
+#[should_panic(expected = "nobody reads the partition")]
+fn known_issue_a_failover_consumer_that_was_left_behind_holds_up_no_other_after_a_reconnection() {
+    let mut rig = Rig::new();
+    rig.ask(A, subscribe(SubType::Failover));
+    rig.fill(2);
+    rig.crash();
+    rig.consume(A, subscribe(SubType::Failover), 10);
+    rig.consume(B, subscribe(SubType::Failover), 10);
+    (0..120).for_each(|_| rig.wait(1000));
+    assert_eq!(rig.received(A), [0, 1]);
+    assert_eq!(rig.received(B), [0, 1], "nobody reads the partition");
+}
+
 #[test]
 fn a_consumer_whose_unsubscribe_crosses_a_move_is_sent_on() {
     let mut rig = Rig::new();

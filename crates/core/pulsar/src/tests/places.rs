@@ -179,6 +179,23 @@ fn pulsar_rs_is_known_by_the_name_that_it_draws_for_its_consumer() {
     }
 }
 
+/// A client drew this name. An application that has chosen it, and has restarted, sends the same and wants the start.
+#[test]
+#[should_panic(expected = "it reads its topic again")]
+fn known_issue_pulsar_rs_keeps_its_place_although_its_names_look_chosen() {
+    let request = Subscribe {
+        subscription: "sub_aeuzvrRi".into(),
+        consumer_name: "billing".into(),
+        ..reader(MessageId::EARLIEST)
+    };
+    let mut rig = rig_for(PULSAR_RS);
+    read(&mut rig, A, request.clone());
+    let ids = rig.fill(4);
+    take(&mut rig, A, &ids[..2]);
+    rig.crash();
+    assert_eq!(read(&mut rig, B, request), [2, 3], "it reads its topic again");
+}
+
 #[test]
 fn retention_waits_for_a_reader_that_is_away_but_not_for_ever() {
     let mut rig = rig_for(JAVA);
