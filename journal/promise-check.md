@@ -189,7 +189,7 @@ no durably acked one came again, no deposed owner gave a stale answer, and no no
 **18. Nobody read one partition of a Failover subscription** (`recovers`, in `tls`; breaks B12). [A Java consumer that had been closed seems to have stayed active on it](bugs/a-closed-consumer-stayed-active.md).
 
 **19. Behind the proxy, a producer of pulsar-rs waited 45 s for a silent broker** (`stall-any-client`, in `proxy`; breaks B11). Its one host was that broker's port on the proxy, as in finding 17.
-The shipped settings have no port that leads to any live broker.
+The shipped settings had [no port that leads to any live broker](bugs/one-host-behind-the-proxy.md).
 
 A reader of pulsar-rs under a chosen name also read its whole topic again after a move, twice. The subscription's name that its client had drawn [looked like a chosen one](bugs/reader-loses-its-place.md).
 

@@ -6,6 +6,7 @@ import re
 import select
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -19,6 +20,7 @@ STALL_SECONDS_MAX = 10
 SHIPPED = Path(__file__).resolve().parents[3] / "deploy/haproxy.cfg"
 ADDRESSES = {"localhost": "127.0.0.1", "proxy": "127.0.0.2", "broker1": "127.0.1.1", "broker2": "127.0.1.2", "broker3": "127.0.1.3"}
 FIRST_PORTS = (7100, 7110, 7120)
+ANY_BROKER = 7099
 URL = "pulsar+ssl://" + ",".join(f"proxy:{port}" for port in FIRST_PORTS)
 
 
@@ -87,6 +89,27 @@ def frozen_broker(folder):
     return stalls_under(folder, lambda stage: stage.signal("broker-0", signal.SIGSTOP))
 
 
+def one_host(folder):
+    """A client that takes one host must get from a broker that freezes to one that answers, whichever it had reached."""
+
+    def connect():
+        with contextlib.suppress(OSError):
+            context = ssl.create_default_context(cafile=os.environ["AUTHORITY"])
+            return context.wrap_socket(socket.create_connection(("proxy", ANY_BROKER), 2), server_hostname="proxy")
+
+    with behind_the_proxy(folder) as stage:
+        if not wait_until(lambda: all(connect() for _ in FIRST_PORTS), 30):
+            return False, "no port leads to any broker"
+        traffic = Traffic(stage, "Go", url=f"pulsar+ssl://proxy:{ANY_BROKER}").await_flow()
+        for frozen in stage.names("broker")[:2]:
+            if not CONTROL:
+                stage.signal(frozen, signal.SIGSTOP)
+        if not wait_until(lambda: all(connect() for _ in FIRST_PORTS * 2), 30):
+            return False, "connections still go to a frozen broker"
+        traffic.await_flow()
+        return True, "a client with one host was served while two brokers of three were frozen"
+
+
 def flooded_http_port(folder):
     """A caller without a token keeps 1,500 silent connections to a broker's HTTP port. They come from the address that the proxy's checks come from."""
     with behind_the_proxy(folder) as stage:
@@ -108,4 +131,4 @@ def flooded_http_port(folder):
         return not is_cut_off and seen.seconds < STALL_SECONDS_MAX, figure
 
 
-CASES = by_name(silent_broker, frozen_broker, flooded_http_port)
+CASES = by_name(silent_broker, frozen_broker, one_host, flooded_http_port)
