@@ -7,8 +7,12 @@ neither request. Python's binding, release 3.13, raises nothing for that one res
 
 **Fix.** These requests now get `ConsumerNotFound`, and a seek for which there is no memory gets `ConsumerBusy`. No client repeated them after the old code either.
 
+**When the broker closes the connection.** A broker that is cut off from the cluster does that by choice, and three seeks returned falsely at once in the promise check. Before any such close it now refuses
+the seeks, unsubscribes and questions that the client still waits for (`pulsar/src/unanswered.rs`). That costs a set of request IDs for each connection of this client.
+
 **No fix is possible when the connection breaks.** The client then fails its pending requests itself, with the same result. So `seek` and `unsubscribe` return, `has_message_available` answers no,
 and `get_last_message_id` gives -1:-1. If the broker was killed before it read the request, no other broker ever learns of it, and the call has returned before the client reconnects.
 
-**Tests.** `a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python_raises`, and the case `topics/seek-at-a-deposed-owner`. `topics/seek-on-a-broken-connection` and
+**Tests.** `a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python_raises`, `what_python_waits_for_is_refused_before_its_connection_is_closed`, and the cases
+`topics/seek-at-a-deposed-owner` and `topics/seek-at-a-broker-that-is-cut-off`. `topics/seek-on-a-broken-connection` and
 `topics/question-on-a-broken-connection` are expected to fail.

@@ -393,6 +393,25 @@ def seek_on_a_broken_connection(site):
     return interrupted_seek(site, Cluster.end)
 
 
+@case
+def seek_at_a_broker_that_is_cut_off(site):
+    """Python seeks back at a broker that reaches nobody, and so soon closes its clients' connections. Control: it reaches all."""
+    cluster = Cluster(site)
+    cluster.publish(["scan"])
+    reader = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.latest)
+    cluster.pids["etcd"] = servers.children_of(cluster.pids["meta-0"])[0]
+    others = [] if CONTROL else [*cluster.named("storage"), "etcd"]
+    cluster.tell(others, signal.SIGSTOP)
+    try:
+        reader.seek(0)
+    except pulsar.PulsarException as error:
+        return type(error) is not pulsar.Timeout, f"the seek raised {type(error).__name__}"
+    finally:
+        cluster.tell(others, signal.SIGCONT)
+    read = drain(reader, 20)
+    return read == ["scan"], f"the seek returned, and it then read {read}"
+
+
 class Relay:
     """Stands at 127.0.0.2 before a broker's port, and can delay either direction, as a network may."""
 

@@ -6,7 +6,7 @@ use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{
     Ack, AckId, CloseConsumer, Command, Flow, Frame, GetLastMessageId, InitialPosition, MessageId, Producer,
-    Redeliver, Seek, SendMessage, Subscribe,
+    Redeliver, Seek, SendMessage, ServerError, Subscribe,
 };
 use records::{Change, TopicName};
 use topics::LastId;
@@ -123,6 +123,23 @@ fn a_question_and_a_seek_that_cross_an_unload_are_answered() {
     assert_eq!(response.last_message_id, scene.ids[2]);
     assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::Success(_)]));
     assert_eq!(scene.read_again(), scene.ids[1..]);
+}
+
+#[test]
+fn what_python_waits_for_is_refused_before_its_connection_is_closed() {
+    let mut scene = Scene::new("Pulsar-CPP-v4.1.0");
+    scene.ask(GetLastMessageId { consumer_id: 0, request_id: 1 });
+    let Rig { server, port, now, .. } = &mut scene.rig;
+    let question = GetLastMessageId { consumer_id: 0, request_id: 2 };
+    for frame in [question.into(), Seek { request_id: 3, ..seek_to(scene.ids[1]) }.into()] {
+        server.handle(*now, Input::Client(scene.client, frame), port);
+    }
+    server.turn_away(scene.client, "it must go", port);
+    let refused = port.heard.iter().filter_map(|command| match command {
+        Command::Error(it) if it.error() == ServerError::ConsumerNotFound => Some(it.request_id),
+        _ => None,
+    });
+    assert_eq!(refused.collect::<Vec<_>>(), [2, 3]);
 }
 
 #[test]

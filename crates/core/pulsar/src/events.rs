@@ -33,7 +33,9 @@ impl<C: Clients> Wire<'_, C> {
     /// Notes an answer. Returns `Some` if it is to a subscribe that [`Subscribing`] has waited for.
     fn note_answer(&mut self, to: Address, request_id: u64) -> Option<&mut Subscribing> {
         let Attachment::Consumer(id) = to.attachment else { return None };
-        let subscribing = self.1.get_mut(to.client)?.subscribing.as_deref_mut()?;
+        let session = self.1.get_mut(to.client)?;
+        session.unanswered.iter_mut().for_each(|it| it.on_answer(request_id));
+        let subscribing = session.subscribing.as_deref_mut()?;
         subscribing.on_answer(id, request_id).then_some(subscribing)
     }
 
@@ -113,7 +115,10 @@ impl<C: Clients> Events for Wire<'_, C> {
                 )
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
-            Event::LastId(request_id, last) => last_id_response(request_id, &last).into(),
+            Event::LastId(request_id, last) => {
+                self.note_answer(to, request_id);
+                last_id_response(request_id, &last).into()
+            }
             Event::Stats(request_id, stats) => stats_response(request_id, stats).into(),
             Event::Active(is_active) => ActiveConsumerChange { consumer_id: id, is_active }.into(),
             Event::EndOfTopic => ReachedEndOfTopic { consumer_id: id }.into(),
@@ -174,6 +179,9 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     }
 
     fn close(&mut self, client: ClientId) {
+        if let Some(unanswered) = self.1.get_mut(client).and_then(|session| session.unanswered.take()) {
+            unanswered.refusals().for_each(|refusal| self.0.send(client, &refusal, None));
+        }
         self.0.close(client);
     }
 

@@ -19,6 +19,7 @@ mod sessions;
 mod subscribing;
 #[cfg(test)]
 mod tests;
+mod unanswered;
 mod urgency;
 
 pub use self::authorisation::{Authorisation, Judgement};

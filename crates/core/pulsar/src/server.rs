@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use budget::LogRate;
-use lane::{ClientId, ClientTable, Lane, LaneConfig, Peers};
+use lane::{ClientId, ClientTable, Lane, LaneConfig, Peers, Protocol};
 use ledger::{Now, Time};
 use pulsar_wire::{
     Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, NO_REQUEST, PROTOCOL_VERSION,
@@ -165,6 +165,9 @@ impl Server {
                 _ => {}
             }
         }
+        if let (Some(unanswered), Parsed::Request(_, request)) = (&mut session.unanswered, &parsed) {
+            unanswered.on_request(request);
+        }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
         let may_be_forgotten = session.returning.as_mut().is_some_and(|returning| match &parsed {
@@ -238,6 +241,7 @@ impl Server {
         }
         let size_max = session.size_max as u32;
         session.subscribing = ignores_try_again(connect).then(Box::default);
+        session.unanswered = (dialect == Dialect::Cpp).then(Box::default);
         session.returning = (dialect == Dialect::Go).then(Box::default);
         self.lane.client_identified(
             client,
@@ -283,7 +287,7 @@ impl Server {
     }
 
     fn close(&mut self, client: ClientId, out: &mut (impl Clients + Peers)) {
-        out.close(client);
+        Wire(out, &mut self.sessions).close(client);
         self.forget(client, out);
     }
 

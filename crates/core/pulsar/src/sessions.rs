@@ -11,6 +11,7 @@ use security::TokenKeys;
 use crate::authorisation::{Authorisation, Judgement};
 use crate::returning::Returning;
 use crate::subscribing::Subscribing;
+use crate::unanswered::Unanswered;
 
 /// How often the sessions' tokens are checked for expiry, and against the keys that are trusted now.
 const TOKEN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ pub struct Session {
     pub subscribing: Option<Box<Subscribing>>,
     /// Present if its client can forget a consumer that subscribes again too soon.
     pub returning: Option<Box<Returning>>,
+    /// Present if its client may take a request for done when the connection ends under it.
+    pub unanswered: Option<Box<Unanswered>>,
     /// Why its producers are refused, if they are.
     pub bar_to_publishing: Option<&'static str>,
     /// Present once it has shown a valid token.
@@ -65,6 +68,7 @@ impl Session {
             commands: 0,
             subscribing: None,
             returning: None,
+            unanswered: None,
             bar_to_publishing: None,
             size_max: 0,
             authorisation: None,
