@@ -286,6 +286,8 @@ pub struct SavedPlace {
     pub index: Option<u32>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
+    /// Whether it has been told to ask again since its last attach.
+    pub was_refused: bool,
 }
 
 /// How a reader came by its start.

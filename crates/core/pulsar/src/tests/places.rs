@@ -437,8 +437,7 @@ fn a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late() {
 
 /// Each refusal doubles its client's backoff, which reaches a minute.
 #[test]
-#[should_panic(expected = "the next owner refuses it again")]
-fn known_issue_gos_reader_is_asked_only_twice_although_its_topic_moves_in_between() {
+fn gos_reader_is_asked_only_twice_although_its_topic_moves_in_between() {
     let request = |name: &str, request_id, start| Subscribe {
         subscription: "reader-qwxyz".into(),
         consumer_name: name.into(),
@@ -450,6 +449,17 @@ fn known_issue_gos_reader_is_asked_only_twice_although_its_topic_moves_in_betwee
     take(&mut rig, A, &ids[..1]);
     rig.crash();
     assert_eq!(error_in(&rig.ask(B, request(&name, 2, ids[1]))), Some(ServerError::ServiceNotReady));
+    rig.wait(1_000);
     rig.crash();
     assert_eq!(error_in(&rig.ask(A, request(&name, 3, ids[0]))), None, "the next owner refuses it again");
+    rig.flow(A, 100);
+    rig.crash();
+    assert!(error_in(&rig.ask(B, request(&name, 4, ids[1]))).is_some(), "it may have entries queued again");
+}
+
+#[test]
+fn gos_reader_is_asked_twice_by_the_next_owner_if_it_may_not_have_heard_of_its_seek() {
+    let (mut rig, ids, again) = sought_back();
+    rig.crash();
+    assert_eq!(error_in(&rig.ask(B, again(2, ids[3]))), Some(ServerError::ServiceNotReady));
 }

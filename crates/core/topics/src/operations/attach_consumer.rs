@@ -45,9 +45,9 @@ pub fn admit_consumer(
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     let reader = Arrival::of(attach, request, cx.shared);
     if let Some(reader) = &reader {
-        let topic = &mut shard.table[ledger];
-        reader.check_start(topic, cx.now.time)?;
-        reader.check_drained(topic)?;
+        reader.check_start(&shard.table[ledger], cx.now.time)?;
+        reader.check_drained(shard, ledger, cx.now)?;
+        let topic = &shard.table[ledger];
         let is_kept = |it: &&Subscription| !it.durable && it.consumers.is_empty() && !it.is_shared();
         if let Some(kept) = topic.subscriptions.named(&request.subscription).filter(is_kept)
             && !reader.may_be_awaited(topic)

@@ -66,6 +66,7 @@ pub fn set(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<imp
         subscription: None,
         client: None,
         is_drained: false,
+        was_refused: false,
         discards_since: None,
         charge: Some(account.charge(PLACE_BYTES)),
     };

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use ledger::log::Log;
-use ledger::{LedgerId, Time};
+use ledger::{LedgerId, Now, Time};
 
 use crate::api::{Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt};
 use crate::entries::Offset;
@@ -67,12 +67,16 @@ impl<'a> Arrival<'a> {
     }
 
     /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly.
-    pub fn check_drained(&self, topic: &mut Topic) -> Result<(), Refusal> {
+    pub fn check_drained(&self, shard: &mut Shard, ledger: LedgerId, now: Now) -> Result<(), Refusal> {
+        let topic = &mut shard.table[ledger];
         if self.opens_slowly(topic)
             && self.place(topic).is_some_and(|place| !place.is_drained && self.surely_owns(place))
-            && let Some(place) = topic.places.get_mut(self.key)
+            && let Some(place) = topic.places.edit(self.key)
         {
             place.is_drained = true;
+            // A subscribe that a later one has overtaken says nothing of the queue as it is now.
+            place.was_refused = self.attach.request_id > place.request_id;
+            shard.writer.touch(ledger, now);
             return Err(RefusalKind::TryAgain.because("say once more where this reader is to go on"));
         }
         Ok(())
@@ -201,12 +205,15 @@ impl<'a> Arrival<'a> {
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
             is_drained: discards_since.is_some(),
+            was_refused: false,
             discards_since,
             charge: Some(account.charge(PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
         let is_news = |old: &Place| {
-            (old.asked, old.origin, old.reason) != (place.asked, place.origin, reason) || floor < old.floor
+            (old.asked, old.origin, old.reason) != (place.asked, place.origin, reason)
+                || floor < old.floor
+                || old.was_refused
         };
         let is_news = self.place(topic).is_none_or(is_news);
         if is_news {

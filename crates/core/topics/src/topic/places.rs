@@ -43,6 +43,8 @@ pub struct Place {
     pub client: Option<ClientId>,
     /// Whether its client has nothing queued, because it has sought, or has been refused, since its last delivery.
     pub is_drained: bool,
+    /// Whether it has been refused since then. Only that is saved, because it may not hear that a seek has succeeded.
+    pub was_refused: bool,
     /// Since when it has named a start that would make it discard what it has sought to.
     pub discards_since: Option<Time>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
@@ -133,6 +135,7 @@ impl Places {
         for place in self.by_key.values_mut() {
             place.origin = start;
             place.floor = start;
+            (place.is_drained, place.was_refused) = (false, false);
         }
     }
 
@@ -169,7 +172,7 @@ fn stage(away: Duration) -> (u64, u64) {
 
 impl Place {
     fn save(&self) -> SavedPlace {
-        let Self { request_id, origin, floor, began_at_id, index, reason, .. } = *self;
+        let Self { request_id, origin, floor, began_at_id, index, reason, was_refused, .. } = *self;
         let asked = self.asked.map(|start| match start {
             StartAt::Earliest => SavedAsk::Earliest,
             StartAt::Latest => SavedAsk::Latest,
@@ -184,12 +187,13 @@ impl Place {
             began_at_id,
             index,
             reason,
+            was_refused,
         }
     }
 
-    fn load(
-        SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id, index, reason }: SavedPlace,
-    ) -> Self {
+    fn load(saved: SavedPlace) -> Self {
+        let SavedPlace { asked, request_id, origin, floor, away_seconds, began_at_id, index, reason, .. } =
+            saved;
         let asked = asked.map(|saved| match saved {
             SavedAsk::Earliest => StartAt::Earliest,
             SavedAsk::Latest => StartAt::Latest,
@@ -206,7 +210,8 @@ impl Place {
             reason,
             subscription: None,
             client: None,
-            is_drained: false,
+            is_drained: saved.was_refused,
+            was_refused: saved.was_refused,
             discards_since: None,
             charge: None,
         }
