@@ -230,6 +230,22 @@ def go_reader_seeks_back_and_asks(site):
     return go(cluster, "reader-seeks-back-and-asks", publish=lambda: cluster.publish(numbers(100)))
 
 
+@case
+def go_reader_seeks_to_its_start(site):
+    cluster = Cluster(site)
+    return go(cluster, "reader-seeks-to-its-start", publish=lambda: cluster.publish(numbers(3)))
+
+
+@case
+def go_reader_restarts_under_plain_names(site):
+    """If the second run cannot create its reader, a third follows, as under any supervisor."""
+    cluster = Cluster(site)
+    cluster.publish(numbers(3))
+    assert go(cluster, "reader-at-0")[0]
+    is_correct, figure = go(cluster, "reader-at-1")
+    return is_correct, figure if is_correct else f"{figure}; then {go(cluster, 'reader-at-1')[1]}"
+
+
 def go_restart(site, first_run):
     cluster = Cluster(site)
     actions = {"publish": lambda: cluster.publish(numbers(3)), "more": lambda: cluster.publish(["new"])}

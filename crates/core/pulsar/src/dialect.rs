@@ -150,16 +150,15 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
     )
 }
 
-/// Whether a client has drawn enough of a reader's names that no other reader will have both.
+/// Whether a client has drawn enough of a reader's names that no other reader will have both. Go's draws five
+/// letters, which look like any word.
 pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
-    let is_gos = |drawn: &str| drawn.len() == 5 && drawn.bytes().all(|it| it.is_ascii_lowercase());
     let is_cpps = |drawn: &str| {
         drawn.len() == 10
             && drawn.bytes().all(|it| it.is_ascii_hexdigit())
             && drawn.bytes().any(|it| it.is_ascii_lowercase())
     };
-    (is_gos(consumer) && subscription.strip_prefix("reader-").is_some_and(is_gos))
-        || subscription.strip_prefix("reader-").is_some_and(is_cpps)
+    subscription.strip_prefix("reader-").is_some_and(is_cpps)
         || is_drawn_by_pulsar_rs(subscription, "sub_")
         || is_drawn_by_pulsar_rs(consumer, "consumer_")
 }

@@ -287,6 +287,20 @@ fn a_go_application_that_restarts_before_its_first_message_starts_where_it_asks(
 }
 
 #[test]
+fn a_go_application_whose_names_look_drawn_gets_the_message_at_which_it_restarts() {
+    let request = |request_id, start| Subscribe {
+        subscription: "reader-audit".into(),
+        consumer_name: "audit".into(),
+        ..nth(request_id, start)
+    };
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(3);
+    go_reader(&mut rig, A, request(1, ids[0]));
+    rig.disconnect(A);
+    assert_eq!(read(&mut rig, B, request(2, ids[1])), [1]);
+}
+
+#[test]
 fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
     let mut rig = rig_for(GO);
     let name = go_reader(&mut rig, A, nth(1, MessageId::LATEST));

@@ -57,7 +57,7 @@ impl<'a> Arrival<'a> {
 
     /// Whether it would have a mark, if it had been attached before.
     fn needs_mark(&self) -> bool {
-        self.habits.takes_a_name && !self.request.has_random_name && !self.request.is_marked
+        self.habits.takes_a_name && !self.request.is_marked
     }
 
     /// Whether it may take over a subscription that was kept for the reader that sought. A client that repeats its
