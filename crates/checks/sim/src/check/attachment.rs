@@ -47,6 +47,8 @@ impl Career {
         attachment.has_had_start = !repeats && !has_sought;
         attachment.first_attached_at = self.attached_since;
         let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
+        // One that has never named another start may be inclusive, and have had nothing.
+        attachment.has_had_start &= self.starts.len() > 1;
         if let (Start::At(start), Some(acked)) =
             (&mut attachment.start, self.acked.filter(|_| repeats && is_old))
         {
