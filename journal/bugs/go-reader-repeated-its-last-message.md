@@ -17,6 +17,14 @@ These clients also say how far they are in a batch, and the messages up to there
 **Still open.** Go's subscribe names only the batch, and its reader acks nothing of one until it has taken all. So the bytes are the same however much it has taken, and no broker can know what to
 leave out. An inclusive Go reader gets one message of it twice. `topics/go-inclusive-reader-in-a-batch` is expected to fail.
 
+**Two subscribes that mean two things.** Python's client names the message before the first in its queue. For the first message of a batch that is the batch itself, without an index. For a message that is in no batch
+it is the entry before, also without an index. So a batch of which it has had nothing and one of which it has had everything are named alike, and its acks do not tell them apart, because it acks only at a batch's first message.
+Likewise an inclusive reader that has taken only the message at which it began repeats its first subscribe. To pass over either could lose messages, so both come again. `topics/reader-behind-a-batch` is expected to fail.
+
+**What Python's client makes of it.** At a reconnection it forgets which message was its last, and keeps only its new start. If the reader is inclusive, `has_message_available` then counts that start as unread. It used to be
+right, since the message came again; now a read waits for the next one. No answer to its question mends that, because it first goes by the last ID that it remembers. A wait was preferred to a second copy.
+`topics/inclusive-reader-asks-after-a-move` is expected to fail.
+
 **Cost.** A few more bytes in a reader's place, and one more commit after a seek.
 
 **Tests.** `gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it`, `an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_took`,

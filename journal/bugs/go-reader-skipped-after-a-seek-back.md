@@ -12,8 +12,13 @@ is refused with an error that says what to do. Release 0.21 then closes the read
 
 **What was weighed.** To refuse the seek would take it from the applications that call `HasNext`. To wait for ever would leave those that only call `Next` hanging without a word.
 
-**Cost.** Such a seek takes up to 400 ms more. A reader that never calls `HasNext` is ended where it used to skip. A subscribe does not say whether its start is inclusive, so that is
-also done to one whose seek lands on the very entry of an inclusive start.
+**An inclusive reader.** A subscribe does not say whether its start is inclusive. So the first fix also closed an inclusive reader whose seek landed on the very entry of its start, although that had always worked.
+Such a reader is now served after 2 s. One that is not inclusive, and has not asked by then, discards only what it has read before or has asked to start after.
 
-**Tests.** `gos_reader_that_seeks_back_is_sent_nothing_until_it_would_keep_it`, `gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so`, and the cases
-`topics/go-reader-seeks-back` and `topics/go-reader-seeks-back-and-asks`.
+**Cost.** Such a seek takes up to 400 ms more, or 2 s for that inclusive reader. A reader that never calls `HasNext` is ended where it used to skip.
+
+**Still open.** That reader does not get what it has sought. Every ID that its client can adopt as its start has first passed the old one.
+
+**Tests.** `gos_reader_that_seeks_back_is_sent_nothing_until_it_would_keep_it`, `gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so`,
+`gos_reader_that_seeks_to_the_time_of_its_start_is_served_since_it_may_be_inclusive`, and the cases `topics/go-reader-seeks-back-and-asks` and `topics/go-reader-seeks-to-its-start`.
+`topics/go-reader-seeks-back` is expected to fail with that error, and never by a skip.

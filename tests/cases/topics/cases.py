@@ -172,6 +172,39 @@ def inclusive_reader_in_a_batch(site):
 
 
 @case
+def reader_behind_a_batch(site):
+    """A reader has taken a batch, and has queued a message that is in none, when its topic is unloaded. Control: it has taken that too."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_publish_delay_ms=10_000)
+    for text in numbers(2):
+        producer.send_async(text.encode(), lambda *_: None)
+    producer.flush()
+    cluster.publish(["2"])
+    reader = client.create_reader(TOPIC, pulsar.MessageId.earliest)
+    read = [reader.read_next(10_000).data().decode() for _ in range(2 + CONTROL)]
+    time.sleep(1)
+    cluster.unload()
+    time.sleep(3)
+    read += drain(reader, 5)
+    return read == numbers(3), f"it read {' '.join(read)}"
+
+
+@case
+def inclusive_reader_asks_after_a_move(site):
+    """An inclusive reader has read all there is when its topic is unloaded. Control: it is not inclusive."""
+    cluster = Cluster(site)
+    cluster.publish(numbers(3))
+    reader = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest, start_message_id_inclusive=not CONTROL)
+    assert [reader.read_next(10_000).data().decode() for _ in range(3)] == numbers(3)
+    time.sleep(1)
+    cluster.unload()
+    time.sleep(3)
+    answer, read = reader.has_message_available(), drain(reader, 5)
+    return (answer, read) == (False, []), f"has_message_available was {answer}, and it then read {read}"
+
+
+@case
 def seek_to_deleted_topic(site):
     """A consumer seeks to an ID that it saved before the topic was made anew. Control: a reader starts there."""
     cluster = Cluster(site)

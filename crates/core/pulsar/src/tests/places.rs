@@ -406,6 +406,15 @@ fn gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so() {
 }
 
 #[test]
+fn gos_reader_that_seeks_to_the_time_of_its_start_is_served_since_it_may_be_inclusive() {
+    let (mut rig, ids, again) = sought_back();
+    assert_eq!(read(&mut rig, A, again(2, ids[0])), [0; 0], "it may be about to ask");
+    rig.wait(2_000);
+    rig.heard(A);
+    assert_eq!(read(&mut rig, A, again(3, ids[0])), [0]);
+}
+
+#[test]
 fn gos_reader_gets_past_a_first_entry_that_it_cannot_decrypt() {
     let mut rig = rig_for(GO);
     let ids = rig.fill(3);

@@ -23,6 +23,8 @@ use crate::topic::{PLACE_BYTES, Place, Topic};
 const REQUESTS_BETWEEN_MAX: u64 = 1 << 48;
 /// How long a reader that would discard its messages is given to name an earlier start.
 const START_PATIENCE: Duration = Duration::from_secs(30);
+/// The same, if it would discard only the entry that it names, and that only unless it is inclusive.
+const INCLUSIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A reader that asks to attach.
 pub struct Arrival<'a> {
@@ -83,10 +85,13 @@ impl<'a> Arrival<'a> {
     }
 
     /// Whether it has sought to a time, and would discard the first entries there because it has kept a later start.
-    fn would_discard(&self, topic: &Topic) -> bool {
+    fn would_discard(&self, topic: &Topic, now: Time) -> bool {
         let (StartAt::Id(id), Some(place)) = (self.request.start, self.place(topic)) else { return false };
         let chain = &topic.entries.chain;
-        let kept_from = chain.find(id.ledger, id.entry).map_or_else(|next| next, |named| named + 1);
+        // If it is inclusive, it keeps the entry that it names and need never ask. If not, it has had that entry.
+        let doubts_named = place.discards_since.is_none_or(|since| now < since + INCLUSIVE_PATIENCE);
+        let kept_from =
+            chain.find(id.ledger, id.entry).map_or_else(|next| next, |named| named + u64::from(doubts_named));
         self.habits.keeps_start_after_seek
             && place.asked.is_none()
             && id != MessageId::LATEST
@@ -96,7 +101,7 @@ impl<'a> Arrival<'a> {
     /// Ends a reader that keeps naming such a start. An error is all that can tell its application.
     pub fn check_start(&self, topic: &Topic, now: Time) -> Result<(), Refusal> {
         let since = self.place(topic).and_then(|place| place.discards_since);
-        if self.would_discard(topic) && since.is_some_and(|since| since + START_PATIENCE <= now) {
+        if self.would_discard(topic, now) && since.is_some_and(|since| since + START_PATIENCE <= now) {
             return Err(RefusalKind::NotAllowed.because(
                 "this reader has sought to a time before its start, and its client would discard those messages; \
                  call HasNext after such a seek, or seek to a message id",
@@ -166,7 +171,7 @@ impl<'a> Arrival<'a> {
         let topic = &mut shard.table[key.ledger];
         let start = self.request.start;
         let earlier = self.place(topic).and_then(|place| place.discards_since);
-        let discards_since = self.would_discard(topic).then(|| earlier.unwrap_or(cx.now.time));
+        let discards_since = self.would_discard(topic, cx.now.time).then(|| earlier.unwrap_or(cx.now.time));
         let reason = self.reason(topic);
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
