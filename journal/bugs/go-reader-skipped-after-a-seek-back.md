@@ -13,7 +13,8 @@ is refused with an error that says what to do. Release 0.21 then closes the read
 **What was weighed.** To refuse the seek would take it from the applications that call `HasNext`. To wait for ever would leave those that only call `Next` hanging without a word.
 
 **An inclusive reader.** A subscribe does not say whether its start is inclusive. So the first fix also closed an inclusive reader whose seek landed on the very entry of its start, although that had always worked.
-Such a reader is now served after 2 s. One that is not inclusive, and has not asked by then, discards only what it has read before or has asked to start after.
+Such a reader is now served after 2 s. One that has not asked by then still discards what its start excludes of that one entry: the message that it names, unless it is inclusive, and those before it in a batch.
+It has read those, or has once asked to start beyond them.
 
 **Cost.** Such a seek takes up to 400 ms more, or 2 s for that inclusive reader. A reader that never calls `HasNext` is ended where it used to skip.
 
