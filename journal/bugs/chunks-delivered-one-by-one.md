@@ -32,7 +32,8 @@ complete messages only, and only its ack of the last one counts.
 
 **Still open.** A stand-in is higher than the topic's last id, so a Java reader that starts at one, inclusively, may be told that nothing is
 available, although it can read. The only lower id that the client would not throw away is the message's own, and with that its ack of a
-dropped part would lose the message.
+dropped part would lose the message. Nor can that reader be told the stand-in as the last id: its client remembers the answer, and would say for ever that
+more is available. To deliver before answering does not help, since the client looks at its queue only before it asks.
 
 **Tests.** `crates/core/pulsar/src/tests/chunks.rs`. The simulator demands that a last chunk comes right behind all the others, that only the
 first chunk needs a permit and each pays one, and that the retention keeps them. Its Java consumers drop what the real ones drop.

@@ -18,7 +18,8 @@ Go's client does not reconnect while it waits for a seek, so its seek is passed 
 interrupts it after its barrier, or if a consumer other than Go's has already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
 the old connection after the first deliveries on the new one would make them skip those. An error is safer. What might mend it is to hold a seek's eviction
 until the seek is durable, so that the seeks which a takeover interrupts could be passed on too. No wait closes the other gap, since a seek can leave its client
-just before any eviction arrives there.
+just before any eviction arrives there. To pass it on safely, the next owner would have to send nothing until the old one has answered, pinged the client and heard
+its pong. That takes a second exchange between the brokers, and has not been built.
 
 **Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again. The case `security/relayed-question` passes one on under TLS and tokens.
 `topics/question-on-a-broken-connection` is expected to fail.
