@@ -279,6 +279,18 @@ fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
     assert!(matches!(scene.heard()[..], [Command::Success(_)]));
 }
 
+/// The old owner can no longer save those acks, and the reader names no place when it attaches again.
+#[test]
+#[should_panic(expected = "the next owner is not told what it has read")]
+fn known_issue_the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {
+    let mut scene = with_a_queue();
+    let ids = scene.ids[..2].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
+    scene.ask(Ack { ids, ..Ack::default() });
+    scene.lose_shard();
+    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::CloseConsumer(_), ..]));
+    assert_eq!(scene.rig.server.lane.relays().count(), 1, "the next owner is not told what it has read");
+}
+
 #[test]
 fn what_pulsar_rs_gives_back_comes_again_although_it_was_queued() {
     for moment in 0..3 {
