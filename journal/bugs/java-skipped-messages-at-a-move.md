@@ -17,7 +17,8 @@ and at each heartbeat, and no broker claims the shard for a planned move until t
 
 The first form of that wait announced all the moves again, so one tenant's slow consumer put off every move in the cluster, and with them the deliveries to other tenants' consumers. It gave way if one write was 150 ms
 late. It also left out clean stops, because the simulator demands that a broker which is leaving has handed over in 1.5 s, and one seed in 1,200 failed (49137700001196). A consumer that does not ack looks like one that has not
-sorted, so no wait of 4 s fits that limit. The drill now allows 4 s more for a shard only if it has an ordered consumer of Java's and its owner has written a hold. Every other shard keeps the 1.5 s.
+sorted, so no wait of 4 s fits that limit. The drill now allows 4 s more for a shard only if it has an ordered consumer of Java's, and only while its owner
+goes on writing holds. Every other shard keeps the 1.5 s.
 
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.

@@ -101,13 +101,18 @@ impl World {
         self.run_for(deadline);
         let held = if fault == Fault::RetireBroker { self.held_for_java(revision) } else { BTreeSet::new() };
         check(self, deadline, &held);
-        if held.is_empty() {
-            self.run_for(VIGIL);
-        } else {
-            self.run_for(JAVAS_ACKS);
-            check(self, deadline + JAVAS_ACKS, &BTreeSet::new());
-            self.run_for(VIGIL);
+        // A shard is spared only for as long as its owner goes on holding it.
+        let limit = if held.is_empty() { deadline } else { deadline + JAVAS_ACKS };
+        let mut waited = deadline;
+        while waited < limit {
+            let (revision, step) = (self.metadata.store.revision(), deadline.min(limit - waited));
+            self.run_for(step);
+            waited += step;
+            let held = if waited < limit { self.held_for_java(revision) } else { BTreeSet::new() };
+            check(self, waited, &held);
         }
+
+        self.run_for(VIGIL);
         if fault == Fault::MaroonBroker {
             let is_awaited = self.clients.iter().any(|client| client.is_attached_to(&self.env, victim));
             let keeps_any = is_awaited || self.brokers[victim.number()].attached() > 0;
