@@ -162,9 +162,11 @@ class Errands:
 
     def take_stock(self):
         def read(place, outcomes):
+            # Silence may be a slow read, so it ends the reading early only if no outcome has a message here.
+            endings = [outcome[place] for outcome in outcomes if outcome[place]] or [[]]
             try:
                 with Witness(self.cluster, self.random) as witness:
-                    return witness.read(*place, lambda labels: any(outcome[place] == labels for outcome in outcomes))
+                    return witness.read(*place, lambda labels: labels in endings)
             except REBUFFS as error:
                 return f"unreadable: {error}"
 
