@@ -275,7 +275,9 @@ impl Consumer {
         }
         if is_cumulative {
             ids.drain(..ids.len().saturating_sub(1));
-            self.acked_through = ids.first().map_or(self.acked_through, |id| (id.ledger, id.entry));
+            // A part of a single message is none of it, so its chunks may rightly come again.
+            let acked = ids.first().filter(|id| id.batch_size != Some(1));
+            self.acked_through = acked.map_or(self.acked_through, |id| (id.ledger, id.entry));
         }
         if !ids.is_empty() {
             let ack_type = if is_cumulative { AckType::Cumulative } else { AckType::Individual }.into();
