@@ -17,9 +17,10 @@ written to the connection just before. In one run it arrives, the application ta
 the same bytes in both runs for ever: its first subscribe again, and a full grant of permits. A broker that does not send the message loses it in the second run, and one that
 does repeats it in the first. To wait for the queue's acks would not help either, since an application that is busy is as silent as one whose messages were lost.
 
-**A reader that has kept up is still not mended.** In the promise check it got one to six messages again at planned moves, although its close was answered. It had acked
+**A reader that had kept up was missed at first.** In the promise check it got one to six messages again at planned moves, although its close was answered. It had acked
 everything, so `Subscription::queued` saw no queue and its close became no errand. But its last acks came too late for the old owner to save, and the next owner went on from
-the saved place. Making an errand of that close too should mend it. `known_issue_the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move` shows it.
+the saved place. So when a shard is lost, that close is an errand too, and waits for the next owner like the others. `the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move`
+and the case `clients/rust-reader-that-keeps-up` show it.
 
 **Tests.** `what_pulsar_rs_has_queued_at_an_unload_does_not_come_again` and the three after it in `fuzz/src/crossings.rs`, and the cases `clients/rust-reader-with-a-queue` and
 `clients/rust-reader-with-a-queue-through-a-stop`. `clients/rust-reader-with-a-queue-through-a-crash` is expected to fail.

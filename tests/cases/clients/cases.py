@@ -184,6 +184,21 @@ def rust_reader_with_a_queue_through_a_stop(site):
 
 
 @case
+def rust_reader_that_keeps_up(site):
+    cluster = Cluster(site)
+    producer = cluster.python_client().create_producer(TOPIC)
+
+    def publish():
+        for number in range(1000):
+            producer.send(str(number).encode())
+            if number % 200 == 100 and not CONTROL:
+                threading.Thread(target=cluster.restart, args=(cluster.owner(), signal.SIGTERM)).start()
+            time.sleep(0.02)
+
+    return rust(cluster, "reader-that-keeps-up", begin=threading.Thread(target=publish).start)
+
+
+@case
 def rust_reader_with_a_queue_through_a_crash(site):
     cluster = Cluster(site)
     kill = lambda: cluster.restart(cluster.owner(), signal.SIGKILL)

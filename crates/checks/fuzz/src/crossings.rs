@@ -281,14 +281,15 @@ fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
 
 /// The old owner can no longer save those acks, and the reader names no place when it attaches again.
 #[test]
-#[should_panic(expected = "the next owner is not told what it has read")]
-fn known_issue_the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {
+fn the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {
     let mut scene = with_a_queue();
     let ids = scene.ids[..2].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
     scene.ask(Ack { ids, ..Ack::default() });
     scene.lose_shard();
     assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::CloseConsumer(_), ..]));
-    assert_eq!(scene.rig.server.lane.relays().count(), 1, "the next owner is not told what it has read");
+    let (_, request) =
+        scene.rig.server.lane.relays().next().expect("the next owner is told what it has read");
+    assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
 }
 
 #[test]

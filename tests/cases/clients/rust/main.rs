@@ -100,6 +100,18 @@ async fn reader_with_a_queue(client: &Client) -> (bool, String) {
     (distinct == 100 && read.len() == 100, format!("it read {distinct} of 100 messages, and {} twice", read.len() - distinct))
 }
 
+/// The reader takes each message at once, while its topic's owners are stopped in turn. Control: none is stopped.
+async fn reader_that_keeps_up(client: &Client) -> (bool, String) {
+    let mut reader = client.reader().with_topic(TOPIC).into_reader::<String>().await.unwrap();
+    cause("begin");
+    let mut read = Vec::new();
+    while let Some((number, _)) = next(&mut reader).await {
+        read.push(number);
+    }
+    let distinct = read.iter().collect::<BTreeSet<_>>().len();
+    (read.iter().copied().eq(0..1000), format!("it read {distinct} of 1000 messages, and {} twice", read.len() - distinct))
+}
+
 /// It has the advised settings, and the brokers are away for up to 20 s. Control: they stay.
 async fn outage(url: &str) -> (bool, String) {
     let retries = ConnectionRetryOptions { max_retries: 3, ..Default::default() };
@@ -123,6 +135,7 @@ async fn main() {
         "acks-one" => acks_one(&client).await,
         "nacks-one" => nacks_one(&client).await,
         "reader-at-latest" => reader(&client, InitialPosition::Latest).await,
+        "reader-that-keeps-up" => reader_that_keeps_up(&client).await,
         "outage" => outage(&arguments[2]).await,
         "reader-with-a-queue" => reader_with_a_queue(&client).await,
         _ => reader(&client, InitialPosition::Earliest).await,

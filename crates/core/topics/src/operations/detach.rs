@@ -181,7 +181,7 @@ pub fn evict_some(
         attendance.await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
     let (subscription, chain) = shard.table.subscription(key);
-    let queued = subscription.queued(chain);
+    let queued = subscription.queued(chain, false);
     for consumer in remove_consumers(shard, key, leaves, cx) {
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);

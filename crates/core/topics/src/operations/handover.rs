@@ -27,7 +27,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     shared.top_ten.withdraw(shard.id);
     for topic in shard.table.iter_mut() {
         for subscription in topic.subscriptions.iter() {
-            let queued = subscription.queued(&topic.entries.chain);
+            let queued = subscription.queued(&topic.entries.chain, true);
             for consumer in &subscription.consumers {
                 let mut identity = consumer.identity(&topic.name, &subscription.name);
                 identity.queued =
