@@ -240,6 +240,22 @@ def go_inclusive_reader_in_a_batch(site):
 
 
 @case
+def go_reader_repeats_its_start(site):
+    cluster = Cluster(site)
+    return go(cluster, "reader-repeats-its-start", unload=cluster.unload)
+
+
+@case
+def go_has_next_after_chunks(site):
+    return go(Cluster(site), "has-next-after-chunks")
+
+
+@case
+def go_reader_starts_after_chunks(site):
+    return go(Cluster(site), "reader-starts-after-chunks")
+
+
+@case
 def go_consumer_after_seek(site):
     cluster = Cluster(site)
     return go(cluster, "consumer-after-seek", publish=lambda: cluster.publish(numbers(100)), unload=cluster.unload)

@@ -42,3 +42,17 @@ fn a_newcomer_gets_its_keys_although_nobody_acks() {
     publish(&mut rig, 20..40);
     assert_eq!(rig.received(A).len() + rig.received(B).len(), 40);
 }
+
+/// Java's client sends all of such a message once for each chunk, and marks none as a chunk.
+#[test]
+#[should_panic(expected = "the application sent one message")]
+fn known_issue_a_message_that_java_would_have_chunked_comes_once() {
+    let mut rig = Rig::new();
+    rig.consume(A, join(SubType::Exclusive), 100);
+    rig.produce(B, Producer { topic: GOSSIP.into(), ..producer("p") });
+    (0..3).for_each(|_| rig.tell(B, send("p", 0)));
+    rig.settle();
+    let received = rig.received(A);
+    assert!(!received.is_empty());
+    assert_eq!(received, [0], "the application sent one message");
+}

@@ -339,6 +339,32 @@ fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() 
 }
 
 #[test]
+#[should_panic(expected = "its client would hand it over again")]
+fn known_issue_gos_reader_is_not_sent_its_start_again_once_it_has_acked_it() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(3);
+    let name = go_reader(&mut rig, A, nth(1, ids[1]));
+    assert_eq!(rig.received(A), [1]);
+    take(&mut rig, A, &ids[1..2]);
+    let mut request_id = 1;
+    let mut come_back = |rig: &mut Rig| {
+        rig.wait(100);
+        rig.crash();
+        request_id += 2;
+        let again = |request_id| Subscribe { consumer_name: name.clone(), ..nth(request_id, ids[1]) };
+        rig.ask(A, again(request_id));
+        read(rig, A, again(request_id + 1))
+    };
+    for _ in 0..2 {
+        assert_eq!(come_back(&mut rig), [2], "its client would hand it over again");
+    }
+    rig.ask(A, Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() });
+    assert_eq!(come_back(&mut rig), [1], "it has sought to it");
+    take(&mut rig, A, &ids[1..2]);
+    assert_eq!(come_back(&mut rig), [2]);
+}
+
+#[test]
 fn an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_took() {
     const CPP: &str = "Pulsar-CPP-v4.1.0";
     for (version, subscription, request_id, first) in
