@@ -339,8 +339,7 @@ fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() 
 }
 
 #[test]
-#[should_panic(expected = "its client would hand it over again")]
-fn known_issue_gos_reader_is_not_sent_its_start_again_once_it_has_acked_it() {
+fn gos_reader_is_not_sent_its_start_again_once_it_has_acked_it() {
     let mut rig = rig_for(GO);
     let ids = rig.fill(3);
     let name = go_reader(&mut rig, A, nth(1, ids[1]));

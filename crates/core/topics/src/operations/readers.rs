@@ -130,6 +130,7 @@ impl<'a> Arrival<'a> {
         let names_taken =
             |place: &&Place| self.opens_slowly(topic) || (self.habits.keeps_permit_of_start && is_own(place));
         match self.place(topic).filter(names_taken) {
+            Some(place) if self.request.is_marked && self.has_acked_start(place, topic) => StartReason::Taken,
             None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
                 StartReason::Chosen
             }
@@ -140,6 +141,14 @@ impl<'a> Arrival<'a> {
             }
             Some(_) => StartReason::Taken,
         }
+    }
+
+    /// Whether it names the same start again, and has taken or discarded that entry since.
+    fn has_acked_start(&self, place: &Place, topic: &Topic) -> bool {
+        let StartAt::Id(id) = self.request.start else { return false };
+        let named = topic.entries.chain.find(id.ledger, id.entry);
+        place.asked == Some(self.request.start)
+            && named.is_ok_and(|it| (place.origin..place.floor).contains(&it))
     }
 
     /// Where it goes on, if that is not simply at the offset that it has `asked` for.
@@ -259,7 +268,9 @@ pub fn note_ack(
     handle: Handle,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let picks = |consumer: &Consumer| consumer.handle == handle && consumer.is_forgetful;
+    // One that has taken only the entry at its start will name that start again.
+    let may_be_at_start = |consumer: &Consumer| matches!(consumer.opening, Some(Opening::OneAtATime { .. }));
+    let picks = |it: &Consumer| it.handle == handle && (it.is_forgetful || may_be_at_start(it));
     edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
 }
 
