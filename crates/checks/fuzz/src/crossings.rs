@@ -142,6 +142,18 @@ fn what_python_waits_for_is_refused_before_its_connection_is_closed() {
     assert_eq!(refused.collect::<Vec<_>>(), [2, 3]);
 }
 
+/// A broker that is cut off from the cluster sends its clients away. None of them repeats a question by itself.
+#[test]
+#[should_panic(expected = "the question has failed")]
+fn known_issue_a_question_is_answered_although_its_broker_is_cut_off() {
+    let mut scene = Scene::new("Pulsar-CPP-v4.1.0");
+    let Rig { server, port, now, .. } = &mut scene.rig;
+    server.handle(*now, Input::Client(scene.client, GetLastMessageId::default().into()), port);
+    server.turn_away(scene.client, "it must go", port);
+    let is_error = |command: &Command| matches!(command, Command::Error(_));
+    assert!(!port.heard.iter().any(is_error), "the question has failed");
+}
+
 #[test]
 fn a_question_waits_with_its_attach() {
     let mut scene = Scene::new("");
