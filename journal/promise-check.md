@@ -208,3 +208,33 @@ Findings 6, 7, 15 and 17 did. Under a broker that clients could not reach, only 
 
 **21. A Go reader that seeks back to a time gets nothing for 30 s, and is then closed** (`recovers` and `no-fatal-error`; breaks B12 and D24). That is the price of
 [no longer letting it skip](bugs/go-reader-skipped-after-a-seek-back.md), for an application that does not call `HasNext`.
+
+## The check at 04649d0
+
+All eleven scenarios ran with the seed 847384, on an overloaded machine. **No acknowledged message was lost or stored twice, no reader met a gap, nothing came out of order, no deposed owner gave a
+stale answer, and no node crashed.** Findings 14, 16 and 18 to 20 did not come again. Each cause below was traced in at least one record, and is among [the known issues](../README.md#known-issues).
+
+| Finding | Promises |
+|---|---|
+| A late receipt gave ten of Go's messages the IDs of ten others, as in finding 1. All were stored. | B1, B2 |
+| Topics stalled for 46 s after a power cut that lost a node, and with two nodes absent at a cold start. | B11 |
+| Clients with default settings waited 30 s or more for a broker that was silent, or behind a firewall. | B11 |
+| Producers waited over 30 s while all disks were slow: finding 24. | B11 |
+| Go's readers that had sought back to a time got nothing, and were closed: finding 21. | B12, D24, D36, D90 |
+| Python's seeks failed as their topics changed owner, and so did its questions: finding 23. | D24 |
+| Python made answers up when its connection broke, and Go's `HasNext` did so once: finding 15. Under TLS that counts as broken. | D16, D17 |
+| Python's pattern consumer gave up new topics whose subscribes had timed out at a stuck shard. | D1, D22, D35 |
+| pulsar-rs ended streams, as in finding 17. Its readers repeated messages after broken connections, and after planned moves: finding 22. | D25 |
+
+**22. A reader of pulsar-rs that had kept up got its last one to six messages again at a planned move** (`rust-client`; breaks D25). Earlier runs showed it too, but it was taken for the repeat
+that follows a broken connection. Its last acks came too late for the old owner to save, and its close told the next owner nothing. [It has since been mended](bugs/pulsar-rs-got-its-queue-twice.md).
+
+**23. A question fails when its broker is cut off** (`no-fatal-error`; breaks D24). Such a broker refuses what Python waits for before it closes the connection, so the application gets an error
+where it [used to get a false answer](bugs/python-took-an-error-for-success.md). Python also raises that error by itself once it has had no broker for five seconds, as under a stuck shard.
+
+**24. While every sync takes 1.2 s, a producer can wait for over 30 s** (`stall-any-client`; breaks B11). This is what is left of that row of finding 6. The one that was traced had been evicted, and each new attach
+took longer than its operation timeout of 5 s, so it gave up and began again until the fault ended. No other test shows it.
+
+**One more mistake of the check showed, in a trial of `proxy` with the seed 18606.** It failed `deletions`, because one of four partitions seemed empty after a deletion that had never reached a broker.
+The last reading had stopped after a second of silence, since an empty topic was one of the allowed outcomes. But that shard was about to move, and held its deliveries to all such readers for three seconds.
+The data was not kept, so that partition could not be read again. The reading now waits 16 s wherever any outcome has a message.
