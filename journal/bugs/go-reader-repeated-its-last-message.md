@@ -29,3 +29,7 @@ right, since the message came again; now a read waits for the next one. No answe
 
 **Tests.** `gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it`, `an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_took`,
 `an_inclusive_reader_is_not_sent_what_it_has_taken_of_a_batch`, and the cases `topics/go-reader-repeats-its-last` and `topics/inclusive-reader-in-a-batch`.
+
+**A false alarm of the simulator.** Seed 9118300083005 at `735bd6f` reported a reader that never read its topic's only message. That reader had read it, and had then sought to it, but the
+seek was lost with its connection. The simulated client went back as soon as it sent a seek, whereas Go's goes back only when it hears of success. The simulated one now does the same for
+the one message that it names. It still demands every later message, and that one too after a seek that succeeded.

@@ -74,6 +74,8 @@ pub struct Consumer {
     /// Its last cumulative ack on this attachment, unless it has asked for redelivery.
     acked_through: (i64, i64),
     is_seeking: bool,
+    /// The seek of a reader of Go's, which is owed the message that it names only once it hears of success.
+    unconfirmed_seek: Option<u64>,
     is_winding_down: bool,
 }
 
@@ -107,6 +109,7 @@ impl Consumer {
             bookmark: None,
             acked_through: (-1, -1),
             is_seeking: false,
+            unconfirmed_seek: None,
             is_winding_down: false,
         }
     }
@@ -164,7 +167,7 @@ impl Consumer {
         self.queue.clear();
         self.neglected.clear();
         self.acked_through = (-1, -1);
-        (self.permits_owed, self.is_seeking) = (0, false);
+        (self.permits_owed, self.is_seeking, self.unconfirmed_seek) = (0, false, None);
         session.send(Flow { consumer_id: session.id, permits: self.plan.queue_size });
         Wish::Stay
     }
@@ -310,7 +313,7 @@ impl Consumer {
     }
 
     /// The broker answers by closing the consumer, which then attaches again.
-    fn seek(&mut self, session: &mut Session, Held { id, publish_time, .. }: Held) {
+    fn seek(&mut self, session: &mut Session, Held { id, publish_time, messages, .. }: Held) {
         let by_time = self.plan.may_seek_by_time && session.dice.chance(0.5);
         let request_id = session.request_id();
         session.send(Seek {
@@ -320,6 +323,16 @@ impl Consumer {
             publish_time: by_time.then_some(publish_time),
         });
         (self.is_seeking, self.start, self.reached) = (true, MessageId::new(id.ledger, id.entry), None);
+        if self.plan.subscription.is_none() && self.name.is_some() && messages == 1 {
+            (self.unconfirmed_seek, self.reached) = (Some(request_id), position_of(id.ledger, id.entry));
+        }
+    }
+
+    /// The answer to a seek may follow the broker's close.
+    pub(super) fn on_success(&mut self, request_id: u64) {
+        if self.unconfirmed_seek.take_if(|seek| *seek == request_id).is_some() {
+            self.reached = None;
+        }
     }
 }
 

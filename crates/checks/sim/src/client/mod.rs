@@ -228,6 +228,11 @@ impl Client {
     }
 
     fn on_command(&mut self, env: &mut Env, index: usize, command: Command, body: Option<message::Body>) {
+        if let (Role::Consumer(consumer), Command::Success(success)) =
+            (&mut self.handlers[index].role, &command)
+        {
+            consumer.on_success(success.request_id);
+        }
         match (self.handlers[index].phase, command) {
             (Phase::LookingUp { request_id, .. }, Command::LookupResponse(response))
                 if response.request_id == request_id =>
