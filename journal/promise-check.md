@@ -245,10 +245,12 @@ All eleven scenarios ran at once with the seed 352885, on an overloaded machine.
 one of Python's sends before it was synced, as in finding 1. The other kinds of finding in the last table came again, and Java's seeks failed too, though they were not traced again. Go's consumer twice closed its old partitions
 when a new one's subscribe failed. One Go producer was still backing off 100 s after a silent broker had returned, having spent one try on a dead connection. Two findings were new, each once, and neither has a test yet.
 
-**25. A Go consumer was given later messages first as it reconnected** (`subscription-order`, in `tls`; breaks B4 and D18). It was Exclusive, with a queue of 5,000 and a backlog, and its application had waited 2.6 s
-for the last ID. It then got entry 182, then 623 to 633, and 0.8 s later everything again from its first unacked message. So it passed over 368 messages. It acked one by one, and lost nothing, but a cumulative ack would have lost them.
+**25. A Go consumer was given later messages first as it reconnected** (`subscription-order`, in `tls`; breaks B4 and D18). It was Exclusive, with a queue of 5,000 and a backlog, and the balancer moved its shard
+as its application asked for the last ID, which took 2.6 s. It then got entry 182, then 623 to 633, and 0.8 s later everything again from its first unacked message. So it passed over 368 messages. It acked one by one, and lost nothing, but a cumulative ack would have lost them.
 **The cause is not known**, since the tap is blind under TLS. It looks like findings 11 and 12, where the client emptied its queue for a subscribe while deliveries were still arriving. If so, [their fix](bugs/go-subscribed-twice.md) has a hole.
 
 **26. Python never acked a batch that another consumer had begun, and a key then stalled** (`recovers`, in `etcd`; breaks B12, D1 and D36). On a Key_Shared subscription, a Java consumer acked the first of a batch's 13 messages
 by its index, and left. Python's, which does not ack by index, was given the other 12 twice, and never sent an ack for that entry. Its client probably waits for the message that it had left out.
 After a move, the 431 later messages of that key went to nobody for 105 s, although all three consumers had permits. They came once the consumers began to close, so nothing was lost.
+
+In `moves`, pulsar-rs's readers repeated messages once, after an owner's pause. Before the fix of finding 22 they had done so twelve times there.
