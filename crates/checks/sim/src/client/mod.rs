@@ -219,20 +219,22 @@ impl Client {
                 continue;
             };
             let addressee = self.links.on_command(env, socket, &frame.command);
-            if let Some(index) = self.handlers.iter().position(|handler| Some(handler.id) == addressee)
-                && self.handlers[index].phase.socket() == Some(socket)
+            let Some(index) = self.handlers.iter().position(|handler| Some(handler.id) == addressee) else {
+                continue;
+            };
+            // A seek is answered after the broker's close, when its consumer has no socket.
+            if let (Role::Consumer(consumer), Command::Success(success)) =
+                (&mut self.handlers[index].role, &frame.command)
             {
+                consumer.on_success(success.request_id);
+            }
+            if self.handlers[index].phase.socket() == Some(socket) {
                 self.on_command(env, index, frame.command, frame.body);
             }
         }
     }
 
     fn on_command(&mut self, env: &mut Env, index: usize, command: Command, body: Option<message::Body>) {
-        if let (Role::Consumer(consumer), Command::Success(success)) =
-            (&mut self.handlers[index].role, &command)
-        {
-            consumer.on_success(success.request_id);
-        }
         match (self.handlers[index].phase, command) {
             (Phase::LookingUp { request_id, .. }, Command::LookupResponse(response))
                 if response.request_id == request_id =>
