@@ -176,7 +176,7 @@ impl Broker {
             return;
         }
         let deadline = thread.end_turn(env, now);
-        env.checker.on_flushed();
+        env.checker.on_flushed(thread.wiring.incarnation);
         // Simulated brokers cannot call each other.
         let relays: Vec<_> = thread.server.lane.relays().map(|(id, _)| id).collect();
         let deadline = if relays.is_empty() { deadline } else { now.time };

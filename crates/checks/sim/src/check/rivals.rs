@@ -18,8 +18,8 @@ pub struct Rivals {
     /// The consumers that have been let in, and have neither left nor been sent away.
     attached: BTreeMap<(Socket, u64), Incarnation>,
     /// A lane closes a connection a moment after it has dropped its consumers. So a clash is excused if the
-    /// rival's connection is closed by the end of the flush.
-    clashes: Vec<(Socket, String)>,
+    /// rival's connection is closed by the end of that broker's flush.
+    clashes: Vec<(Socket, Incarnation, String)>,
 }
 
 impl Rivals {
@@ -31,11 +31,11 @@ impl Rivals {
 impl Checker {
     pub fn on_closed(&mut self, socket: Socket) {
         self.rivals.attached.retain(|(other, _), _| *other != socket);
-        self.rivals.clashes.retain(|(other, _)| *other != socket);
+        self.rivals.clashes.retain(|(other, ..)| *other != socket);
     }
 
-    pub fn on_flushed(&self) {
-        if let Some((_, clash)) = self.rivals.clashes.first() {
+    pub fn on_flushed(&self, broker: Incarnation) {
+        if let Some((.., clash)) = self.rivals.clashes.iter().find(|(_, at, _)| *at == broker) {
             violated!(RightAnswer, "{clash}");
         }
     }
@@ -80,7 +80,7 @@ impl Checker {
                 "{}: consumer {consumer_id} of {name:?} {what} consumer {rival}",
                 self.topics[*topic].name
             );
-            self.rivals.clashes.push((socket, clash));
+            self.rivals.clashes.push((socket, line.broker, clash));
         }
     }
 }
