@@ -6,3 +6,4 @@
 simulator allows exactly that. But it gave its verdict at the end of any broker's turn, and another broker's had ended first.
 
 **Fix.** A clash is judged when its own broker ends a turn. The seed then keeps every promise, and its trace shows the close.
+A clash now goes unreported if its broker dies, or the rival leaves, in the few milliseconds before that. The old check caught such a one only if another broker's turn happened to end.
