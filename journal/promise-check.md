@@ -247,7 +247,7 @@ when a new one's subscribe failed. One Go producer was still backing off 100 s a
 
 **25. A Go consumer was given later messages first as it reconnected** (`subscription-order`, in `tls`; breaks B4 and D18). It was Exclusive, with a queue of 5,000 and a backlog, and the balancer moved its shard
 as its application asked for the last ID, which took 2.6 s. It then got entry 182, then 623 to 633, and 0.8 s later everything again from its first unacked message. So it passed over 368 messages. It acked one by one, and lost nothing, but a cumulative ack would have lost them.
-**The cause is not known**, since the tap is blind under TLS. It looks like findings 11 and 12, where the client emptied its queue for a subscribe while deliveries were still arriving. If so, [their fix](bugs/go-subscribed-twice.md) has a hole.
+The tap is blind under TLS, but the client's log points to a cause that has since been reproduced: the starved client [went on reading a connection that it had closed](bugs/go-read-a-closed-connection.md).
 
 **26. Python never acked a batch that another consumer had begun, and a key then stalled** (`recovers`, in `etcd`; breaks B12, D1 and D36). On a Key_Shared subscription, a Java consumer acked the first of a batch's 13 messages
 by its index, and left. Python's, which does not ack by index, was given the other 12 twice, and never sent an ack for that entry. Its client probably waits for the message that it had left out.

@@ -268,6 +268,12 @@ def go_consumer_after_seek_through_a_crash(site):
 
 
 @case
+def go_reads_a_closed_connection(site):
+    cluster = Cluster(site)
+    return go(cluster, "reads-a-closed-connection", publish=lambda: cluster.publish(numbers(100)))
+
+
+@case
 def go_reader_seeks_back(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))
