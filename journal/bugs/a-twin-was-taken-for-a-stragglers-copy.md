@@ -21,3 +21,6 @@ could show it, and the twin could then be stored out of turn. That has not been 
 [throws its receipts away and still answers pings](attach-overtook-its-own-sends.md), which it does in just these seconds.
 
 **Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `known_issue_a_twin_right_after_go_s_repeated_attach_is_stored`.
+
+**A bug that this fix caused.** It saved only the twin of a new entry, and no longer the twin of a resend. Seed 85880200042078 at `3ba3f3e` showed two such twins being dropped, and a later
+receipt passing them. What matters is that the first twin is the producer's newest entry, so that is now the condition. Test: `the_twin_of_a_resend_is_stored_after_a_repeated_attach`.

@@ -176,6 +176,27 @@ fn a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy() {
 }
 
 #[test]
+fn the_twin_of_a_resend_is_stored_after_a_repeated_attach() {
+    let mut rig = Rig::new();
+    [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+    rig.produce(C, again("p"));
+    rig.send_all(C, [5]);
+    rig.disconnect(C);
+    rig.produce(A, attach(2));
+    rig.produce(A, attach(3));
+    (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+    write(&mut rig, [5, 5, 6]);
+    rig.settle();
+    if rig.heard(A).iter().any(|it| matches!(it, Command::CloseProducer(_))) {
+        rig.ask(A, attach(4));
+    }
+    rig.disconnect(A);
+    rig.produce(B, attach(5));
+    rig.send_all(B, [5, 6]);
+    assert_eq!(rig.stored(), [5, 5, 6]);
+}
+
+#[test]
 #[should_panic(expected = "both twins are stored")]
 fn known_issue_a_twin_right_after_go_s_repeated_attach_is_stored() {
     assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 6]), [5, 5, 6], "both twins are stored");

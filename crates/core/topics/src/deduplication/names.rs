@@ -510,8 +510,9 @@ impl Names {
     fn watch(&mut self, id: NameId, stamp: Stamp, metadata: &Metadata) -> Option<Verdict> {
         let objection = self.edit(id, |name| {
             let Session { stragglers, resends_from, .. } = name.session.as_deref_mut()?;
-            // Only the twin of a new entry can be saved, since that is the newest. A chunk is no twin of its neighbour.
-            let may_be_twin = resends_from.is_none() && metadata.chunk.is_none();
+            // Only the twin of the newest entry can be saved. A chunk is no twin of its neighbour.
+            let follows_newest = resends_from.is_none_or(|from| !name.history.has_any(from..Offset::MAX));
+            let may_be_twin = follows_newest && metadata.chunk.is_none();
             let objection = stragglers.as_mut()?.watch(stamp.fingerprint, metadata.sequence_id, may_be_twin);
             stragglers.take_if(|it| it.are_over());
             name.is_twin_refused = matches!(objection, Some(Objection::Twin));
