@@ -24,3 +24,5 @@ could show it, and the twin could then be stored out of turn. That has not been 
 
 **A bug that this fix caused.** It saved only the twin of a new entry, and no longer the twin of a resend. Seed 85880200042078 at `3ba3f3e` showed two such twins being dropped, and a later
 receipt passing them. What matters is that the first twin is the producer's newest entry, so that is now the condition. Test: `the_twin_of_a_resend_is_stored_after_a_repeated_attach`.
+
+It can also double a resend, as it could a new message, if that resend's copy is over five seconds late and the client has thrown the receipt away.

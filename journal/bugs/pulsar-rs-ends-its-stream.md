@@ -10,3 +10,5 @@ task that feeds the stream. Its default retries last about 40 s, and [the advise
 more hosts or more retries. A name or a load balancer that reaches any live broker makes it rare, but an outage of all brokers still ends every stream.
 
 **Test.** `clients/rust-consumer-outlives-an-outage` is expected to fail.
+
+It once also ended the stream in `clients/rust-reader-with-a-queue-through-a-crash`, on a busy machine, and that case crashed. It now reports that it has not reached the state that it judges.

@@ -13,6 +13,7 @@ import pulsar
 
 import servers
 import wire
+from harness import NotSetUp
 
 TOPIC = "persistent://public/default/scans"
 
@@ -126,6 +127,8 @@ def drive(command, actions):
                 print(file=process.stdin, flush=True)
             elif word in ("ok", "BROKEN"):
                 return word == "ok", rest
+            elif word == "ENDED":
+                raise NotSetUp(rest)
             else:
                 raise RuntimeError(line)
     raise RuntimeError("the client gave no verdict")
