@@ -254,3 +254,20 @@ by its index, and left. Python's, which does not ack by index, was given the oth
 After a move, the 431 later messages of that key went to nobody for 105 s, although all three consumers had permits. They came once the consumers began to close, so nothing was lost.
 
 In `moves`, pulsar-rs's readers repeated messages once, after an owner's pause. Before the fix of finding 22 they had done so twelve times there.
+
+## The checks at 529bff6
+
+Nine scenarios ran with the seed 663312, and all eleven with 28015, on an overloaded machine. **No acknowledged message was lost or stored twice, and no node crashed.** Three findings were new.
+
+**27. A reader of pulsar-rs lost its place when its connection ended right after an eviction** (`rust-client`, in `storm`; breaks D25). The client found the connection dead first, and attached to the next owner.
+Then it came to the old eviction in its queue, and answered that by closing and subscribing once more. The broker took that close for the reader's end, and forgot its place (`close` in `topics/src/operations/detach.rs`).
+The check's readers start at the earliest message, so three of them read some 2,500 messages again. One that starts at the latest, which is the default, skips instead. A clean stop under a backlog is enough:
+in `clients/rust-reader-at-latest-through-a-stop` it missed 998 of 3,000 messages.
+
+**28. A broker that had just woken listed no subscriptions for a topic that had one** (`admin`, in `moves`; breaks D49). Another broker had been the first to claim that shard meanwhile, and the news had not arrived.
+A lane that knows of no record for a shard answers every question about it with "never used", and passes no barrier (`lane/src/lane/admin.rs`). A growth asks the same question to learn which subscriptions
+the new partitions inherit. `admin/unheard-first-claim` shows the wrong list.
+
+**29. A request whose caller had hung up brought a deleted topic back** (`deletions`, in `tls`; breaks D49). It asked for a subscription at a broker that was cut off from etcd, and waited there for six seconds.
+By then its caller had repeated it elsewhere and deleted the partitioned topic. The old request then created that name as a plain topic, so the partitions could not be made anew. The admin API asks whether
+the caller still waits only between two tries, and not between its read and its write (`after_deletion` in `admin-api/src/change.rs`). `admin/late-subscription-revives-topic` shows it.

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import pulsar
 
+from firewall import Firewall
 from harness import CONTROL, PROCESSES, by_name, require, wait_until
 from members import EARLIEST, drain, make_namespace, small_cluster, stock_client, try_to_send
 
@@ -164,6 +165,62 @@ def held_up_deletion(folder):
             status = late.recv(12).decode()[9:]
         kept = holds_messages(client, full("orders"))
         return kept, f"the late request is answered with {status}, and the new message is {'kept' if kept else 'gone'}"
+
+
+@contextlib.contextmanager
+def with_firewall(folder, shards):
+    with small_cluster(folder, brokers=2, shards=shards) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        make_namespace(cluster)
+        yield cluster, firewall
+
+
+def late_subscription_revives_topic(folder):
+    """A request for a subscription waits for etcd. Its caller hangs up, and deletes the topic at the other broker."""
+    with with_firewall(folder, shards=1) as (cluster, firewall):
+        send(stock_client(cluster.url), full("first"), ["a"])
+        owner, other = owner_and_other(cluster)
+        for turn in range(1, 9):
+            path = f"{NS}/orders-{turn}"
+            cluster.must("PUT", f"{path}/partitions", 2, broker=owner)
+            CONTROL or firewall.cut([other], ["meta"])
+            cluster.admin("PUT", f"{path}/subscription/s", broker=other, timeout=30 if CONTROL else 0.05)
+            cluster.must("DELETE", f"{path}/partitions?force=true", broker=owner)
+            firewall.heal()
+            time.sleep(3)
+            if full(f"orders-{turn}") in cluster.must("GET", NS, broker=owner):
+                return False, f"in attempt {turn}, the deleted topic is back as a plain one"
+        return True, f"in each of {turn} attempts, the topic stays deleted"
+
+
+def unheard_first_claim(folder):
+    """A broker is paused while the other opens unused shards. When it wakes, its catalogue reaches etcd before its lanes do."""
+    with with_firewall(folder, shards=1024) as (cluster, firewall):
+        port, process = cluster.nodes["meta-0"]["ports"][0], f"pid={cluster.running['broker-0'].pid},"
+        lines = PROCESSES.run(["ss", "-Htnp", f"dport = :{port}"], 10)[1].splitlines()
+        own = {line.split()[3].rpartition(":")[2] for line in lines if process in line}
+        drop = lambda ports: firewall.nft(*(f"add rule {firewall.table} cut tcp {end} {it} drop" for it in ports for end in ("sport", "dport")))
+
+        def is_needless(connection):
+            drop([connection])
+            status = cluster.admin("GET", NS, timeout=3)[0]
+            firewall.heal()
+            time.sleep(5)
+            return status == 200
+
+        lanes = list(filter(is_needless, own))
+        require(0 < len(lanes) < len(own) and wait_until(lambda: cluster.ready("broker"), 60), "the catalogue's connection was not found")
+        cluster.pause("broker-0")
+        CONTROL or drop(lanes)
+        # The first requests are passed on to the paused broker, which would claim their shards as it wakes.
+        for name in "early", "topic":
+            paths = [f"{NS}/{name}-{number}" for number in range(8)]
+            list(BACKGROUND.map(lambda path: repeat_until_done(cluster, "PUT", f"{path}/subscription/s"), paths))
+        cluster.resume("broker-0")
+        time.sleep(5 * CONTROL)
+        answers = list(BACKGROUND.map(lambda path: cluster.admin("GET", f"{path}/subscriptions", timeout=5), paths))
+        wrong = answers.count((200, "[]"))
+        return not wrong, f"it lists no subscription for {wrong} of {len(paths)} topics that have one"
 
 
 def many_deletions(folder):
@@ -396,6 +453,8 @@ CASES = by_name(
     late_deletion,
     late_skip,
     held_up_deletion,
+    late_subscription_revives_topic,
+    unheard_first_claim,
     many_deletions,
     deletion_after_takeover,
     deletion_crosses_attach,

@@ -157,6 +157,14 @@ def rust_reader_at_latest(site):
 
 
 @case
+def rust_reader_at_latest_through_a_stop(site):
+    """Its queue is full, so it finds the connection closed before it comes to the eviction."""
+    cluster = Cluster(site)
+    stop = lambda: cluster.restart(cluster.owner(), signal.SIGTERM)
+    return rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=stop)
+
+
+@case
 def rust_reader_at_earliest(site):
     cluster = Cluster(site)
     return rust(cluster, "reader-at-earliest", publish=lambda: cluster.publish(numbers(3000)), unload=cluster.unload)
