@@ -48,11 +48,7 @@ The broker cannot see who chose an ID, so three kinds of repeat are now stored w
   nothing if its send's publish time is a second old, or if it is still unread after five to ten seconds. So a producer whose clock is behind is pinged more,
   and may have a repeat stored just after each reconnection.
 
-**What remains.** This has two runs that look alike to a broker, of which one must go wrong.
+- No timing proves that a receipt was taken. A producer whose every receipt left in time, and still came after its send had timed out, counted again at its next reconnection, and lost
+  as many messages as it resent. Its first new ID was the first that it resent, which is also what an application's own repeat would have. [That is now mended too](python-ignored-every-receipt.md).
 
-- A Python producer whose every receipt left in time, and still came after its send had timed out, counts again at its next reconnection. That takes a send timeout of
-  under about ten seconds, or a clock that is far ahead. Its first new ID is then the first that it resent, which is also what an application's own repeat would have.
-  The client does not say its timeout, or what it has ignored. Two ways out fail. To tell it a far higher ID when it reconnects keeps the new IDs apart, but it passes that
-  on to an application that asks where to resume. To store a used ID whose content differs ends the rule, which holds whatever a message contains.
-
-**Test.** `pulsar/src/tests/counting.rs`, in which one test is expected to fail.
+**Test.** `pulsar/src/tests/counting.rs`.

@@ -225,6 +225,35 @@ def named_python_counts_again(stage):
 
 
 @case
+def python_counts_again_after_timeouts(stage, **options):
+    """Every receipt leaves in time, and arrives after its send has timed out. Then the connection breaks."""
+    network = stage.start(behind_network=True)
+    stage.turn_on_deduplication()
+    client = stage.client("python")
+    client.do("create", "p", topic=TOPIC, timeout=1_500, **options)
+    network.passes = lambda kind, fields: kind != wire.SEND_RECEIPT or CONTROL or time.sleep(2) or True
+    for index in range(4):
+        client.do("send", "p", first=index)
+        client.await_outcomes(index + 1)
+        time.sleep(1)
+    network.lose(wire.SEND)
+    client.do("send", "p", first=4, count=20)
+    time.sleep(0.1)
+    network.cut()
+    client.await_outcomes(24)
+    for first in 24, 34, 44, 54:
+        client.do("send", "p", first=first, count=10)
+        client.await_outcomes(first + 10)
+    require(len(client.acked) >= 60, f"only {len(client.acked)} sends succeeded")
+    return expect_all_read(client.acked, stage.read())
+
+
+@case
+def python_batches_count_again_after_timeouts(stage):
+    return python_counts_again_after_timeouts(stage, name="billing", batch=1)
+
+
+@case
 def go_sends_from_many_goroutines(stage, **options):
     """There is no fault."""
     stage.start()

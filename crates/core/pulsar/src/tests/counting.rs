@@ -362,10 +362,48 @@ fn a_prompt_receipt_shows_nothing_if_python_s_send_or_that_receipt_was_held_up_o
     }
 }
 
+/// Python's first three sends have had prompt receipts. Returns the epoch that it has been given.
+fn answered_promptly(rig: &mut Rig) -> Option<u64> {
+    rig.connect(A, PYTHON);
+    let topic_epoch = rig.produce(A, producer("p")).topic_epoch;
+    for number in 0..3 {
+        rig.send_frames(A, [dated(number, rig.now.wall.0)]);
+        answer_pings(rig);
+    }
+    rig.wait(HOUSEKEEPING);
+    rig.wait(100);
+    rig.crash();
+    topic_epoch
+}
+
 #[test]
-#[should_panic(expected = "both are stored")]
-fn known_issue_python_loses_nothing_although_it_ignored_receipts_that_left_in_time() {
-    assert_eq!(recount_after_timeouts(0), [true, true], "both are stored");
+fn python_loses_nothing_although_it_ignored_receipts_that_left_in_time() {
+    let mut rig = by_number();
+    let topic_epoch = answered_promptly(&mut rig);
+    let next = (rig.produce(A, Producer { topic_epoch, ..again("p") }).last_sequence_id + 1).cast_unsigned();
+    // It resends 3, and then a batch that it had begun. The rest is numbered by the answer.
+    let frames = [numbered(3, 3), batch([4, next], 0, 1), numbered(5, next + 1), numbered(6, next + 2)];
+    assert_eq!(rig.send_frames(A, frames), [true; 4], "all are stored");
+
+    // The next run is told the truth, and is judged as ever.
+    rig.crash();
+    assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 4);
+    assert_eq!(rig.send_frames(A, [batch(3..5, 0, 2), batch(3..6, 0, 3)]), [false, true]);
+}
+
+#[test]
+fn python_s_repeat_of_a_number_that_it_has_just_resent_is_dropped_if_it_has_had_a_receipt() {
+    let mut rig = by_number();
+    let topic_epoch = answered_promptly(&mut rig);
+    rig.produce(A, Producer { topic_epoch, ..again("p") });
+    assert_eq!(rig.send_frames(A, [numbered(3, 3), numbered(4, 3)]), [true, false]);
+}
+
+#[test]
+fn a_new_producer_of_python_s_that_has_to_repeat_its_attach_is_told_where_to_resume() {
+    let mut rig = by_number();
+    answered_promptly(&mut rig);
+    assert_eq!(rig.produce(A, again("p")).last_sequence_id, 2);
 }
 
 fn repeat_from_inside_a_batch(packing: u32) -> Vec<bool> {

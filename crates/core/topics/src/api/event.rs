@@ -102,7 +102,7 @@ pub struct ProducerAttached<'a> {
     pub schema_version: Option<SchemaVersion>,
     /// A random number that its client is to repeat in every message, and to keep in a resend.
     pub token: Option<u64>,
-    /// Present if it has exclusive access.
+    /// Present if it has exclusive access, or if it is to show that it returns by repeating this.
     pub exclusive_epoch: Option<u64>,
 }
 

@@ -49,7 +49,7 @@ pub struct ProducerOptions {
     pub reconnections: u64,
     /// Whether it tolerates other producers.
     pub access: Access,
-    /// The epoch at which it last had exclusive access.
+    /// The epoch at which it last had exclusive access. Without such access it only shows that the producer returns.
     pub exclusive_epoch: Option<u64>,
     /// A subscription to create at the topic's start, unless it exists.
     pub initial_subscription: Option<String>,

@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use message::{Body, Metadata};
 
+use super::numbers::NUMBERS_END;
 use super::session::Session;
 use crate::api::Counting;
 use crate::stored::{GivenUp, Recount, SavedCount};
@@ -90,10 +91,10 @@ impl Gaps {
 
     /// Counts an entry.
     fn advance(&mut self, counting: Counting, metadata: &Metadata, body: &Body) {
-        if counting == Counting::FromZero || self.recount == Recount::UnderWay {
+        let first = metadata.sequence_id;
+        if counting == Counting::FromZero || self.recount == Recount::UnderWay || first >= NUMBERS_END {
             return;
         }
-        let first = metadata.sequence_id;
         self.is_disordered |= first < self.open_end() && self.may_be_unused(metadata);
         if counting == Counting::Recounting && metadata.deliver_at.is_none() {
             self.close_below(first);
@@ -107,7 +108,7 @@ impl Gaps {
     }
 
     fn take(&mut self, number: u64, publish_time: u64) {
-        let Some(index) = self.find(number) else { return };
+        let Some(index) = self.find(number).filter(|_| number < NUMBERS_END) else { return };
         let Range { start, end } = self.ranges[index];
         self.ranges
             .splice(index..=index, [start..number, number + 1..end].into_iter().filter(|it| !it.is_empty()));

@@ -569,6 +569,15 @@ impl Names {
         }
     }
 
+    /// What to tell a returning producer whose client may count again, instead of the name's `last` number.
+    ///
+    /// If it is thought to have had a receipt, no number is spared for it, and it should ignore the answer. But it may
+    /// have ignored every receipt instead. It then counts on from far below zero, where Pulsar's rule drops nothing.
+    pub fn last_for_return(&self, id: NameId, last: i64, rule: Rule) -> i64 {
+        let is_spared = self.all[&id].count().is_some_and(Count::wants_ping);
+        if rule == Rule::BytesOrNumber && !is_spared { i64::MIN / 2 + last % (1 << 60) } else { last }
+    }
+
     /// Call it before a send is judged by Pulsar's rule, which may have been turned on since its producer attached.
     pub fn keep_count(&mut self, id: NameId, counting: Counting) {
         if counting != Counting::Rising && self.all[&id].count().is_none() {

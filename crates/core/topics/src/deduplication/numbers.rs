@@ -6,7 +6,7 @@ use super::Rule;
 
 /// Numbers from here on count for nothing. Clients keep theirs in a signed integer, and Java's can send no batch
 /// once that has overflowed. So a producer is never told a number that leaves it less than 2^48 to count through.
-const NUMBERS_END: u64 = (1 << 63) - (1 << 48);
+pub const NUMBERS_END: u64 = (1 << 63) - (1 << 48);
 
 /// What an entry's metadata says of its place among its producer's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,8 +7,8 @@ use records::SchemaVersion;
 
 use super::{create, detach, rivals};
 use crate::api::{
-    Access, Address, Attach, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached, ProducerOptions,
-    Refusal, RefusalKind, Role,
+    Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
+    ProducerOptions, Refusal, RefusalKind, Role,
 };
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
@@ -126,7 +126,8 @@ pub fn admit_producer(
     let is_doubtful =
         request.reconnections > 0 && cx.shared.connections.habits(client).attaches_after_closing;
     let presence = if is_doubtful { Presence::Doubtful } else { Presence::Certain };
-    Ok((ledger, Producer { name, welcomed: false, reconnections: request.reconnections, presence }))
+    let (reconnections, is_returning) = (request.reconnections, request.exclusive_epoch.is_some());
+    Ok((ledger, Producer { name, welcomed: false, reconnections, is_returning, presence }))
 }
 
 /// The producer that is attached at this address, and its topic.
@@ -199,10 +200,15 @@ pub fn welcome_producer(
     if habits.overtakes_sends && producer.reconnections > 0 {
         topic.producers.names.doubt_pongs(producer.name);
     }
-    let last_sequence =
-        topic.producers.names.welcome(producer.name, habits, producer.reconnections, topic.producers.rule);
+    let (names, rule) = (&mut topic.producers.names, topic.producers.rule);
+    let mut last_sequence = names.welcome(producer.name, habits, producer.reconnections, rule);
+    let recounts = habits.counting == Counting::Recounting;
+    if recounts && producer.is_returning {
+        last_sequence = names.last_for_return(producer.name, last_sequence, rule);
+    }
     let name = &topic.producers.names.get(producer.name).expect("a name in use is not forgotten").text;
-    let exclusive_epoch = topic.producers.epoch_of(address);
+    // Its count of reconnections also rises when a first attach is repeated. Only an epoch shows that it has been answered.
+    let exclusive_epoch = topic.producers.epoch_of(address).or(recounts.then_some(0));
     // Under a generated name, the name itself tells one run from another.
     let needs_token = habits.restamps_resends && !Naming::of(name).is_generated();
     let token = needs_token.then(|| cx.shared.secrets.random());

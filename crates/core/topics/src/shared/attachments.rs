@@ -49,6 +49,8 @@ pub struct Producer {
     /// Whether its attach has been answered. Only then are its topic and name durable.
     pub welcomed: bool,
     pub reconnections: u64,
+    /// Whether it has repeated an epoch, and so has had the answer to an earlier attach.
+    pub is_returning: bool,
     pub presence: Presence,
 }
 
