@@ -61,6 +61,33 @@ def with_large_message(site):
 
 
 @case
+def python_inherits_a_begun_batch(site):
+    """One consumer acks a batch's first message by its index, and leaves. The next acks all that it gets. Control: it too acks by index."""
+    cluster = Cluster(site)
+    client = cluster.python_client()
+
+    def subscribe(by_index):
+        return client.subscribe(TOPIC, "billing", pulsar.ConsumerType.KeyShared, batch_index_ack_enabled=by_index)
+
+    first = subscribe(True)
+    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_publish_delay_ms=10_000)
+    for batch in numbers(5), ["later"]:
+        for text in batch:
+            producer.send_async(text.encode(), lambda *_: None, partition_key="north")
+        producer.flush()
+    first.acknowledge(first.receive(10_000))
+    time.sleep(1)
+    first.close()
+    second, read, until = subscribe(bool(CONTROL)), [], time.monotonic() + 120
+    while backlog(cluster) and time.monotonic() < until:
+        with contextlib.suppress(pulsar.Timeout):
+            message = second.receive(1_000)
+            read.append(message.data().decode())
+            second.acknowledge(message)
+    return with_backlog(cluster, (backlog(cluster) == 0, f"it read {read}"))
+
+
+@case
 def java_slow_consumer_of_chunks(site):
     cluster, _ = with_large_message(site)
     return with_backlog(cluster, java(cluster, "slowConsumer"))

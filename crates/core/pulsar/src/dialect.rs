@@ -69,6 +69,7 @@ impl Dialect {
             Self::Java => Habits { keeps_permit_of_start: true, ..official },
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
+                awaits_acked_messages: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
@@ -76,6 +77,7 @@ impl Dialect {
             },
             Self::Go => Habits {
                 counting: Counting::Overtaking,
+                awaits_acked_messages: true,
                 attaches_twice: true,
                 overtakes_sends: true,
                 misplaces_readers: true,
