@@ -25,6 +25,13 @@ Likewise an inclusive reader that has taken only the message at which it began r
 right, since the message came again; now a read waits for the next one. No answer to its question mends that, because it first goes by the last ID that it remembers. A wait was preferred to a second copy.
 `topics/inclusive-reader-asks-after-a-move` is expected to fail.
 
+No broker can serve both, as the code of C++'s client 4.2.0 shows. Take a reader that asks before each read, and has read the last message, L. It remembers L as the last ID. After a reconnection its start is L, and it answers yes
+by itself as long as the remembered ID is not below its start and it has handed over nothing since. It asks the broker only after a no, so no answer can lower that ID. Its start rises only at a reconnection with a later message queued, and
+only its application's read counts as handing over. So until a new message comes, the yes stays, and it is true only if L comes again.
+
+The old bug was the worse of the two. Every inclusive reader got a message twice at each move, whether it asked or not, and could take it for a new one. Now only one that asks is affected, and only on an idle topic. Its
+next read waits, or times out, and no message is doubled or missed.
+
 **Cost.** A few more bytes in a reader's place, and one more commit after a seek.
 
 **Tests.** `gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it`, `an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_took`,

@@ -22,6 +22,10 @@ consumer. To drop the epoch for every slow consumer would risk the loss above. T
 broker could learn the higher epoch from the pattern's other consumers, but those are mostly on other brokers.
 `known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redelivery` shows it.
 
+One trace does reach the wire, by the code of release 4.2.4: a message that the pattern's consumer discards earns its permit twice. A consumer that grants more than it was sent is therefore deaf, and a broker could raise the epoch by one,
+send again, and repeat that until it stops. This has not been built. Permits come by the half queue, so a topic with fewer than 250 messages shows nothing, unless the broker forges deliveries that the client discards, to
+every slow consumer. And the topic's own consumer would then let pass what is on its way at a nack, since the epoch would be above its own, which is the loss above.
+
 **Cost.** A deaf consumer waits up to 15 s. A healthy one that has permits to spare, and is that slow over its first ack after a reconnection or a takeover, gets its unacked messages once more.
 
 **Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`,

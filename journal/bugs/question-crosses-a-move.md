@@ -21,5 +21,9 @@ until the seek is durable, so that the seeks which a takeover interrupts could b
 just before any eviction arrives there. To pass it on safely, the next owner would have to send nothing until the old one has answered, pinged the client and heard
 its pong. That takes a second exchange between the brokers, and has not been built.
 
+Nor would it be safe. The old broker may die or pause before that exchange, with its answer still on the way, and the client says nothing to the next owner when it empties its queue: Java's and C++'s
+send neither a subscribe nor a permit for it. So the next owner cannot tell a client that has heard the answer from one that has yet to. It must either wait for ever, or go on after some time and risk that the
+late answer wipes out its first deliveries, which a cumulative ack then loses. An error that the application can repeat is the lesser fault.
+
 **Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again. The case `security/relayed-question` passes one on under TLS and tokens.
 `topics/question-on-a-broken-connection` is expected to fail.

@@ -695,6 +695,25 @@ fn known_issue_no_first_chunk_has_an_id_beyond_the_last_id() {
     );
 }
 
+/// An inclusive reader of Java's or Python's names the first chunk of the message at which it starts.
+#[test]
+#[should_panic(expected = "an earlier message comes first")]
+fn known_issue_a_reader_that_starts_at_an_interleaved_message_gets_no_earlier_one() {
+    let mut rig = Rig::new();
+    let first_chunk = upload(&mut rig, &[10, 1, 11, 12])[0];
+    rig.consume(A, reader(first_chunk), 100);
+    assert_eq!(rig.received(A), [10, 11, 12], "an earlier message comes first");
+}
+
+/// A reader that reconnects names the entry before the first that it had queued.
+#[test]
+fn a_reader_that_names_a_first_chunk_only_because_it_precedes_its_next_message_misses_nothing() {
+    let mut rig = Rig::new();
+    let before_next = upload(&mut rig, &[10, 1, 11, 12])[0];
+    rig.consume(A, reader(before_next), 100);
+    assert_eq!(rig.received(A), [1, 10, 11, 12]);
+}
+
 #[test]
 fn a_receipt_that_has_waited_names_its_entry_although_that_is_gone() {
     let mut rig =
