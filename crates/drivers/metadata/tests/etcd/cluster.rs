@@ -12,7 +12,11 @@ use metadata::{Client, MemoryStore, at_once};
 use rustix::fs::FlockOperation::{NonBlockingLockExclusive, Unlock};
 use rustix::fs::flock;
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
+
+/// Every member reserves 128 MB for its log, so a cluster for each core of a large machine could fill its disk.
+static TURNS: Semaphore = Semaphore::const_new(10);
 
 pub struct Members {
     host: Ipv4Addr,
@@ -20,13 +24,16 @@ pub struct Members {
     dir: tempfile::TempDir,
     /// What members that start from now on run in place of etcd.
     pub etcd_binary: Option<PathBuf>,
+    _turn: SemaphorePermit<'static>,
 }
 
 impl Members {
     pub async fn start(count: usize) -> Self {
+        let _turn = TURNS.acquire().await.unwrap();
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let supervisors = (0..count).map(|_| None).collect();
-        let mut members = Self { host, supervisors, dir: tempfile::tempdir().unwrap(), etcd_binary: None };
+        let dir = tempfile::tempdir().unwrap();
+        let mut members = Self { host, supervisors, dir, etcd_binary: None, _turn };
         members.restart(0..count).await;
         members
     }
