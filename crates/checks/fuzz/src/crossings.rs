@@ -280,6 +280,16 @@ fn what_pulsar_rs_has_queued_at_an_unload_does_not_come_again() {
     assert_eq!(scene.read_again(), scene.ids[2..]);
 }
 
+/// The application has fixed the consumer's ID and both names, so it sends the very bytes of the test above.
+#[test]
+#[should_panic(expected = "the new reader misses what the old one had queued")]
+fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start() {
+    let mut scene = with_a_queue();
+    scene.unload();
+    scene.ask(CloseConsumer::default());
+    assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one had queued");
+}
+
 #[test]
 fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
     let mut scene = with_a_queue();

@@ -61,6 +61,8 @@ pub struct Consumer {
     plan: ConsumerPlan,
     /// The name that a broker has given it.
     name: Option<String>,
+    /// How often its application has closed it and made it anew under another subscription's name.
+    remakes: u32,
     epoch: u64,
     queue: VecDeque<Held>,
     /// Taken from the queue and not acked.
@@ -100,6 +102,7 @@ impl Consumer {
         Self {
             plan,
             name: None,
+            remakes: 0,
             epoch: 0,
             queue: VecDeque::new(),
             neglected: Vec::new(),
@@ -142,9 +145,10 @@ impl Consumer {
 
     pub fn request(&self, consumer_id: u64, request_id: u64, topic: String) -> Command {
         let is_reader = self.plan.subscription.is_none();
+        let reader_name = || format!("reader-{consumer_id}-{}", self.remakes);
         let request = Subscribe {
             topic,
-            subscription: self.plan.subscription.clone().unwrap_or_else(|| format!("reader-{consumer_id}")),
+            subscription: self.plan.subscription.clone().unwrap_or_else(reader_name),
             sub_type: self.plan.kind.into(),
             consumer_id,
             request_id,
@@ -256,7 +260,12 @@ impl Consumer {
             session.send(Unsubscribe { consumer_id, request_id, force });
             self.is_seeking = true;
         }
-        if session.dice.chance(habits.restlessness) { Wish::Reattach } else { Wish::Stay }
+        if !session.dice.chance(habits.restlessness) {
+            return Wish::Stay;
+        }
+        // A reader of pulsar-rs that closes and returns as the same one has kept its queue, which this one does not.
+        self.remakes += u32::from(session.links.kind == Kind::PulsarRs);
+        Wish::Reattach
     }
 
     /// Takes what is queued, and acks most of it in one command.
