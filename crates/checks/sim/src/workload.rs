@@ -84,7 +84,7 @@ impl Workload {
             if self.dice.chance(0.5) {
                 roles.push(Role::Consumer(Consumer::new(self.consumer_plan(topic, None, false))));
             }
-            for role in roles {
+            for mut role in roles {
                 let from = if self.dice.chance(0.2) {
                     self.dice.within(0..=scenario.duration.as_micros() as u64)
                 } else {
@@ -92,6 +92,11 @@ impl Workload {
                 };
                 let from = from.max(begins_at);
                 let client = self.dice.index(count);
+                if let (Role::Consumer(consumer), Kind::PulsarRs) = (&mut role, clients[client].kind())
+                    && self.dice.chance(0.6)
+                {
+                    consumer.make_forgetful();
+                }
                 clients[client].add(self.next_id(), scenario.topics[topic].clone(), role, Time(from));
             }
         }
@@ -240,6 +245,7 @@ impl Workload {
             keys: None,
             may_seek_by_time,
             may_unsubscribe: false,
+            is_forgetful: false,
             habits: Habits {
                 receipt: dice.pick(&[0.0, 0.5, 1.0, 1.0]),
                 cumulative: dice.pick(&[0.0, 0.2, 1.0]),

@@ -38,6 +38,18 @@ impl Checker {
         {
             return self.on_early_chunk(line, message, body);
         }
+        if let Command::CloseConsumer(close) = command
+            && let Some(attachment) = self.attachments.get_mut(&(socket, close.consumer_id))
+        {
+            attachment.is_evicted = true;
+        }
+        if let Command::Message(message) = command
+            && let Some(attachment) = self.attachments.get_mut(&(socket, message.consumer_id))
+            && let Some(career) = self.careers.get(&(attachment.topic, message.consumer_id))
+        {
+            let position = position_of(message.message_id.ledger, message.message_id.entry);
+            career.note_delivery(attachment, &self.topics[attachment.topic], position);
+        }
         if let (Command::Message(message), Some(body)) = (command, body)
             && let Some(index) = self.topic_in(socket, command)
         {

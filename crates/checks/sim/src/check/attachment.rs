@@ -11,6 +11,9 @@ use super::subscription::{Messages, Subscription};
 use super::topic::{Ordinal, Stored, Topic, position_of};
 use super::{Step, ensure, violated};
 
+/// With four digits, a subscription's name such as pulsar-rs draws.
+pub const DRAWN_NAME: &str = "sub_x9Qz";
+
 /// Where a reader starts. A durable subscription starts where its acks say.
 #[derive(Clone, Copy)]
 enum Start {
@@ -31,7 +34,7 @@ pub struct Career {
     pub seek: Option<(u64, bool)>,
     /// The starts that it has named.
     starts: BTreeSet<(i64, i64)>,
-    /// The furthest entry that it has acked.
+    /// The furthest entry that it has acked, or has shown that it has queued.
     pub acked: Option<Position>,
 }
 
@@ -49,11 +52,21 @@ impl Career {
         let is_old = subscribe.start_message_id.is_some_and(|id| !self.starts.insert((id.ledger, id.entry)));
         // One that has never named another start may be inclusive, and have had nothing.
         attachment.has_had_start &= self.starts.len() > 1;
-        if let (Start::At(start), Some(acked)) =
-            (&mut attachment.start, self.acked.filter(|_| repeats && is_old))
-        {
-            *start = (*start).max(Position { entry: acked.entry + 1, ..acked });
-        }
+        attachment.goes_on_after_acks =
+            attachment.is_forgetful || (repeats && is_old && matches!(attachment.start, Start::At(_)));
+    }
+
+    /// Settles the start at the first delivery, since an ack on the last connection can arrive after the next subscribe.
+    pub fn note_delivery(&self, attachment: &mut Attachment, topic: &Topic, position: Option<Position>) {
+        let is_first = std::mem::replace(&mut attachment.last_sent, position).is_none();
+        let Some(acked) = self.acked.filter(|_| is_first && attachment.goes_on_after_acks) else { return };
+        let next = Position { entry: acked.entry + 1, ..acked };
+        attachment.start = match attachment.start {
+            Start::At(start) => Start::At(start.max(next)),
+            // Its place may have gone with the topic.
+            Start::Latest if topic.is_forgotten => Start::Latest,
+            Start::Earliest | Start::Latest => Start::At(next),
+        };
     }
 }
 
@@ -64,6 +77,11 @@ pub struct Attachment {
     start: Start,
     /// Whether it is a reader that names a message which it has had, and has not sought to.
     has_had_start: bool,
+    /// Whether it is a reader that repeats its first subscribe, and keeps its queue through an eviction.
+    pub is_forgetful: bool,
+    goes_on_after_acks: bool,
+    pub is_evicted: bool,
+    pub last_sent: Option<Position>,
     pub requested_at: Step,
     /// When the same consumer first asked. A reader of the latest keeps the place that it was given then.
     pub first_requested_at: Step,
@@ -107,6 +125,10 @@ impl Attachment {
             kind: if has_waived_order { SubType::Shared } else { subscribe.sub_type() },
             start,
             has_had_start: false,
+            is_forgetful: subscribe.subscription.starts_with(DRAWN_NAME),
+            goes_on_after_acks: false,
+            is_evicted: false,
+            last_sent: None,
             requested_at: now,
             first_requested_at: now,
             first_attached_at: None,

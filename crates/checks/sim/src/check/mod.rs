@@ -32,6 +32,7 @@ use message::{Body, Metadata};
 use pulsar_wire::MessageId;
 use rustc_hash::FxHashMap;
 
+pub use self::attachment::DRAWN_NAME;
 use self::attachment::{Attachment, Career};
 pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;

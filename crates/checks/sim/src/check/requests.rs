@@ -27,6 +27,16 @@ impl Checker {
         {
             career.seek = Some((seek.request_id, false));
         }
+        if let Command::CloseConsumer(close) = &frame.command
+            && let Some(attachment) = self.attachments.get(&(socket, close.consumer_id))
+            && let Some(career) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
+            && attachment.is_forgetful
+            && attachment.is_evicted
+            && attachment.last_sent.is_some()
+        {
+            probe::reached("client: answers an eviction, and keeps its queue");
+            career.acked = career.acked.max(attachment.last_sent);
+        }
         match &frame.command {
             Command::Connect(connect) if connect.client_version.starts_with("pulsar-rs") => {
                 self.repeating.insert(socket);

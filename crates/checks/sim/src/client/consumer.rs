@@ -12,7 +12,7 @@ use pulsar_wire::{
 };
 
 use super::{Kind, Session, Wish};
-use crate::check::{ensure, is_early_chunk, position_of};
+use crate::check::{DRAWN_NAME, ensure, is_early_chunk, position_of};
 use crate::env::Env;
 
 #[derive(Clone, Debug)]
@@ -29,6 +29,8 @@ pub struct ConsumerPlan {
     pub may_seek_by_time: bool,
     /// Where a subscription that is made again is just like one that has sought to the start.
     pub may_unsubscribe: bool,
+    /// A reader as pulsar-rs makes it by default: it draws its name, repeats its first subscribe, and answers an eviction with a close.
+    pub is_forgetful: bool,
     pub habits: Habits,
 }
 
@@ -117,6 +119,14 @@ impl Consumer {
         }
     }
 
+    /// Makes a reader [forgetful](ConsumerPlan::is_forgetful). The real one gets another ID when it seeks or is made anew.
+    pub fn make_forgetful(&mut self) {
+        if self.plan.subscription.is_none() {
+            self.plan.is_forgetful = true;
+            self.plan.habits = Habits { seek: 0.0, restlessness: 0.0, ..self.plan.habits };
+        }
+    }
+
     pub fn wind_down(&mut self) {
         self.plan.habits = Habits::DILIGENT;
         self.plan.queue_size = self.plan.queue_size.max(50);
@@ -129,7 +139,8 @@ impl Consumer {
             return (!is_attached && self.plan.kind != SubType::Exclusive).then(|| "cannot subscribe".into());
         }
         let end = env.checker.end_of(self.plan.topic);
-        let has_begun = self.start != MessageId::LATEST;
+        let has_a_place = self.reached.is_some() && env.checker.times_forgotten(self.plan.topic) == 0;
+        let has_begun = self.start != MessageId::LATEST || has_a_place;
         (!is_attached || (has_begun && self.reached < end))
             .then(|| format!("has read {:?} of {end:?}", self.reached))
     }
@@ -139,13 +150,20 @@ impl Consumer {
         self.plan.kind != SubType::Shared
     }
 
+    pub fn is_forgetful(&self) -> bool {
+        self.plan.is_forgetful
+    }
+
     fn is_ordered(&self) -> bool {
         matches!(self.plan.kind, SubType::Exclusive | SubType::Failover)
     }
 
     pub fn request(&self, consumer_id: u64, request_id: u64, topic: String) -> Command {
         let is_reader = self.plan.subscription.is_none();
-        let reader_name = || format!("reader-{consumer_id}-{}", self.remakes);
+        let reader_name = || match self.plan.is_forgetful {
+            true => format!("{DRAWN_NAME}{consumer_id:04}"),
+            false => format!("reader-{consumer_id}-{}", self.remakes),
+        };
         let request = Subscribe {
             topic,
             subscription: self.plan.subscription.clone().unwrap_or_else(reader_name),
@@ -205,7 +223,9 @@ impl Consumer {
         }
         let held = Held { id, messages, unacked, publish_time: metadata.publish_time };
         self.queue.push_back(held);
-        self.start = MessageId::new(id.ledger, id.entry);
+        if !self.plan.is_forgetful {
+            self.start = MessageId::new(id.ledger, id.entry);
+        }
         self.reached = self.reached.max(position_of(id.ledger, id.entry));
         if self.bookmark.is_none() || session.dice.chance(0.1) {
             self.bookmark = Some(held);
@@ -264,7 +284,7 @@ impl Consumer {
             return Wish::Stay;
         }
         // A reader of pulsar-rs that closes and returns as the same one has kept its queue, which this one does not.
-        self.remakes += u32::from(session.links.kind == Kind::PulsarRs);
+        self.remakes += u32::from(session.links.kind == Kind::PulsarRs && self.start != MessageId::LATEST);
         Wish::Reattach
     }
 

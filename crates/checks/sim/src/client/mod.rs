@@ -43,6 +43,7 @@ enum Phase {
     LookingUp { socket: Socket, request_id: u64, until: Time },
     Attaching { socket: Socket, request_id: u64, until: Time },
     Attached { socket: Socket },
+    Closing { socket: Socket, request_id: u64, until: Time },
 }
 
 /// A producer or consumer, and where it stands with the brokers.
@@ -94,13 +95,20 @@ impl Session<'_> {
     }
 }
 
+impl Handler {
+    fn is_forgetful(&self) -> bool {
+        matches!(&self.role, Role::Consumer(consumer) if consumer.is_forgetful())
+    }
+}
+
 impl Phase {
     fn socket(self) -> Option<Socket> {
         match self {
             Self::Waiting { .. } => None,
-            Self::LookingUp { socket, .. } | Self::Attaching { socket, .. } | Self::Attached { socket } => {
-                Some(socket)
-            }
+            Self::LookingUp { socket, .. }
+            | Self::Attaching { socket, .. }
+            | Self::Attached { socket }
+            | Self::Closing { socket, .. } => Some(socket),
         }
     }
 }
@@ -127,6 +135,10 @@ impl Client {
             backoff: BACKOFF_MIN,
             owes_attach: false,
         });
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.temper.kind
     }
 
     /// Sets the mean time between two looks at its work.
@@ -194,8 +206,13 @@ impl Client {
         let now = env.now();
         for index in 0..self.handlers.len() {
             match self.handlers[index].phase {
-                Phase::Waiting { until } if until <= now => self.look_up(env, index, None),
+                Phase::Waiting { until } | Phase::Closing { until, .. } if until <= now => {
+                    self.look_up(env, index, None)
+                }
                 Phase::LookingUp { until, .. } if until <= now => self.back_off(env, index),
+                Phase::Attaching { until, .. } if until <= now && self.handlers[index].is_forgetful() => {
+                    self.back_off(env, index)
+                }
                 Phase::Attaching { socket, until, .. } if until <= now => self.detach(env, index, socket),
                 Phase::Attached { socket } => self.act(env, index, socket, |role, session| match role {
                     Role::Producer(producer) => producer.tick(session),
@@ -268,6 +285,18 @@ impl Client {
             }
             (Phase::Attached { .. }, Command::CloseProducer(close)) => {
                 self.move_on(env, index, close.assigned_broker_url)
+            }
+            (Phase::Attached { socket }, Command::CloseConsumer(_))
+                if self.handlers[index].is_forgetful() =>
+            {
+                let (request_id, until) =
+                    (self.close(env, index, socket), env.now() + self.temper.operation_timeout);
+                self.handlers[index].phase = Phase::Closing { socket, request_id, until };
+            }
+            (Phase::Closing { request_id, .. }, command)
+                if links::request_of(&command) == Some(request_id) =>
+            {
+                self.look_up(env, index, None)
             }
             (Phase::Attached { .. }, Command::CloseConsumer(close)) => {
                 self.move_on(env, index, close.assigned_broker_url)
@@ -347,6 +376,12 @@ impl Client {
     }
 
     fn detach(&mut self, env: &mut Env, index: usize, socket: Socket) {
+        self.close(env, index, socket);
+        self.back_off(env, index);
+    }
+
+    /// Returns the id of the request.
+    fn close(&mut self, env: &mut Env, index: usize, socket: Socket) -> u64 {
         let handler = &self.handlers[index];
         let request_id = self.links.request_id(handler.id);
         let close = match handler.role {
@@ -358,7 +393,7 @@ impl Client {
             }
         };
         self.links.send(env, socket, close);
-        self.back_off(env, index);
+        request_id
     }
 
     fn back_off(&mut self, env: &Env, index: usize) {
