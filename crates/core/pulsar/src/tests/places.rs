@@ -6,7 +6,9 @@ use pulsar_wire::{
 };
 use records::Retention;
 use topics::ClientId;
+use topics::admin::{Outcome, Verb};
 
+use super::operator::run;
 use super::rig::*;
 
 const JAVA: &str = "Pulsar-Java-v4.2.4";
@@ -226,6 +228,70 @@ fn the_places_of_readers_that_have_gone_are_charged_and_bounded() {
     assert!(held[0] < held[1] && held[10] == held[30], "{held:?}");
     rig.wait(7 * 3_600_000);
     assert!(rig.shared.budgets.stats().fixed_bytes <= held[0]);
+}
+
+/// A reader of the latest that is away and is owed the first message, and whose namespace others have filled.
+fn crowded_out() -> Rig {
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.fixed_bytes = 64 << 10);
+    read(&mut rig, A, nth(5, MessageId::LATEST));
+    rig.disconnect(A);
+    rig.fill(1);
+    rig.wait(10_000);
+    rig
+}
+
+fn stranger(consumer_id: u64) -> Subscribe {
+    Subscribe { consumer_id, subscription: format!("other-{consumer_id}"), ..reader(MessageId::LATEST) }
+}
+
+#[test]
+fn a_namespace_without_memory_gives_no_newcomer_the_place_of_a_reader_that_reconnects() {
+    let mut rig = crowded_out();
+    // Each leaves only its place behind, so the memory fills up in small steps.
+    let refused = (0..1_000).find(|&id| {
+        let error = error_in(&rig.ask(C, stranger(id)));
+        rig.disconnect(C);
+        error.is_some()
+    });
+    assert!(refused.is_some(), "the places are bounded by the memory");
+    rig.crash_to(|_| {});
+    assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [0]);
+}
+
+#[test]
+fn a_namespace_without_memory_gives_no_bookmark_the_place_of_a_reader_that_reconnects() {
+    let mut rig = crowded_out();
+    rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 100);
+    let outcome = run(&mut rig, Verb::Bookmark { name: "billing".into(), partitions: 1..2 });
+    rig.crash_to(|_| {});
+    assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [0]);
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+}
+
+/// What it reads in the end, if its namespace is overdrawn for five minutes.
+fn read_after_an_overdraft(keeps_asking: bool) -> Vec<u64> {
+    let mut rig = crowded_out();
+    rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 100);
+    for request_id in 6..11 {
+        if keeps_asking {
+            let answer = rig.ask(B, nth(request_id, MessageId::LATEST));
+            assert_eq!(error_in(&answer), Some(ServerError::ServiceNotReady));
+        }
+        (0..6).for_each(|_| rig.wait(10_000));
+    }
+    rig.crash_to(|_| {});
+    read(&mut rig, B, nth(11, MessageId::LATEST))
+}
+
+#[test]
+fn a_reader_keeps_its_place_for_as_long_as_it_is_refused_for_want_of_memory() {
+    assert_eq!(read_after_an_overdraft(true), [0]);
+}
+
+#[test]
+#[should_panic(expected = "its place has gone")]
+fn known_issue_a_reader_may_be_away_for_minutes_while_its_namespace_has_no_memory() {
+    assert_eq!(read_after_an_overdraft(false), [0], "its place has gone");
 }
 
 #[test]

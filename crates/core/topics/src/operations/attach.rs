@@ -3,6 +3,7 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
+use super::readers::Arrival;
 use super::{attach_consumer, attach_producer, detach, holds, rivals};
 use crate::api::{
     Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
@@ -52,6 +53,12 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
             .producers
             .names
             .renew(text, &cx.shared.connections.subject(attach.address.client));
+    }
+    if let Role::Consumer(options) = &attach.role
+        && let Some(reader) = Arrival::of(attach, options, cx.shared)
+        && let Some(ledger) = shard.table.find(&attach.topic)
+    {
+        reader.renew(shard, ledger, cx.now);
     }
     let bytes = ATTACHMENT_BYTES + attach.kept_bytes();
     let namespace = attach.topic.namespace();

@@ -13,10 +13,10 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now};
 use siphasher::sip::SipHasher13;
 
-use crate::api::{Attach, Events, Role, StartAt};
+use crate::api::{Attach, Events, Refusal, Role, StartAt};
 use crate::entries::Offset;
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, Demand};
 use crate::stored::{ReaderKey, Record, StartReason};
 use crate::topic::{PLACE_BYTES, Place, Topic};
 
@@ -42,18 +42,22 @@ pub fn needed_by<'a>(shard: &Shard, attach: &'a Attach) -> Option<(&'a str, Rang
 }
 
 /// A bookmark that is there already stays where it is, since this request may be a late repeat.
-pub fn set(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<impl Log, impl Events>) {
+pub fn set(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    name: &str,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
     let topic = &mut shard.table[ledger];
     if topic.subscriptions.named(name).is_some() {
-        return;
+        return Ok(());
     }
     let (key, floor) = (key_of(name), latest(topic, name));
     let account = cx.shared.budgets.fixed.account(topic.name.namespace());
-    let is_full = topic.places.len() >= cx.shared.tuning.budgets.subscriptions_per_topic
-        || !account.admits(PLACE_BYTES);
-    if is_full && topic.places.get(key).is_none() {
-        topic.places.forget_oldest();
+    if topic.places.get(key).is_none() {
+        cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
+    topic.places.make_room(key, cx.shared.tuning.budgets.subscriptions_per_topic, &account);
     let place = Place {
         asked: None,
         request_id: 0,
@@ -72,6 +76,7 @@ pub fn set(shard: &mut Shard, ledger: LedgerId, name: &str, cx: &mut Context<imp
     };
     topic.places.insert(key, place, true);
     shard.writer.touch(ledger, cx.now);
+    Ok(())
 }
 
 /// Where a durable subscription of this name starts, if it is made now and asks for the latest.

@@ -86,7 +86,7 @@ fn apply_verb(
             let ledger = create::topic_for(shard, topic, cx)?;
             bookmarks::note_growth(shard, ledger, added, cx.now);
         }
-        Verb::Bookmark { name, .. } => bookmarks::set(shard, ledger?, &name, cx),
+        Verb::Bookmark { name, .. } => bookmarks::set(shard, ledger?, &name, cx)?,
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
         }

@@ -57,6 +57,14 @@ impl<'a> Arrival<'a> {
         })
     }
 
+    /// Keeps its place for as long as it goes on asking.
+    pub fn renew(&self, shard: &mut Shard, ledger: LedgerId, now: Now) {
+        let topic = &mut shard.table[ledger];
+        if self.place(topic).is_some() && topic.places.renew(self.key) {
+            shard.writer.touch(ledger, now);
+        }
+    }
+
     /// Whether it would have a mark, if it had been attached before.
     fn needs_mark(&self) -> bool {
         self.habits.takes_a_name && !self.request.is_marked
@@ -202,11 +210,7 @@ impl<'a> Arrival<'a> {
         }
         let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
         let account = cx.shared.budgets.fixed.account(topic.name.namespace());
-        let is_full = topic.places.len() >= cx.shared.tuning.budgets.subscriptions_per_topic
-            || !account.admits(PLACE_BYTES);
-        if is_full && topic.places.get(self.key).is_none() {
-            topic.places.forget_oldest();
-        }
+        topic.places.make_room(self.key, cx.shared.tuning.budgets.subscriptions_per_topic, &account);
         let place = Place {
             asked: discards_since.is_none().then_some(start),
             request_id: self.attach.request_id,

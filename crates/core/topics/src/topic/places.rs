@@ -95,12 +95,26 @@ impl Places {
         }
     }
 
-    /// Forgets the reader that has been away for longest, if any is away.
-    pub fn forget_oldest(&mut self) {
-        let absent = self.by_key.iter().filter(|(_, place)| place.subscription.is_none());
+    /// Makes room for the place of `key`, at the expense of the reader that has been away for longest. Only a topic that
+    /// has its `most` places takes that of one which may be on its way back. The lack of memory turns newcomers away instead.
+    pub fn make_room(&mut self, key: ReaderKey, most: usize, account: &Account) {
+        let is_full = self.len() >= most;
+        if self.by_key.contains_key(&key) || (!is_full && account.admits(PLACE_BYTES)) {
+            return;
+        }
+        let may_go = |place: &Place| place.subscription.is_none() && (is_full || place.away >= RECONNECTION);
+        let absent = self.by_key.iter().filter(|(_, place)| may_go(place));
         if let Some((&key, _)) = absent.max_by_key(|(_, place)| place.away) {
             self.forget(key);
         }
+    }
+
+    /// Ends the absence of a reader that asks to attach, even if it is then refused. Returns whether that must be saved.
+    pub fn renew(&mut self, key: ReaderKey) -> bool {
+        let away = self.by_key.get_mut(&key).map(|place| std::mem::take(&mut place.away));
+        let is_news = away.is_some_and(|away| stage(away) != stage(Duration::ZERO));
+        self.unsaved.extend(is_news.then_some(key));
+        is_news
     }
 
     /// Brings the attached readers' floors up to date, and forgets those that have been away for `memory`.
