@@ -24,11 +24,17 @@ Two things remain. That a restore which leaves no trace on any running disk serv
 one that has lost nothing. [The disks' marks](an-old-disk-admitted-nothing.md) do not help, because etcd's count goes back with them, and a broker keeps nothing from one run to the next. The clock shows only
 that time has passed, as it has after any shutdown, so the one rule that would catch it is to stop every shard at every cold start. And a copy of etcd that goes on without a cold start, as from a snapshot of its memory, makes no leap.
 
-For that second case we built a trial, which is not in the product yet. A takeover raises its number to the lowest free one plus the seconds since the last cold start, by its
+For that second case we built a trial, and rejected it. A takeover raises its number to the lowest free one plus the seconds since the last cold start, by its
 broker's clock. Since that is a floor and not a sum, a cap of two years bounds what any wrong clock can do. A roll must not leap, because its tenure would then take in the lost
 numbers, and hide the fork. A takeover three seconds after the resumption then passed the lost number. But a number still came twice, or fell, when the new owner's clock was no later
 than the lost one's, when the shard was first used in the lost history, and beyond the cap. It needs a new key that brokers watch, and the simulator must allow gaps between
-generations. So it narrows the case and does not close it, and it is still worth finishing. A random leap would only make a collision rare, and to ask all storage nodes at each takeover would let any two absent ones stop every failover.
+generations. So it narrows the case and does not close it.
+
+It would also weaken the ordinary restore from disks, as a review of its arithmetic showed. Today a shard's number is the floor of the last cold start plus its rolls, which is far behind the clock, so the next
+cold start leaps well beyond it. With the trial every takeover catches up with its broker's clock, and uses up that margin. If one broker is an hour fast, a restore that goes unnoticed within that hour
+starts below the lost numbers, and climbs into them. So a guarantee that rests on one member's clock would rest on every broker's, for the sake of a rarer case. A slower leap only needs a clock that is more wrong.
+
+Without a clock nothing can help: the resumed store and the seats that it names say to a new broker exactly what they would if the lost generation had never been opened. A random leap would only make a collision rare, and to ask all storage nodes at each takeover would let any two absent ones stop every failover.
 
 **Cost.** With 1,024 shards, a shard's topics are late after the first 98,272. It can make 2^40 of those, and have 16,384 at a time; with 65,536 shards the
 numbers are 1,535, 2^34 and 256. They need the record `LateOrdinal`. Their IDs, once packed by Java's helper, repeat every four million generation numbers. A
