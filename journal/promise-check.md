@@ -266,7 +266,7 @@ in `clients/rust-reader-at-latest-through-a-stop` it missed 998 of 3,000 message
 
 **28. A broker that had just woken listed no subscriptions for a topic that had one** (`admin`, in `moves`; breaks D49). Another broker had been the first to claim that shard meanwhile, and the news had not arrived.
 A lane that knows of no record for a shard answers every question about it with "never used", and passes no barrier (`lane/src/lane/admin.rs`). A growth asks the same question to learn which subscriptions
-the new partitions inherit. `admin/unheard-first-claim` shows the wrong list.
+the new partitions inherit. `admin/unheard-first-claim` showed the wrong list. [It is fixed.](bugs/a-shard-seemed-unused.md)
 
 **29. A request whose caller had hung up brought a deleted topic back** (`deletions`, in `tls`; breaks D49). It asked for a subscription at a broker that was cut off from etcd, and waited there for six seconds.
 By then its caller had repeated it elsewhere and deleted the partitioned topic. The old request then created that name as a plain topic, so the partitions could not be made anew. The admin API asks whether

@@ -85,3 +85,21 @@ fn a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_a
     tell(&mut rig, lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(rig.port.heard[..], [Command::Success(_), ..]), "{:?}", rig.port.heard);
 }
+
+#[test]
+fn only_statistics_take_the_lanes_word_that_a_shard_is_unused() {
+    let peek = Verb::PeekUnacked { name: "billing".into(), nth: 1 };
+    for verb in [Verb::Inspect { barrier: true }, Verb::CheckUnused(None), Verb::Unload, peek] {
+        let mut rig = Rig::new(Default::default());
+        let mut ask = |verb| {
+            let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb };
+            rig.input(Input::Cluster(lane::Input::Admin(RequestId(0), request)));
+            (0..8).for_each(|_| rig.tick(None));
+            rig.server.lane.admin_outcomes().next().unwrap().1
+        };
+        assert_eq!(ask(Verb::Inspect { barrier: false }), Outcome::UnusedTopic);
+        // Another broker may have claimed it, which only a claim of this lane's would show.
+        assert_eq!(ask(verb.clone()), Outcome::NotNow, "{verb:?}");
+        assert_eq!(ask(verb), Outcome::UnusedTopic);
+    }
+}

@@ -21,9 +21,8 @@ pub fn administer(
         return;
     }
     let is_unused = cluster.directory.shard(shard).is_none() && shards.table.get(shard).is_none();
-    // This lane may not have heard yet that another has claimed the shard, so only its owner answers for a change.
-    let needs_owner = request.verb.may_create_topic()
-        || matches!(request.verb, Verb::Mark | Verb::If(..) | Verb::Bookmark { .. });
+    // This lane may not have heard yet that another has claimed the shard, and only statistics may be stale.
+    let needs_owner = request.verb != Verb::Inspect { barrier: false };
     let me = cluster.directory.me().incarnation;
     let outcome = match broker_for(shard, shards, cluster).map(|broker| &broker.record) {
         Some(broker) if request.verb == Verb::Locate || broker.incarnation != me => Outcome::At(Location {
