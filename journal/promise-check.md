@@ -270,4 +270,4 @@ the new partitions inherit. `admin/unheard-first-claim` showed the wrong list. [
 
 **29. A request whose caller had hung up brought a deleted topic back** (`deletions`, in `tls`; breaks D49). It asked for a subscription at a broker that was cut off from etcd, and waited there for six seconds.
 By then its caller had repeated it elsewhere and deleted the partitioned topic. The old request then created that name as a plain topic, so the partitions could not be made anew. The admin API asks whether
-the caller still waits only between two tries, and not between its read and its write (`after_deletion` in `admin-api/src/change.rs`). `admin/late-subscription-revives-topic` shows it.
+the caller still waits only between two tries, and not between its read and its write (`after_deletion` in `admin-api/src/change.rs`). `admin/late-subscription-revives-topic` showed it. [It is fixed.](bugs/a-request-outlived-its-caller.md)

@@ -1,7 +1,7 @@
 //! An operator's change acts once, on what was meant, and a request that is refused changes nothing.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::thread;
 use std::time::Duration;
 
@@ -400,4 +400,40 @@ fn a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions() {
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     assert_inherits(&cluster, || drop(expect(&cluster, "DELETE N/orders/subscription/billing", "", 204)));
+}
+
+#[test]
+fn a_request_that_has_waited_for_etcd_writes_nothing_once_its_caller_has_hung_up() {
+    let cluster = Cluster::up(SHAPE);
+    cluster.pause("meta");
+    let sockets = [
+        ("PUT /admin/v2/persistent/public/default/orders/subscription/billing", ""),
+        ("POST /admin/v2/namespaces/public/default/messageTTL", "1"),
+    ]
+    .map(|(line, body)| {
+        let mut socket = TcpStream::connect(("127.0.0.1", cluster.http_port("broker-0"))).unwrap();
+        let length = body.len();
+        write!(socket, "{line} HTTP/1.0\r\nHost: 127.0.0.1\r\nContent-Length: {length}\r\n\r\n{body}")
+            .unwrap();
+        socket
+    });
+    // This is how long the callers wait.
+    thread::sleep(Duration::from_millis(300));
+    for socket in sockets {
+        socket.shutdown(Shutdown::Write).unwrap();
+        // The broker has closed its end, or has answered with an error.
+        let _ = std::io::read_to_string(socket);
+    }
+    cluster.resume("meta");
+    // This takes more steps than either of those.
+    eventually("a later request is done", || {
+        cluster.admin("PUT persistent/public/default/later/subscription/billing", "").status == 409
+    });
+    let read = |path: &str, status| {
+        let mut answer = None;
+        eventually("etcd answers", || answer.insert(cluster.admin(path, "")).status != 503);
+        assert_eq!(answer.unwrap().status, status, "{path}");
+    };
+    read("GET namespaces/public/default/messageTTL", 204);
+    read("GET persistent/public/default/orders/partitions", 404);
 }

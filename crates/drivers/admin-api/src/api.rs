@@ -60,7 +60,7 @@ pub const DONE: Done = Ok(StatusCode::NO_CONTENT);
 
 #[derive(Clone)]
 pub struct Api {
-    /// The store, as the namespace that the request names may use it.
+    /// The store, as the namespace that the request names may use it. It takes no write once the caller may have given up.
     pub store: Share,
     pub broker: Arc<dyn Broker>,
     /// The request's turn among those of its namespace.
@@ -91,8 +91,9 @@ impl Api {
                           nothing was done, so try again";
             Failure::new(StatusCode::TOO_MANY_REQUESTS, reason)
         })?;
+        let (its_caller, its_broker) = (Arc::clone(&caller), Arc::clone(broker));
         Ok(Self {
-            store,
+            store: store.until(move || its_caller.may_have_given_up(its_broker.pauses())),
             broker: broker.clone(),
             pass: Arc::new(pass),
             sockets: Arc::new(Semaphore::new(AT_ONCE)),
@@ -105,6 +106,11 @@ impl Api {
     /// Fails if the caller may have given up, and repeated the request elsewhere.
     pub(crate) async fn check_caller(&self) -> Result<(), Failure> {
         self.caller.check(self.broker.pauses()).await
+    }
+
+    /// For work that goes on without its caller, because it touches only what it has noted while that waited.
+    pub(crate) fn to_the_end(&self) -> Self {
+        Self { store: self.store.until(|| false), ..self.clone() }
     }
 
     /// A revision of the catalogue from before the caller could have given up.

@@ -89,12 +89,16 @@ impl Caller {
         pauses.tick().long_pause_ended.is_some_and(|ended| self.arrived < ended + BACKLOG)
     }
 
+    pub fn may_have_given_up(&self, pauses: &Pauses) -> bool {
+        self.has_met_pause(pauses) || self.has_left()
+    }
+
     /// Fails if the caller may have given up.
     pub async fn check(&self, pauses: &Pauses) -> Result<(), Failure> {
         if let Some(ended) = pauses.tick().short_pause_ended {
             tokio::time::sleep_until(ended + TICK).await;
         }
-        if self.has_met_pause(pauses) || self.has_left() {
+        if self.may_have_given_up(pauses) {
             return Err(Failure::unavailable(
                 "this broker has stood still, so the request may be out of date and is taken no further; try again",
             ));

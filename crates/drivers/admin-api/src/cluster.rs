@@ -124,7 +124,7 @@ async fn update(api: Api, names: Names, Body(info): Body<TenantInfo>) -> Done {
 }
 
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
-    let asked = api.asked_at().await?;
+    let (api, asked) = (api.to_the_end(), api.asked_at().await?);
     namespaces::tenant(&api.store, names.tenant()).await?;
     if force {
         let all = namespaces::list(&api.store, names.tenant()).await?;

@@ -79,7 +79,7 @@ pub async fn delete(
     asked: Revision,
     is_listed: bool,
 ) -> Result<bool, Failure> {
-    let (path, wait) = (&*topic.path(), api.wait());
+    let (api, path, wait) = (&api.to_the_end(), &*topic.path(), api.wait());
     let deletion = loop {
         match deletions::begin(&api.store, path, asked, is_listed).await? {
             Start::Gone => return Ok(true),
@@ -116,7 +116,7 @@ pub async fn unsubscribe(
     name: SmolStr,
     force: bool,
 ) -> Result<Vec<Outcome>, Failure> {
-    let (path, wait) = (&*topic.path(), api.wait());
+    let (api, path, wait) = (&api.to_the_end(), &*topic.path(), api.wait());
     let members = api.members(topic).await?;
     if !force {
         api.ask_all(&members, &Verb::CheckUnused(Some(name.clone()))).await?;

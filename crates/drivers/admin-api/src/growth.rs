@@ -23,7 +23,7 @@ use crate::owner::members_of;
 const COPIES_MAX: usize = 3;
 
 pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
-    let (path, wait) = (&*topic.path(), api.wait());
+    let (api, path, wait) = (&api.to_the_end(), &*topic.path(), api.wait());
     let growth = loop {
         let asked = api.asked_at().await?;
         let before = api.partitions(topic).await?.len();

@@ -64,7 +64,7 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> Result<bool, Failure> {
     // Refuse before any topic goes, and not after all have.
     namespaces::check_removable(namespace)?;
-    let mut pages = TopicPages::of(namespace);
+    let (api, mut pages) = (&api.to_the_end(), TopicPages::of(namespace));
     while let Some(page) = pages.next(&api.store).await? {
         // A topic that is newer stays, and so then does the namespace.
         let delete = |(path, _): (records::TopicPath, u32)| async move {

@@ -51,7 +51,7 @@ pub async fn once(
 
 /// Removes the note once the answer has left, unless the caller has gone without it.
 fn settle(api: &Api, note: skips::Note) {
-    let api = api.clone();
+    let api = api.to_the_end();
     if api.caller.has_left() {
         return;
     }

@@ -46,6 +46,8 @@ pub struct Share {
     namespace: SmolStr,
     /// Where the pass for a list is kept, if it must outlast the gathering.
     kept: Option<Arc<OnceLock<Arc<Pass>>>>,
+    /// Asked before each write.
+    is_abandoned: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// The room that an answer takes up. Drop it once the answer has been dealt with, or long lists could pile up on their way.
@@ -69,7 +71,7 @@ impl Service {
 
     /// The store for work on behalf of a namespace. Work for the whole cluster may use any name that is none.
     pub fn share(&self, namespace: &str) -> Share {
-        Share { service: self.clone(), namespace: namespace.into(), kept: None }
+        Share { service: self.clone(), namespace: namespace.into(), kept: None, is_abandoned: None }
     }
 
     /// Calls `reply` exactly once, with `None` if the store did not answer.
@@ -105,10 +107,25 @@ impl Share {
     pub async fn enter(&self, work: Work) -> Pass {
         self.service.resources.enter(&self.namespace, work).await
     }
+
+    /// The same store, which begins no write once the work `is_abandoned`. A read may have waited for any time.
+    pub fn until(&self, is_abandoned: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_abandoned: Some(Arc::new(is_abandoned)), ..self.clone() }
+    }
+
+    fn check_wanted(&self) -> Result<(), Error> {
+        if self.is_abandoned.as_ref().is_some_and(|is_abandoned| is_abandoned()) {
+            return Err(Error::Unknown("not in time, so the request may be out of date; try again".into()));
+        }
+        Ok(())
+    }
 }
 
 impl Store for Share {
     async fn transact(&self, txn: Txn) -> Result<Outcome, Error> {
+        if txn.writes() {
+            self.check_wanted()?;
+        }
         self.service.client().transact(txn).await
     }
 }
@@ -128,6 +145,7 @@ impl CatalogueStore for Share {
     }
 
     async fn commit(&self, namespace: &str, change: Change) -> Result<bool, Failure> {
+        self.check_wanted()?;
         self.service.committers.commit(&self.service.resources, namespace, change).await
     }
 
