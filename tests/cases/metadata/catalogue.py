@@ -168,6 +168,36 @@ def policy_not_heard(folder):
         )
 
 
+def deduplication_not_heard(folder):
+    """Pulsar's deduplication is turned off while a topic's owner reaches storage and clients, but not etcd."""
+    topic = "persistent://t/n/topic"
+    with small_cluster(folder, brokers=2, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        make_namespace(cluster, {"deduplicationEnabled": True})
+        client = stock_client(cluster.url)
+        producer = client.create_producer(topic, producer_name="p", batching_enabled=False, send_timeout_millis=0)
+        for number in range(100, 110):
+            producer.send(b"old", sequence_id=number)
+        require(wait_until(lambda: cluster.metric("broker_shards", "broker") == 1, 10), "no broker reports the shard")
+        owner, other = sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
+        if not CONTROL:
+            firewall.cut([owner], ["meta"])
+        # The storage nodes vouch for the policy, so a repeat is still answered.
+        time.sleep(5)
+        producer.send(b"repeat", sequence_id=105)
+        is_off = lambda: cluster.admin("POST", "namespaces/t/n/deduplication", False, broker=other)[0] == 204
+        require(wait_until(is_off, 60), "the policy cannot be turned off")
+        threading.Timer(5, firewall.heal).start()
+        for number in range(5):
+            producer.send(b"new", sequence_id=number)
+        time.sleep(6)
+        stored = cluster.payloads(topic, 60)
+        return stored == 10 * ["old"] + 5 * ["new"], (
+            f"of 5 messages that were acknowledged after the policy was turned off with 204, {stored.count('new')} are "
+            f"stored, and so are {stored.count('repeat')} repeats from before"
+        )
+
+
 def partitions_at_start(folder):
     """Clients ask a broker for the partitions of a topic while it restarts."""
     topic, restarts = "persistent://t/n/orders", 10
@@ -218,6 +248,7 @@ def misspelt_policy(folder):
 
 CASES = (
     policy_not_heard,
+    deduplication_not_heard,
     partitions_return,
     deletion_interrupted,
     deletion_takes_successor,

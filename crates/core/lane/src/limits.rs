@@ -96,7 +96,7 @@ impl LimitsCheck {
         // An answer that the watch never catches up with must not end the asking.
         self.question.take_if(|question| question.answer.is_some() && self.ask_at <= now.time);
         let is_due = self.ask_at <= now.time || !(self.has_failed || policies.licence.unjudged().is_empty());
-        let has_limits = policies.has_retentions() || self.heard != Revision::ABSENT;
+        let has_limits = policies.has_limits() || self.heard != Revision::ABSENT;
         self.is_idle = has_limits && self.question.is_none();
         if is_due && self.is_idle {
             self.is_idle = false;

@@ -81,4 +81,11 @@ impl Settings {
             *retention = edit(&mut probe).map_or(*retention, |()| probe.retention);
         })
     }
+
+    /// Whether an edit of these settings turns Pulsar's deduplication off, or would if that were on.
+    pub fn is_deduplication_ended_by<E>(&self, edit: impl FnOnce(&mut Self) -> Result<(), E>) -> bool {
+        let mut probe = self.clone();
+        probe.policies.deduplication = Some(true);
+        edit(&mut probe).is_ok() && probe.policies.deduplication != Some(true)
+    }
 }

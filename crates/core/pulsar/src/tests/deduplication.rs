@@ -400,6 +400,22 @@ fn the_rule_by_number_drops_nothing_once_the_broker_has_heard_that_it_is_off() {
 }
 
 #[test]
+fn the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off() {
+    for is_turned_off in [false, true] {
+        let mut rig = by_number();
+        rig.produce(A, producer("p"));
+        rig.shared.policies.licence.revoke();
+        assert_eq!(rig.send_all(A, [5]), [true]);
+        let heard = rig.ask(A, send("p", 4));
+        assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+        rig.shared.policies.set_deduplication("public/default".into(), !is_turned_off);
+        rig.shared.policies.licence.renew(rig.now, Vec::new());
+        rig.produce(A, again("p"));
+        assert_eq!(rig.send_all(A, [4, 6]), [is_turned_off, true]);
+    }
+}
+
+#[test]
 fn no_producer_is_told_to_count_on_from_a_number_that_would_overflow() {
     for mut rig in [Rig::new(), by_number()] {
         rig.produce(A, producer("p"));

@@ -10,7 +10,7 @@ use message::{Body, Metadata};
 use probe::Bug;
 use records::TopicName;
 
-use super::{attach_producer, dating, detach, rivals};
+use super::{attach_producer, dating, detach, retention, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
 use crate::deduplication::{Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
@@ -121,6 +121,10 @@ pub fn publish(
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
         Verdict::UsedNumber => {
+            if !retention::may_drop(shard, ledger, cx) {
+                // The policy may have been turned off, and then this is a new message. Its client will bring it again.
+                return detach::evict(shard, address, cx);
+            }
             probe::reached("publish: a duplicate by its number");
             cx.shared.stats.duplicates += 1;
             // The send that used the number may not be confirmed yet, but it is ahead of this barrier.

@@ -1,4 +1,4 @@
-//! Whether the limits that the lane has heard of may drop messages.
+//! Whether the limits that the lane has heard of may drop messages. Pulsar's rule by sequence number counts as one.
 //!
 //! They may only while the metadata store has lately said that they are current, since a limit may have been lifted
 //! while the lane was cut off. And each shard remembers the newest limits that it has seen. If those are from before the

@@ -36,7 +36,7 @@ impl Policy {
 /// Changes the settings of a namespace that exists.
 pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Result<(), Failure>) -> Done {
     let after = settings::change(&api.store, names.namespace(), Expect::Existing, &edit).await?;
-    if after.untouched_by(edit) != LimitKinds::ALL {
+    if after.untouched_by(&edit) != LimitKinds::ALL || after.is_deduplication_ended_by(&edit) {
         retention::await_change(api, names).await?;
     }
     DONE

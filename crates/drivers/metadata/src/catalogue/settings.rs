@@ -42,7 +42,11 @@ pub async fn change<E: From<Failure>>(
         }
         let untouched = before.untouched_by(&edit);
         // To set a limit to the value that it has confirms it.
-        if after.retention != before.retention || (untouched != LimitKinds::ALL && record.is_some()) {
+        let is_confirmed = untouched != LimitKinds::ALL && record.is_some();
+        // Pulsar's deduplication drops messages too, so its end counts as a change of the limits.
+        let ends_deduplication =
+            before.policies.deduplication == Some(true) && after.policies.deduplication != Some(true);
+        if after.retention != before.retention || is_confirmed || ends_deduplication {
             let written =
                 limits::replace(store, namespace, record.as_ref(), &after.retention, untouched).await;
             let Txn { guards, then, .. } = written.map_err(Failure::from)?;

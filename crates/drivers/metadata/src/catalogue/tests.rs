@@ -7,10 +7,11 @@ use records::{Compatibility, Schema};
 use serde_json::{Value, json};
 
 use super::{
-    CatalogueStore, Failure, answer, deletions, growths, listing, namespaces, quota, schemas, topics,
+    CatalogueStore, Failure, answer, deletions, growths, listing, namespaces, quota, schemas, settings,
+    topics,
 };
 use crate::kv::{Outcome, Store, Txn};
-use crate::{Error, MemoryStore};
+use crate::{Error, MemoryStore, limits};
 
 const TOPIC: &str = "harbor/east/freight";
 
@@ -331,4 +332,25 @@ async fn a_list_that_no_frame_can_hold_is_refused_and_a_pattern_narrows_it() {
     assert!(is_over_limit(select("harbor/east/.*").await, "narrower pattern"));
     let names = [0, 1].map(|index| format!("persistent://{TOPIC}-partition-{index}")).into();
     assert_eq!(select("persistent://harbor/east/.*ght").await, Ok(TopicList { names, is_filtered: true }));
+}
+
+#[tokio::test]
+async fn to_turn_deduplication_off_is_a_change_of_the_limits() {
+    let store = store();
+    let turn = async |is_on| {
+        let edit = |settings: &mut records::Settings| {
+            settings.policies.deduplication = is_on;
+            Ok::<_, Failure>(())
+        };
+        let before = limits::changed(&store).await.unwrap();
+        let after =
+            settings::change(&store, "public/default", settings::Expect::Existing, edit).await.unwrap();
+        (limits::changed(&store).await.unwrap() > before, after.is_deduplication_ended_by(edit))
+    };
+    for off in [Some(false), None] {
+        assert_eq!(turn(Some(true)).await, (false, false));
+        assert_eq!(turn(off).await, (true, true));
+        // The first request may have failed before the brokers had heard, so its repeat waits too.
+        assert_eq!(turn(off).await, (false, true));
+    }
 }
