@@ -3,6 +3,9 @@
 
 use std::process::Stdio;
 
+use ledger::{Extent, LedgerId, Ranges, Revision, ShardId, Versioned, WallTime};
+use metadata::seats;
+
 use crate::harness::{Cluster, assert_mentions, eventually};
 
 const ONE_SHARD: &str = "--meta 1 --brokers 1 --shards 1";
@@ -205,4 +208,23 @@ fn known_issue_a_disk_that_is_only_seconds_old_beside_an_empty_one_loses_nothing
     cluster.start("broker");
     cluster.produce("topic", &["third"]);
     assert_eq!(cluster.consume("topic -n 2"), ["first", "second"], "a shortened topic is served");
+}
+
+#[test]
+fn etcd_takes_the_loss_of_a_generation_with_the_most_topics_that_a_shard_may_have() {
+    let cluster = Cluster::up(&format!("{ONE_SHARD} --storage 3"));
+    cluster.produce("topic", &["a"]);
+    let ledgers = || (1..=100_000).map(LedgerId);
+    let give_up = async |etcd: &_| {
+        let open = seats::open_generation(etcd, ShardId(0)).await?.unwrap();
+        let ends = ledgers().map(|ledger| (ledger, Extent { entries: 100, bytes: 10_000 })).collect();
+        let value = open.close(ends, Vec::new(), WallTime(0)).unwrap();
+        let lost: Ranges = ledgers().map(|ledger| (ledger, Vec::from_iter(Some(0..100)))).collect();
+        // No such record is stored, so nothing changes. But etcd judges a request's size before its guards.
+        seats::give_up(etcd, ShardId(0), &Versioned { revision: Revision(1), value }, lost).await
+    };
+    eventually("etcd answers", || match cluster.with_etcd(give_up) {
+        Err(error) if error.to_string().contains("large") => panic!("{error}"),
+        outcome => outcome.is_ok(),
+    });
 }

@@ -27,6 +27,8 @@ const FLAGS: &[&str] = &[
     "--experimental-watch-progress-notify-interval=20s",
     // At a quota etcd refuses even the writes that would free space. A full disk can be given more room.
     "--quota-backend-bytes=-1",
+    // An edit of a generation's record carries it twice. With the most topics, all of them lost, that is 3 MB.
+    "--max-request-bytes=8388608",
     "--snapshot-count=10000",
     // etcd's own check refuses to change members for five seconds after any reconnection. It is not needed, since
     // the supervisor first commits a write without this member, and adds only learners.
