@@ -28,3 +28,7 @@ two seats of a shard are down or cut off from etcd. The old limit then goes on d
 **Test.** `a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_meanwhile`, `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`,
 `a_change_waits_only_for_a_word_that_may_have_been_given`, `a_change_just_after_a_restart_waits_for_the_last_runs_word` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
 The tests in `pulsar` whose names begin with `without_etcd` show what goes on without anybody's word.
+
+**A lift that fails.** If an owner and two of its seats are cut off from etcd together, a lift is written to etcd and then answered with an error. Whoever reads the limit back sees none, while
+the old one goes on dropping messages there. No fix is possible that keeps subscriptions going without etcd: those three see exactly what they would see if etcd were down and nothing had changed. To undo the
+write would not help, since its author may die first, and a lift that is wanted would be taken back. `known_issue_a_lift_that_has_reached_only_etcd_stops_the_expiry` shows it.

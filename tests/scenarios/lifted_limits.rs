@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use metadata::catalogue::settings;
 use pulsar_wire::{Command, Flow, Subscribe};
 
 use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually};
@@ -154,6 +155,35 @@ fn a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_me
 }
 
 #[test]
+#[should_panic(expected = "a limit that etcd no longer has is still dropping messages")]
+fn known_issue_a_lift_that_has_reached_only_etcd_stops_the_expiry() {
+    let mut cluster = Cluster::init(SHAPE);
+    let (wire, port) = Wire::to(cluster.node("meta-0").ports[0]);
+    for role in ["broker", "storage"] {
+        cluster.configure(role, &format!(r#"etcd=["http://127.0.0.1:{port}"]"#));
+    }
+    cluster.start_all();
+    call(&cluster, "PUT", &format!("{TOPIC}/subscription/late"), "");
+    call(&cluster, "POST", TTL, "1");
+    assert_expires(&cluster);
+    let mut consumer =
+        RawClient::connect(RawClient::connect(cluster.node("broker-0").ports[0]).owner_port("topic"));
+    let answer =
+        consumer.ask(Subscribe { topic: "topic".into(), subscription: "late".into(), ..Default::default() });
+    assert!(matches!(answer, Command::Success(_)), "{answer:?}");
+    wire.cut();
+    // This is the first step of a lift, which then waits for the storage nodes and fails.
+    let lift =
+        async |etcd: &_| settings::change_retention(etcd, "public/default", |it| it.ttl_seconds = None).await;
+    eventually("etcd has the lift", || cluster.with_etcd(lift).is_ok());
+    produce_old(&cluster, "kept");
+    assert!(
+        first_for(&mut consumer, &cluster).ends_with(b"kept"),
+        "a limit that etcd no longer has is still dropping messages"
+    );
+}
+
+#[test]
 fn a_subscription_goes_on_past_an_expired_message_while_etcd_is_away() {
     let cluster = expiring();
     let mut consumer =
@@ -165,6 +195,11 @@ fn a_subscription_goes_on_past_an_expired_message_while_etcd_is_away() {
     let paused = Instant::now();
     eventually("etcd's last word has run out", || paused.elapsed() > records::LIMITS_LEASE);
     produce_old(&cluster, "expired");
+    assert!(first_for(&mut consumer, &cluster).ends_with(b"fresh"));
+}
+
+/// What a consumer is sent for one permit, while fresh messages keep coming.
+fn first_for(consumer: &mut RawClient, cluster: &Cluster) -> Vec<u8> {
     let mut flow = Vec::new();
     pulsar_wire::encode(&Flow { consumer_id: 0, permits: 1 }.into(), None, &mut flow);
     consumer.write(&flow);
@@ -174,7 +209,7 @@ fn a_subscription_goes_on_past_an_expired_message_while_etcd_is_away() {
         first = consumer.exchange(Command::Ping, None).unwrap().body;
         first.is_some()
     });
-    assert!(first.unwrap().bytes.ends_with(b"fresh"));
+    first.unwrap().bytes.to_vec()
 }
 
 /// No broker runs when the limit is lifted, so no shard can remember that.

@@ -298,6 +298,21 @@ fn a_new_producer_is_told_where_the_last_batch_ended_and_no_takeover_forgets_tha
     }
 }
 
+/// While the policy is off, a name's saved numbers are those that an earlier build saves under it.
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_a_repeat_is_dropped_although_its_batch_was_stored_before_the_upgrade() {
+    let mut rig = Rig::new();
+    rig.connect(A, GO);
+    rig.produce(A, producer("p"));
+    rig.send_frames(A, [batch(0..5, 0, 1), batch(5..10, 0, 1)]);
+    rig.wait(100);
+    rig.shared.policies.set_deduplication("public/default".into(), true);
+    rig.crash();
+    rig.produce(A, producer("p"));
+    assert_eq!(rig.send_frames(A, [batch(7..10, 0, 2)]), [false], "the repeat is stored");
+}
+
 #[test]
 fn a_sparse_last_batch_is_dropped_although_a_takeover_precedes_its_repeat() {
     let mut rig = attached(GO);
