@@ -22,7 +22,7 @@ consumer. To drop the epoch for every slow consumer would risk the loss above. T
 broker could learn the higher epoch from the pattern's other consumers, but those are mostly on other brokers.
 `known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redelivery` shows it.
 
-One trace does reach the wire, by the code of release 4.2.4: a message that the pattern's consumer discards earns its permit twice. A consumer that grants more than it was sent is therefore deaf, and a broker could raise the epoch by one,
+One trace does reach the wire, by the code of release 4.2.4: a message that the pattern's consumer discards earns its permit twice, unless it has a listener. A consumer that grants more than it was sent is therefore deaf, and a broker could raise the epoch by one,
 send again, and repeat that until it stops. This has not been built. Permits come by the half queue, so a topic with fewer than 250 messages shows nothing, unless the broker forges deliveries that the client discards, to
 every slow consumer. And the topic's own consumer would then let pass what is on its way at a nack, since the epoch would be above its own, which is the loss above.
 

@@ -163,6 +163,22 @@ fn a_question_waits_with_its_attach() {
 }
 
 #[test]
+fn a_question_of_python_s_that_overtakes_its_attach_is_answered() {
+    let mut scene = Scene::new("Pulsar-CPP-v4.2.0");
+    scene.rig.send(scene.client, GetLastMessageId { consumer_id: 1, request_id: 7 });
+    let heard = scene.ask(Subscribe { subscription: "other".into(), consumer_id: 1, ..reader() });
+    let is_answer = |command: &Command| matches!(command, Command::GetLastMessageIdResponse(it) if it.last_message_id == scene.ids[2]);
+    assert!(heard.iter().any(is_answer), "{heard:?}");
+
+    scene.rig.send(scene.client, GetLastMessageId { consumer_id: 2, request_id: 8 });
+    let is_refused = (0..100).any(|_| {
+        scene.rig.tick(None);
+        scene.heard().iter().any(|command| matches!(command, Command::Error(it) if it.request_id == 8))
+    });
+    assert!(is_refused, "no attach has followed");
+}
+
+#[test]
 fn questions_that_cross_a_move_go_to_the_next_owner() {
     let mut scene = Scene::new("");
     scene.rig.send(scene.client, GetLastMessageId::default());

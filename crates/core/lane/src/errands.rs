@@ -22,6 +22,7 @@ pub fn run(
 ) {
     let now = cluster.env.now;
     collect(shards, out);
+    shards.shared.errands.refuse_unattached(out);
     for id in shards.shared.errands.ids() {
         let Some(errand) = shards.shared.errands.get_mut(id) else { continue };
         let (address, waited) = (errand.address, now.time - errand.since);

@@ -70,6 +70,7 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 awaits_acked_messages: true,
+                asks_before_attaching: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,

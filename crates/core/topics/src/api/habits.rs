@@ -38,6 +38,8 @@ pub struct Habits {
     /// After a seek to a time, a reader still discards what is not beyond its old start, until it asks for the last id.
     /// A consumer has a start once it has sought to an id, and raises that too far when it reconnects with entries queued.
     pub keeps_start_after_seek: bool,
+    /// A consumer that reconnects may ask for the last id just before it attaches.
+    pub asks_before_attaching: bool,
     /// A consumer does not attach again while its seek is unanswered.
     pub waits_for_its_seek: bool,
     /// A consumer without a queue may not grant again the permit that it had granted before it reconnected.

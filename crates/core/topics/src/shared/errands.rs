@@ -6,6 +6,7 @@
 //! namespace, and a request for which there is no room is refused as if nothing were remembered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use budget::Charge;
 use ledger::Time;
@@ -16,8 +17,8 @@ use smol_str::SmolStr;
 use super::budgets::Budgets;
 use crate::api::admin::{self, Outcome, Relayed, RequestId, Verb};
 use crate::api::{
-    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, MessageId, Request, SeekTarget,
-    StartAt,
+    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, MessageId, Refusal, Request,
+    SeekTarget, StartAt,
 };
 use crate::connections::Connections;
 use crate::settings::RECONNECTION;
@@ -29,6 +30,10 @@ const ERRANDS_MAX: usize = 4096;
 const FIRST_ID: u64 = 1 << 63;
 /// A place in a map, beside the names.
 const ITEM_BYTES: usize = 256;
+
+/// So many of one connection's questions may wait for their attaches, and for so long.
+const EARLY_MAX: usize = 8;
+const EARLY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Who a consumer is.
 #[derive(Clone, Debug)]
@@ -72,6 +77,8 @@ pub struct Errand {
 pub struct Errands {
     absentees: BTreeMap<Address, Absentee>,
     open: BTreeMap<RequestId, Errand>,
+    /// The questions that may have overtaken their consumers' attaches: who asks, the request's id, and since when.
+    early: Vec<(Address, u64, Time)>,
     begun: u64,
     now: Time,
     sweep_at: Time,
@@ -111,8 +118,32 @@ impl Errands {
     /// Notes a consumer that has been sent away, or that asks to attach.
     pub(crate) fn remember(&mut self, address: Address, identity: Identity, budgets: &mut Budgets) {
         self.forget(address);
+        for (_, request_id, since) in self.early.extract_if(.., |it| it.0 == address).collect::<Vec<_>>() {
+            if self.begin(address, identity.clone(), Request::LastId(request_id), budgets).is_some() {
+                self.early.push((address, request_id, since));
+            }
+        }
         if let Some(_charge) = identity.charge(0, budgets) {
             self.absentees.insert(address, Absentee { identity, since: self.now, _charge });
+        }
+    }
+
+    /// Keeps an unknown consumer's question for a moment, in case its attach follows. Gives back any other request, and one
+    /// for which there is no room.
+    pub(crate) fn await_attach(&mut self, address: Address, request: Request) -> Option<Request> {
+        let Request::LastId(request_id) = request else { return Some(request) };
+        let own = self.early.iter().filter(|it| it.0.client == address.client).count();
+        if own >= EARLY_MAX || self.early.len() >= ERRANDS_MAX {
+            return Some(request);
+        }
+        self.early.push((address, request_id, self.now));
+        None
+    }
+
+    /// Refuses the questions whose attaches have not followed.
+    pub fn refuse_unattached(&mut self, events: &mut impl Events) {
+        for (address, request_id, _) in self.early.extract_if(.., |it| it.2 + EARLY_PATIENCE <= self.now) {
+            events.emit(address, Event::Refused(request_id, Refusal::not_attached()));
         }
     }
 
@@ -149,6 +180,7 @@ impl Errands {
         let at = |id| Address { client, attachment: Attachment::Consumer(id) };
         self.absentees.extract_if(at(0)..=at(u64::MAX), |_, _| true).for_each(drop);
         self.open.retain(|_, errand| errand.address.client != client);
+        self.early.retain(|it| it.0.client != client);
     }
 
     pub(crate) fn tick(&mut self, now: Time) {

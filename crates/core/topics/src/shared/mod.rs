@@ -164,6 +164,9 @@ impl Shared {
         }
         let request = match self.errands.identity(address).cloned() {
             Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),
+            None if self.connections.habits(address.client).asks_before_attaching => {
+                self.errands.await_attach(address, request)
+            }
             None => Some(request),
         };
         if let Some(answer) = request.and_then(|request| request.answer_unattached()) {
