@@ -66,3 +66,11 @@ fn known_issue_a_begun_batch_is_acked_by_a_consumer_that_acks_no_later_message()
     let (mut rig, _) = inherited(PYTHON);
     assert!(deliveries(&mut rig, 600).contains(&(0, vec![])), "it is never acked");
 }
+
+#[test]
+#[should_panic(expected = "its first message was acked")]
+fn known_issue_no_acked_message_of_a_begun_batch_comes_again() {
+    let (mut rig, ids) = inherited(PYTHON);
+    rig.ask(A, ack(&ids[1..]));
+    assert!(!deliveries(&mut rig, 600).contains(&(0, vec![])), "its first message was acked");
+}
