@@ -3,6 +3,9 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
+use ledgerline::manifest::Node;
+use transport::call;
+
 use super::{Cluster, PATIENCE};
 
 #[derive(Debug)]
@@ -34,6 +37,17 @@ pub fn http(port: u16, line: &str, headers: &[&str], body: &str) -> Answer {
     let reply = String::from_utf8_lossy(&exchange(port, request.as_bytes())).into_owned();
     let status = reply.split(' ').nth(1).and_then(|status| status.parse().ok()).unwrap_or(0);
     Answer { status, body: reply.split_once("\r\n\r\n").unwrap_or_default().1.into() }
+}
+
+/// The metrics of a node that must answer. [`Node::metrics`] gives up sooner than a busy machine may take.
+#[track_caller]
+pub fn metrics_of(node: &Node) -> String {
+    String::from_utf8(call::wait(call::get(&node.metrics_url, PATIENCE)).unwrap().into()).unwrap()
+}
+
+/// Unlike [`Node::is_ready`], it does not take a slow answer for a refusal.
+pub fn says_it_is_ready(node: &Node) -> bool {
+    call::wait(call::get(&node.ready_url, PATIENCE)).is_ok()
 }
 
 impl Cluster {

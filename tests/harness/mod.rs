@@ -22,7 +22,7 @@ pub use browser::Browser;
 pub use client::Client;
 pub use cluster::{Cluster, LEAST_MEMORY, TWO_BROKERS_UNBALANCED};
 pub use disk::Snapshot;
-pub use http::{Answer, exchange, http};
+pub use http::{Answer, exchange, http, metrics_of, says_it_is_ready};
 pub use load::Load;
 pub use raw_client::{OTHER_ADDRESS, RawClient, socket_from};
 pub use toolchain::{GO, JAVA, PYTHON, Program, RUST, promtool};

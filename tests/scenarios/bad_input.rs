@@ -6,7 +6,7 @@ use std::net::TcpStream;
 
 use pulsar_wire::{Command, Lookup, PartitionedMetadata, Producer, ServerError, Subscribe};
 
-use crate::harness::{Cluster, RawClient, assert_mentions};
+use crate::harness::{Cluster, RawClient, assert_mentions, says_it_is_ready};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
 const TOPIC: &str = "persistent://public/default/freight";
@@ -51,7 +51,7 @@ fn garbage_on_any_port_harms_nobody() {
             }
         }
         for node in &cluster.manifest.nodes {
-            assert!(node.is_ready(), "{} is no longer ready", node.name);
+            assert!(says_it_is_ready(node), "{} is no longer ready", node.name);
         }
     });
 }

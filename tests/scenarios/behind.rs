@@ -11,7 +11,7 @@ use pulsar_wire::{
     Ack, AckId, Command, Flow, InitialPosition, MessageId, Producer, SendMessage, SubType, Subscribe, encode,
 };
 
-use crate::harness::{Cluster, LEAST_MEMORY, RawClient, eventually};
+use crate::harness::{Cluster, LEAST_MEMORY, RawClient, eventually, metrics_of};
 
 const SERVICES: [&str; 3] = ["billing", "routing", "alerting"];
 /// What every client library asks for by default.
@@ -74,7 +74,7 @@ fn rehearse(topics: u64, settings: &[&str], memory_max: usize) {
 /// Has the services work slowly until each is served on every topic and memory is short. Newcomers must still get in.
 fn fall_behind(cluster: &Cluster, workers: &mut [Worker], label: &str) {
     let shortages = || -> u64 {
-        let pages = ["broker-1", "broker-2"].map(|name| cluster.node(name).metrics().unwrap()).concat();
+        let pages = ["broker-1", "broker-2"].map(|name| metrics_of(&cluster.node(name))).concat();
         let lines = pages.lines().filter(|line| line.contains("limits_hit") && line.contains("memory_bytes"));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     };

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use crate::harness::{Cluster, assert_mentions, ledgerline, succeed};
+use crate::harness::{Cluster, assert_mentions, ledgerline, metrics_of, succeed};
 
 fn cluster_command(verb: &str, dir: &Path) -> Command {
     let mut command = ledgerline();
@@ -42,7 +42,7 @@ fn up_status_and_down_run_a_cluster() {
     assert_mentions(&succeed(&mut command("up")), &[&cluster.manifest.service_url]);
     succeed(&mut command("status"));
     for node in &cluster.manifest.nodes {
-        assert_mentions(&node.metrics().unwrap(), &["# TYPE"]);
+        assert_mentions(&metrics_of(node), &["# TYPE"]);
     }
 
     assert_mentions(&succeed(command("down").arg("broker-1")), &["Stopped 1 "]);

@@ -8,7 +8,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::harness::{Cluster, Load, assert_mentions, eventually, ledgerline, succeed};
+use crate::harness::{
+    Cluster, Load, assert_mentions, eventually, ledgerline, metrics_of, says_it_is_ready, succeed,
+};
 
 const FIXTURE_SHAPE: &str = "--meta 1 --storage 3 --brokers 1 --shards 2";
 /// The balancer might move a shard back by chance, and so hide a broker that never hands one back.
@@ -174,8 +176,8 @@ fn a_broker_that_cannot_read_a_shard_is_not_ready_and_hands_it_back() {
 
     // Every topic flows again, and yet the upgrade must not go on.
     load.advance();
-    assert!(!cluster.node("broker-1").is_ready());
-    assert!(cluster.node("broker-0").is_ready());
+    assert!(!says_it_is_ready(&cluster.node("broker-1")));
+    assert!(says_it_is_ready(&cluster.node("broker-0")));
     cluster.kill("broker-1");
     load.advance();
     load.stop();
@@ -213,7 +215,7 @@ fn the_version_and_the_metrics_name_the_commit_and_every_format() {
     let commit = version.split_once("(commit ").unwrap().1.split_once(')').unwrap().0;
     let cluster = Cluster::up(FIXTURE_SHAPE);
     for node in ["meta-0", "storage-0", "broker-0"] {
-        let metrics = cluster.node(node).metrics().unwrap();
+        let metrics = metrics_of(&cluster.node(node));
         assert_mentions(&metrics, &[&format!("commit=\"{commit}\"")]);
         for formats::Format { name, version: number } in formats::ALL {
             assert_mentions(&version, &[&format!("{name} format {number}")]);

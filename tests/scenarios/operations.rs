@@ -9,7 +9,7 @@ use ledger::ClusterId;
 use ledger::protocol::{self, Class, Hello, Reply, Request};
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, PATIENCE, assert_mentions, ledgerline, promtool, succeed};
+use crate::harness::{Cluster, PATIENCE, assert_mentions, ledgerline, metrics_of, promtool, succeed};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 1";
 
@@ -34,7 +34,7 @@ fn every_alert_fires_on_its_trouble_and_has_a_runbook() {
 #[test]
 fn the_alerts_and_the_dashboard_ask_only_for_metrics_that_exist() {
     let cluster = Cluster::up(SHAPE);
-    let pages: String = cluster.manifest.nodes.iter().map(|node| node.metrics().unwrap()).collect();
+    let pages: String = cluster.manifest.nodes.iter().map(metrics_of).collect();
     let served: Vec<_> = pages.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
     let dashboard = text_of("deploy/grafana-dashboard.json");
     let both = text_of("deploy/alerts.yml") + &dashboard;

@@ -5,7 +5,7 @@ use ledger::ShardId;
 use ledgerline::manifest::Node;
 use pulsar_wire::Command;
 
-use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually, http};
+use crate::harness::{Cluster, RawClient, Snapshot, assert_mentions, eventually, http, metrics_of};
 
 const SIX_NODES: &str = "--storage 6 --brokers 1 --shards 1";
 const FIRST_SEATS: [&str; 3] = ["storage-0", "storage-1", "storage-2"];
@@ -323,7 +323,9 @@ fn going_on_alone_from_a_member_that_lagged_takes_an_operator_and_reuses_no_id()
     assert_eq!(cluster.consume("topic -n 2"), ["a", "c"]);
     assert!(next_id(&cluster).0 > lost_id.0);
     eventually("the cluster is sound again", || cluster.operate("cluster verify").0);
-    assert!(cluster.metric("storage", "ledgerline_storage_generations_foreign") >= 2.0);
+    eventually("the nodes keep what was forgotten", || {
+        cluster.metric("storage", "ledgerline_storage_generations_foreign") >= 2.0
+    });
 }
 
 fn start_copy_of_etcd(cluster: &mut Cluster, disk: &Snapshot) -> String {
@@ -344,18 +346,23 @@ fn a_broker_on_a_copy_of_etcd_can_neither_write_nor_fence() {
     cluster.produce("topic", &["a"]);
     let copy = cluster.snapshot("meta-0");
     let etcd = start_copy_of_etcd(&mut cluster, &copy);
-    let fences = cluster.metric("storage", "ledgerline_storage_fences_total");
+    // Each node is asked alone, since a sum would leave out one that is slow to answer.
+    let count_fences = |cluster: &Cluster| {
+        let of = |node: &Node| cluster.metric(&node.name, "ledgerline_storage_fences_total");
+        Vec::from_iter(cluster.nodes("storage").iter().map(of))
+    };
+    let fences = count_fences(&cluster);
     // It has the name of the shard's owner, so it would claim the shard at once.
     let rehearsal = start_broker_on(&mut cluster, &etcd);
     eventually("no node answers its roll call", || cluster.log("rehearsal").contains("storage-0, storage-1"));
-    assert!(rehearsal.metrics().unwrap().contains("ledgerline_broker_shards 0"));
+    assert!(metrics_of(&rehearsal).contains("ledgerline_broker_shards 0"));
     let mut skip = crate::harness::ledgerline();
     let refusal = skip.args(["cluster", "skip-absent", "--yes", "--etcd", &etcd]).output().unwrap();
     assert_mentions(
         &String::from_utf8_lossy(&refusal.stderr),
         &["nothing was changed", "this one is a copy"],
     );
-    assert_eq!(cluster.metric("storage", "ledgerline_storage_fences_total"), fences);
+    assert_eq!(count_fences(&cluster), fences);
 
     cluster.produce("topic", &["b"]);
     assert_eq!(cluster.metric("broker", "ledgerline_broker_shards_lost_total"), 0.0);

@@ -1,4 +1,5 @@
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -7,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.pulsar.client.api.PulsarClient;
+import org.apache.pulsar.client.api.PulsarClientException;
 import org.apache.pulsar.client.impl.PulsarClientImpl;
 import org.apache.pulsar.common.naming.TopicName;
 
@@ -79,8 +81,19 @@ final class Load {
     String owners() throws Exception {
         var ports = new StringBuilder();
         for (var topic : topics) {
-            var owner = Check.await(((PulsarClientImpl) client).getLookup().getBroker(TopicName.get(topic.name)));
-            ports.append(owner.getLogicalAddress().getPort()).append(' ');
+            Check.eventually("a lookup is answered", () -> {
+                try {
+                    var owner = Check.await(((PulsarClientImpl) client).getLookup().getBroker(TopicName.get(topic.name)));
+                    ports.append(owner.getLogicalAddress().getPort()).append(' ');
+                    return true;
+                } catch (ExecutionException failure) {
+                    // The client closes a connection to a paused or slow broker. Its producers would then look up again too.
+                    if (failure.getCause() instanceof PulsarClientException.ConnectException) {
+                        return false;
+                    }
+                    throw failure;
+                }
+            });
         }
         return ports.toString();
     }
