@@ -53,7 +53,11 @@ impl Client {
     /// Waits until etcd answers. A node that has data gives the cluster that it `belongs_to`, and is
     /// refused by any other store; one that has none waits for a cluster to be created.
     pub async fn connect(urls: &[String], belongs_to: Option<ClusterId>) -> Result<Self, Fatal> {
-        let endpoints = Endpoints::new(urls).await?;
+        Self::connect_through(Endpoints::new(urls).await?, belongs_to).await
+    }
+
+    /// The same, with endpoints that the caller has made.
+    pub async fn connect_through(endpoints: Endpoints, belongs_to: Option<ClusterId>) -> Result<Self, Fatal> {
         let settings = read_settings(&endpoints, belongs_to).await?;
         Ok(Self::start(Backend::Etcd(endpoints), settings))
     }

@@ -34,6 +34,8 @@ pub enum Size {
 pub struct Endpoints {
     pub(super) urls: Vec<String>,
     members: Vec<etcd_client::Client>,
+    /// How long a small call may take, before any doubling.
+    timeout: Duration,
     /// How often this client has moved on. The member in use is this number modulo the number of members.
     attempt: watch::Sender<usize>,
     failures_in_a_row: AtomicU32,
@@ -69,11 +71,17 @@ impl Endpoints {
         Ok(Self {
             urls: urls.to_vec(),
             members,
+            timeout: TIMEOUT,
             attempt,
             failures_in_a_row: 0.into(),
             doublings: 0.into(),
             heard_at: Mutex::default(),
         })
+    }
+
+    /// Gives every call the time of a long list. That is for a caller that cannot use another member, and will not ask again.
+    pub fn patient(self) -> Self {
+        Self { timeout: BULKY_TIMEOUT, ..self }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -127,7 +135,7 @@ impl Endpoints {
         let (attempt, began) = (self.attempt(), Instant::now());
         let rounds = self.failures_in_a_row.load(Ordering::Relaxed) / self.len() as u32;
         let doublings = rounds.max(self.doublings.load(Ordering::Relaxed)).min(DOUBLINGS_MAX);
-        let timeout = if size == Size::Bulky { BULKY_TIMEOUT } else { TIMEOUT * (1 << doublings) };
+        let timeout = if size == Size::Bulky { BULKY_TIMEOUT } else { self.timeout * (1 << doublings) };
         let answer = tokio::select! {
             answer = tokio::time::timeout(timeout, call(self.members[attempt % self.len()].clone())) => answer,
             () = self.given_up(attempt), if size == Size::Bulky => {

@@ -13,12 +13,13 @@ use records::quota::Amounts;
 use tokio::task::{JoinSet, unconstrained};
 use tokio::time::timeout;
 
+use crate::client::patient_client;
 use crate::cluster::{Members, eventually, eventually_some};
 
 const NAMESPACE: &str = "harbor/east";
 
 async fn broker(members: &Members, limits: Limits) -> Service {
-    Service::new(members.client().await, limits)
+    Service::new(patient_client(members).await, limits)
 }
 
 /// Asks until etcd answers, as a lane does.
@@ -56,7 +57,7 @@ async fn brokers_that_race_pass_a_quota_by_little_in_few_transactions_and_deleti
     }
     let store = brokers[0].share(NAMESPACE);
     quota::update(&store, NAMESPACE, |quota| quota.topics = QUOTA as i64).await.unwrap();
-    let first = members.client().await.transact(Default::default()).await.unwrap().revision;
+    let first = patient_client(&members).await.transact(Default::default()).await.unwrap().revision;
 
     // Every tenth name is asked for at two brokers.
     let mut admissions = JoinSet::new();
@@ -78,7 +79,8 @@ async fn brokers_that_race_pass_a_quota_by_little_in_few_transactions_and_deleti
             other => panic!("{other:?}"),
         }
     }
-    let writes = members.client().await.transact(Default::default()).await.unwrap().revision.0 - first.0;
+    let writes =
+        patient_client(&members).await.transact(Default::default()).await.unwrap().revision.0 - first.0;
     println!("{} topics in {writes} writes", names.len());
     assert!(writes < QUOTA as u64 / 10, "{writes} writes");
 
@@ -228,16 +230,24 @@ impl Watcher {
 #[tokio::test]
 async fn a_watcher_misses_nothing_when_its_member_dies_or_it_falls_behind() {
     let mut members = Members::start(3).await;
-    let writer = broker(&members, Limits::default()).await.share(NAMESPACE);
+    let writer = Service::new(members.client().await, Limits::default()).share(NAMESPACE);
     let path = |name: &str| format!("{NAMESPACE}/{name}");
     let create = async |name: &str| drop(admit(writer.clone(), path(name)).await);
     let client = Client::connect(&[members.url(0)], None).await.unwrap();
     let service = Service::new(client, Limits { watch_history_bytes: 1000, ..Limits::default() });
     let mut watcher = Watcher { store: service.share(NAMESPACE), after: None, names: BTreeSet::new() };
 
-    topics::create(&writer, &path("ship-a"), 1).await.unwrap();
+    // A write that has timed out may have applied, and its repetition is then refused.
+    let is_listed = async |count| listed(&writer).await.len() == count;
+    eventually("the topic exists", async || {
+        topics::create(&writer, &path("ship-a"), 1).await.is_ok() || is_listed(1).await
+    })
+    .await;
     watcher.until(&["ship-a-partition-0"]).await;
-    topics::grow(&writer, &path("ship-a"), 2, None).await.unwrap();
+    eventually("it has grown", async || {
+        topics::grow(&writer, &path("ship-a"), 2, None).await.is_ok() || is_listed(2).await
+    })
+    .await;
     watcher.until(&["ship-a-partition-0", "ship-a-partition-1"]).await;
 
     members.kill([0]).await;

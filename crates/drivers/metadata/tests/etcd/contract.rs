@@ -6,14 +6,14 @@ use metadata::kv::Store;
 use metadata::{MemoryStore, broker, cluster};
 use records::{Change, Retention};
 
-use crate::client::Feed;
+use crate::client::{Feed, patient_client};
 use crate::cluster::Members;
 use crate::records::*;
 
 #[tokio::test]
 async fn memory_and_etcd_keep_the_same_contract_and_tell_the_same_changes() {
     let members = Members::start(1).await;
-    let etcd = members.client().await;
+    let etcd = patient_client(&members).await;
     let memory = MemoryStore::new(etcd.settings());
     let mut feed = Feed::of(&etcd);
     assert_eq!([feed.next().await, feed.next().await], *memory.snapshot());

@@ -10,7 +10,7 @@ use crate::client::claim;
 use crate::cluster::{Members, eventually, eventually_some};
 use crate::records::{first_roll_call, swap};
 
-async fn latest(client: &Client) -> RollCall {
+pub async fn latest(client: &Client) -> RollCall {
     eventually_some("a term is vouched for", async || roll_call::read(client).await.ok()).await.call
 }
 
