@@ -16,4 +16,4 @@ majority, twice in a row, gives way to them if their checksums hold (`etcd-super
 
 We measured whether a hash holds up etcd's writes. With three members and 705 MB, hashing the leader took 0.5 to 0.8 s. A write through the leader waited as long, while writes
 through the two others took under 60 ms, as they did without it. So a hash stops only its own member, and a client moves on to the next after 750 ms. But each supervisor begins
-with its own member, and those that had started together stayed in step. They now rest for between five and ten minutes, at random. No test shows that.
+with its own member, and those that had started together stayed in step. They now rest for between five and ten minutes, at random. `members_that_start_together_fall_out_of_step` shows that.

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use ledger::ShardId;
 use metadata::{Client, Endpoints, seats};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::{sleep, timeout};
 
 use crate::peers;
@@ -20,15 +22,22 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns once this member has been outvoted twice in a row. Once could be a compaction that was under way.
 pub async fn await_proof(local: &Endpoints, others: &BTreeMap<String, String>) {
+    compare_until_outvoted(|| is_outvoted(local, others), StdRng::seed_from_u64(rand::random())).await
+}
+
+async fn compare_until_outvoted<F: Future<Output = Option<bool>>>(
+    mut compare: impl FnMut() -> F,
+    mut rng: StdRng,
+) {
     let (mut was_outvoted, mut pause) = (false, COMPARE_AGAIN);
     loop {
-        match is_outvoted(local, others).await {
+        match compare().await {
             Some(true) if was_outvoted => return,
             Some(true) => (was_outvoted, pause) = (true, COMPARE_AGAIN),
             Some(false) => {
                 (was_outvoted, pause) = (false, COMPARE_AGAIN);
                 // Members that have started together would otherwise all be read at the same moment, every time.
-                sleep(COMPARE_EVERY.mul_f64(rand::random_range(0.5..1.0))).await;
+                sleep(COMPARE_EVERY.mul_f64(rng.random_range(0.5..1.0))).await;
             }
             None => pause = (2 * pause).min(COMPARE_EVERY / 10),
         }
@@ -84,4 +93,31 @@ async fn audit(url: String) -> Option<()> {
         seats::audit(&member, ShardId(shard)).await.ok()?;
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// When a member that starts now is compared. It agrees with the others four times, and is then outvoted.
+    async fn comparisons(seed: u64) -> Vec<Duration> {
+        let (began, mut times) = (Instant::now(), Vec::new());
+        let compare = || {
+            times.push(began.elapsed());
+            std::future::ready(Some(times.len() > 4))
+        };
+        compare_until_outvoted(compare, StdRng::seed_from_u64(seed)).await;
+        times
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn members_that_start_together_fall_out_of_step() {
+        let (one, other) = tokio::join!(comparisons(1), comparisons(2));
+        for round in 1..5 {
+            assert!(one[round].abs_diff(other[round]) > Duration::from_secs(1), "{one:?} and {other:?}");
+            assert!(one[round] - one[round - 1] <= COMPARE_EVERY + COMPARE_AGAIN);
+        }
+    }
 }
