@@ -22,6 +22,7 @@ ADDRESSES = {"localhost": "127.0.0.1", "proxy": "127.0.0.2", "broker1": "127.0.1
 FIRST_PORTS = (7100, 7110, 7120)
 ANY_BROKER = 7099
 URL = "pulsar+ssl://" + ",".join(f"proxy:{port}" for port in FIRST_PORTS)
+ONE_HOST = f"pulsar+ssl://proxy:{ANY_BROKER}"
 
 
 @contextlib.contextmanager
@@ -56,7 +57,8 @@ def stats_come_through(port, topic):
 
 def stalls_under(folder, fault):
     with behind_the_proxy(folder) as stage:
-        clients = [Traffic(stage, client, url=URL) for client in CLIENTS]
+        # Each has the URL that the installation guide gives it.
+        clients = [Traffic(stage, client, url=ONE_HOST if client == "Go" else URL) for client in CLIENTS]
         for traffic in clients * 2:
             traffic.await_flow()
         # Most of these topics have another owner, to which this broker must pass the request on.
@@ -74,7 +76,7 @@ def stalls_under(folder, fault):
 
 
 def silent_broker(folder):
-    """A broker's machine loses power. It is the first in the service URL of three stock clients with default settings."""
+    """A broker's machine loses power. Three stock clients have default settings, and it is the first in their lists of hosts."""
 
     def lose_power(stage):
         stage.cut(["broker-0"], stage.names("meta", "storage"))
@@ -100,7 +102,7 @@ def one_host(folder):
     with behind_the_proxy(folder) as stage:
         if not wait_until(lambda: all(connect() for _ in FIRST_PORTS), 30):
             return False, "no port leads to any broker"
-        traffic = Traffic(stage, "Go", url=f"pulsar+ssl://proxy:{ANY_BROKER}").await_flow()
+        traffic = Traffic(stage, "Go", url=ONE_HOST).await_flow()
         for frozen in stage.names("broker")[:2]:
             if not CONTROL:
                 stage.signal(frozen, signal.SIGSTOP)
