@@ -144,18 +144,28 @@ public class ClientCases extends TopicCases {
         if (!CONTROL) consumer.receive(10, SECONDS);
         consumer.acknowledge(consumer.receive(10, SECONDS));
         producer(TOPIC + "-new").send(2);
-        var message = consumer.receive(25, SECONDS);
-        if (message == null) {
+        boolean came = comes(consumer, 2);
+        if (!came) {
             cause("unload");
-            message = consumer.receive(25, SECONDS);
+            came = comes(consumer, 2);
         }
-        return verdict(message != null && message.getValue() == 2, "the new topic's message " + (message != null ? "came" : "did not come in 50 s, despite an unload"));
+        return verdict(came, "the new topic's message " + (came ? "came" : "did not come in 50 s, despite an unload"));
+    }
+
+    /** Waits 25 s for it. An earlier message may come again first, if its topic has moved before its ack arrived. */
+    static boolean comes(Consumer<Integer> consumer, int value) throws Exception {
+        for (Message<Integer> message; (message = consumer.receive(25, SECONDS)) != null; consumer.acknowledge(message)) {
+            if (message.getValue() == value) return true;
+        }
+        return false;
     }
 
     /** The consumer finds a new partition while storage is paused, so its subscribe times out. Control: nothing is paused. */
     static String newPartitionTimesOut() throws Exception {
+        var patient = client;
         client = PulsarClient.builder().serviceUrl(serviceUrl).operationTimeout(5, SECONDS).build();
         var consumer = consumer(TOPIC, SubscriptionType.Failover).autoUpdatePartitionsInterval(10, SECONDS).subscribe();
+        client = patient;
         cause("grow");
         if (!CONTROL) cause("pause");
         producer(TOPIC + "-partition-1").send(1);
@@ -182,7 +192,7 @@ public class ClientCases extends TopicCases {
         var message = consumer.receive(10, SECONDS);
         cause("hold");
         var ack = consumer.acknowledgeCumulativeAsync(message);
-        await(ack::isDone, 1);
+        await(ack::isDone, 10);
         boolean succeeded = ack.isDone() && !ack.isCompletedExceptionally();
         return verdict(!succeeded, "with all storage nodes paused, the ack " + (succeeded ? "succeeded" : "waited"));
     }

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pulsar
 
 import wire
-from harness import CONTROL, PROGRAMS
+from harness import CONTROL, PROGRAMS, require, wait_until
 from subscribers import TOPIC, Cluster, drain, drive, numbers, on_a_site, path_of
 
 SECONDS = 240
@@ -31,8 +31,15 @@ def go(cluster, name, **actions):
     return drive([PROGRAMS / "go-clients", name, cluster.url], actions)
 
 
-def rust(cluster, name, **actions):
-    return drive([PROGRAMS / "rust-clients", name, f"pulsar://127.0.0.1:{cluster.ports[0]}"], actions)
+def rust(cluster, name, port=None, **actions):
+    return drive([PROGRAMS / "rust-clients", name, f"pulsar://127.0.0.1:{port or cluster.ports[0]}"], actions)
+
+
+def port_beside_the_owner(cluster):
+    """pulsar-rs takes one host, and ends its stream if that is away. `rust-consumer-outlives-an-outage` shows that."""
+    with cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC))[0]:
+        owner = cluster.owner()
+    return next(cluster.nodes[name]["ports"][0] for name in cluster.named("broker") if name != owner)
 
 
 def backlog(cluster):
@@ -237,7 +244,7 @@ def rust_reader_that_keeps_up(site):
 def rust_reader_with_a_queue_through_a_crash(site):
     cluster = Cluster(site)
     kill = lambda: cluster.restart(cluster.owner(), signal.SIGKILL)
-    return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=kill)
+    return rust(cluster, "reader-with-a-queue", port_beside_the_owner(cluster), publish=lambda: cluster.publish(numbers(100)), unload=kill)
 
 
 @case
@@ -517,8 +524,9 @@ def rewind_under_cumulative_acks(site):
     cluster = Cluster(site)
     cluster.publish(numbers(10))
     consumer = cluster.python_client().subscribe(TOPIC, "billing", **EARLIEST)
-    for message in received(consumer, 2):
-        (consumer.acknowledge if CONTROL else consumer.acknowledge_cumulative)(message)
+    for _ in range(10):
+        (consumer.acknowledge if CONTROL else consumer.acknowledge_cumulative)(consumer.receive(60_000))
+    require(wait_until(lambda: backlog(cluster) == 0, 60), "the acks did not arrive")
     cluster.admin("POST", f"{path_of(TOPIC)}/subscription/billing/resetcursor/0")
     again = len(list(received(consumer, 10)))
     return again == 10, f"{again} of 10 messages came again"

@@ -89,7 +89,8 @@ class Site:
             for name, pid in list(self.pids.items()):
                 peak = peak_mib(pid)
                 self.peak_mib = max(self.peak_mib, peak or 0)
-                if peak is None and self.pids.pop(name, None):
+                # The case may have ended it, and even started it again, since the list was made.
+                if peak is None and self.pids.get(name) == pid and self.pids.pop(name, None):
                     self.deaths.append(f"{name} died")
                 elif peak is not None and peak > self.memory_cap_mib:
                     self.deaths.append(f"{name} died at the cap of {self.memory_cap_mib} MiB")

@@ -74,6 +74,14 @@ class Cluster(servers.Service):
         self.site.await_ready(name, lambda: self.is_ready(self.http_port_of(name)))
         self.stopped.discard(name)
 
+    def owner_port(self, topic, token=None):
+        """A lookup may be told to try again, as while a shard is taken over."""
+        for _ in range(300):
+            with contextlib.suppress(wire.Refused):
+                return super().owner_port(topic, token)
+            time.sleep(0.1)
+        raise RuntimeError(f"no broker says who owns {topic}")
+
     def owner(self, topic=TOPIC):
         port = self.owner_port(topic)
         return next(name for name in self.named("broker") if port in self.nodes[name]["ports"])
@@ -100,12 +108,21 @@ class Cluster(servers.Service):
         threading.Thread(target=self.http, args=("PUT", f"/admin/v2/{path_of(TOPIC)}/unload", None, (), port)).start()
 
     def publish(self, payloads, topic=TOPIC):
-        """Publishes from a new producer as soon as the topic has an owner."""
-        connection, answer = self.attach(topic, lambda connection: connection.attach(topic))
-        with connection:
-            replies = connection.publish([wire.message(answer[2], n, text.encode()) for n, text in enumerate(payloads)])
-        assert all(reply.kind == wire.SEND_RECEIPT for reply in replies), replies
-        return wire.decode(replies[-1].fields[3])
+        """Publishes from a new producer as soon as the topic has an owner. If the topic moves, it resends as a stock client does."""
+        name, receipts = None, []
+        for epoch in range(5):
+            connection, answer = self.attach(topic, lambda connection: connection.attach(topic, name, epoch))
+            if name is None:
+                name = answer[2]
+                sends = [wire.message(name, number, text.encode()) for number, text in enumerate(payloads)]
+            with connection, contextlib.suppress(ConnectionError):
+                connection.write(*sends[len(receipts) :])
+                while len(receipts) < len(sends) and (reply := connection.read()).kind != wire.CLOSE_PRODUCER:
+                    assert reply.kind == wire.SEND_RECEIPT, reply
+                    receipts.append(reply)
+            if len(receipts) == len(sends):
+                return wire.decode(receipts[-1].fields[3])
+        raise RuntimeError(f"{topic} has sent its producer away five times")
 
     def attach(self, topic, ask):
         """Returns a connection to the topic's owner, and the answer that `ask` got on it."""

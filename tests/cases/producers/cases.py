@@ -441,18 +441,24 @@ def late_receipt(stage):
     """A receipt is held up on its way until its send has timed out. The next send has the same ID, and never arrives."""
     network = stage.start(behind_network=True)
     client = stage.client("java")
-    client.do("create", "p", topic=TOPIC, timeout=2_000)
-    may_arrive, sends = threading.Event(), []
+    client.do("create", "p", topic=TOPIC, timeout=6_000)
+    is_held, may_arrive, sends = threading.Event(), threading.Event(), []
 
     def passes(kind, fields):
-        return may_arrive.wait() if kind == wire.SEND_RECEIPT else kind != wire.SEND or sends.append(1) or len(sends) == 1
+        if kind == wire.SEND_RECEIPT:
+            is_held.set()
+            return may_arrive.wait()
+        return kind != wire.SEND or sends.append(1) or len(sends) == 1
 
     network.passes = passes
     client.do("send", "p", sequence=7)
+    require(is_held.wait(60), "the first send got no receipt")
     client.await_outcomes(1)
     client.do("send", "p", first=1, sequence=7 + CONTROL)
+    require(wait_until(lambda: len(sends) == 2, 60, 0.01), "the second send did not leave")
     may_arrive.set()
-    time.sleep(0.5)
+    # A client that rightly ignores the receipt gives no sign, and must still have time to resend.
+    wait_until(lambda: client.outcomes() == 2, 4, 0.01)
     network.cut()
     client.await_outcomes(2)
     return expect_all_read(client.acked, stage.read())

@@ -153,12 +153,11 @@ def reader_with_queue_of_one(site):
     return read == ["1", "2"], f"it read {read}"
 
 
-@case
-def inclusive_reader_in_a_batch(site):
-    """An inclusive reader has taken two of a batch's three messages when its topic is unloaded. Control: it is not inclusive."""
+def inclusive_reader(site, is_batched):
+    """An inclusive reader has taken two of three messages when its topic is unloaded. Control: it is not inclusive."""
     cluster = Cluster(site)
     client = cluster.python_client()
-    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_publish_delay_ms=10_000)
+    producer = client.create_producer(TOPIC, batching_enabled=is_batched, batching_max_publish_delay_ms=10_000)
     for text in numbers(3):
         producer.send_async(text.encode(), lambda *_: None)
     producer.flush()
@@ -169,6 +168,16 @@ def inclusive_reader_in_a_batch(site):
     time.sleep(3)
     read += drain(reader, 5)
     return read == numbers(3), f"it read {' '.join(read)}"
+
+
+@case
+def inclusive_reader_reconnects(site):
+    return inclusive_reader(site, False)
+
+
+@case
+def inclusive_reader_in_a_batch(site):
+    return inclusive_reader(site, True)
 
 
 @case
