@@ -262,7 +262,7 @@ Nine scenarios ran with the seed 663312, and all eleven with 28015, on an overlo
 **27. A reader of pulsar-rs lost its place when its connection ended right after an eviction** (`rust-client`, in `storm`; breaks D25). The client found the connection dead first, and attached to the next owner.
 Then it came to the old eviction in its queue, and answered that by closing and subscribing once more. The broker took that close for the reader's end, and forgot its place (`close` in `topics/src/operations/detach.rs`).
 The check's readers start at the earliest message, so three of them read some 2,500 messages again. One that starts at the latest, which is the default, skips instead. A clean stop under a backlog is enough:
-in `clients/rust-reader-at-latest-through-a-stop` it missed 998 of 3,000 messages.
+in `clients/rust-reader-at-latest-through-a-stop` it missed 998 of 3,000 messages. [It has since been mended](bugs/pulsar-rs-closed-itself-to-reconnect.md).
 
 **28. A broker that had just woken listed no subscriptions for a topic that had one** (`admin`, in `moves`; breaks D49). Another broker had been the first to claim that shard meanwhile, and the news had not arrived.
 A lane that knows of no record for a shard answers every question about it with "never used", and passes no barrier (`lane/src/lane/admin.rs`). A growth asks the same question to learn which subscriptions

@@ -168,6 +168,28 @@ fn pulsar_rs_goes_on_after_its_acks() {
     }
 }
 
+/// It does so if it comes to an eviction only after it has reconnected.
+#[test]
+fn pulsar_rs_keeps_its_place_when_it_closes_and_subscribes_again() {
+    // Chosen names on another connection are those of an application that has restarted.
+    for (name, client, millis, expected) in [
+        ("sub_x7KqPa2m", A, 0, &[2, 3][..]),
+        ("sub_x7KqPa2m", B, 0, &[2, 3]),
+        ("sub_payments", A, 0, &[2, 3]),
+        ("sub_payments", B, 0, &[]),
+        ("sub_x7KqPa2m", A, 200_000, &[]),
+    ] {
+        let request = Subscribe { subscription: name.into(), ..reader(MessageId::LATEST) };
+        let mut rig = rig_for(PULSAR_RS);
+        read(&mut rig, A, request.clone());
+        let ids = rig.fill(4);
+        take(&mut rig, A, &ids[..2]);
+        rig.ask(A, CloseConsumer::default());
+        (0..40).for_each(|_| rig.wait(millis / 40));
+        assert_eq!(read(&mut rig, client, request), expected, "{name}");
+    }
+}
+
 #[test]
 fn pulsar_rs_is_known_by_the_name_that_it_draws_for_its_consumer() {
     for (name, first) in [("consumer_cNbPKrbf", 2), ("consumer_invoices", 0)] {

@@ -64,6 +64,7 @@ pub fn set(
         origin: floor,
         floor,
         away: Duration::ZERO,
+        was_closed: false,
         began_at_id: false,
         index: None,
         reason: StartReason::Chosen,

@@ -103,7 +103,7 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
         && let Some(key) = cx.shared.attachments.subscription_of(handle)
         && shard.table.subscription(key).0.consumer(handle).has_begun
     {
-        readers::forget(shard, key, handle, cx);
+        readers::note_close(shard, key, handle, cx);
     }
     let key = shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle));
     let kept = key.map(|key| (key, shard.table.subscription(key).0)).filter(|(_, it)| it.durable);

@@ -50,7 +50,7 @@ impl<'a> Arrival<'a> {
             let requests = self.attach.request_id.wrapping_sub(place.request_id);
             match self.habits.repeats_first_subscribe {
                 _ if place.client == Some(self.attach.address.client) => true,
-                true => self.request.has_random_name || place.away < RECONNECTION,
+                true => self.request.has_random_name || (place.away < RECONNECTION && !place.was_closed),
                 false if self.needs_mark() => false,
                 false => (1..REQUESTS_BETWEEN_MAX).contains(&requests),
             }
@@ -217,6 +217,7 @@ impl<'a> Arrival<'a> {
             origin: floor,
             floor,
             away: Duration::ZERO,
+            was_closed: false,
             began_at_id,
             index: self.request.start_index,
             reason,
@@ -367,6 +368,20 @@ pub fn note_seek(
     place.is_drained = true;
     place.discards_since = None;
     shard.writer.touch(ledger, cx.now);
+}
+
+/// Forgets the place of a reader that closes itself, unless its client also does that in order to attach again.
+pub fn note_close(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if shard.table.subscription(key).0.consumer(handle).habits.repeats_first_subscribe {
+        edit_places(shard, key, |it| it.handle == handle, cx, |place, _| place.was_closed = true);
+    } else {
+        forget(shard, key, handle, cx);
+    }
 }
 
 /// Forgets the place of a reader that has ended for good.

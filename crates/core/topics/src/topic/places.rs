@@ -31,6 +31,8 @@ pub struct Place {
     pub floor: Offset,
     /// For how long it has been away while its topic had an owner.
     pub away: Duration,
+    /// Whether it has closed itself at this owner, which its client may also do in order to attach again.
+    pub was_closed: bool,
     /// Whether its first request named a message id, as a reader's does and a consumer's does not.
     pub began_at_id: bool,
     /// The index in a batch that it named with `asked`.
@@ -130,7 +132,7 @@ impl Places {
                 Some(id) => place.floor = floor_of(id),
                 None => place.away += elapsed,
             }
-            let stays = place.away < memory;
+            let stays = place.away < if place.was_closed { RECONNECTION } else { memory };
             if !stays || before != (place.floor, stage(place.away)) {
                 self.unsaved.insert(key);
             }
@@ -219,6 +221,7 @@ impl Place {
             origin,
             floor,
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
+            was_closed: false,
             began_at_id,
             index,
             reason,
