@@ -2,7 +2,7 @@
 
 use pulsar_wire::{
     Ack, AckId, AckType, CloseConsumer, Command, Connect, InitialPosition, MessageId, Seek, ServerError,
-    Subscribe,
+    SubType, Subscribe,
 };
 use records::Retention;
 use topics::ClientId;
@@ -72,6 +72,57 @@ fn a_reader_of_the_latest_misses_nothing_while_it_is_away() {
         rig.fill(2);
         assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [1, 2]);
     }
+}
+
+/// A consumer of a shared subscription that is not durable. Java's names the message before its queue when it returns.
+fn sharer(kind: SubType, name: &str, request_id: u64, start_message_id: Option<MessageId>) -> Subscribe {
+    let (sub_type, consumer_name) = (kind.into(), name.into());
+    Subscribe { sub_type, consumer_name, start_message_id, ..nth(request_id, MessageId::EARLIEST) }
+}
+
+/// Has A take the first two messages of five and ack one, and B take the rest and ack them. Then their owner dies.
+fn share_and_crash(rig: &mut Rig, kind: SubType) -> Vec<MessageId> {
+    let ids = rig.fill(5);
+    rig.consume(A, sharer(kind, "slow", 1, None), 2);
+    take(rig, A, &ids[..1]);
+    rig.consume(B, sharer(kind, "quick", 1, None), 3);
+    take(rig, B, &ids[2..]);
+    rig.crash();
+    ids
+}
+
+#[test]
+fn what_a_slow_sharer_had_queued_comes_again_although_a_quick_one_returns_first() {
+    for kind in [SubType::Shared, SubType::KeyShared] {
+        let mut rig = rig_for(JAVA);
+        let ids = share_and_crash(&mut rig, kind);
+        rig.consume(B, sharer(kind, "quick", 2, Some(ids[4])), 0);
+        assert_eq!(read(&mut rig, A, sharer(kind, "slow", 2, Some(ids[0]))), [1, 2, 3, 4]);
+        assert!(matches!(rig.heard(B)[..], [Command::CloseConsumer(_)]));
+        rig.consume(B, sharer(kind, "quick", 3, Some(ids[4])), 0);
+        assert_eq!(rig.heard(A), []);
+    }
+}
+
+#[test]
+fn a_sharer_that_is_new_or_has_missed_nothing_disturbs_no_other() {
+    let mut rig = rig_for(JAVA);
+    let ids = share_and_crash(&mut rig, SubType::Shared);
+    rig.consume(B, sharer(SubType::Shared, "quick", 2, Some(ids[4])), 0);
+    for request_id in [1, 2] {
+        rig.consume(C, sharer(SubType::Shared, "new", request_id, None), 0);
+        assert_eq!(rig.heard(B), []);
+    }
+}
+
+#[test]
+fn a_sharer_is_not_sent_the_entry_that_it_would_discard_if_another_can_have_it() {
+    let mut rig = rig_for(JAVA);
+    let ids = share_and_crash(&mut rig, SubType::Shared);
+    rig.consume(A, sharer(SubType::Shared, "slow", 2, Some(ids[0])), 0);
+    assert_eq!(read(&mut rig, B, sharer(SubType::Shared, "quick", 2, Some(ids[1]))), [0, 2, 3, 4]);
+    rig.flow(A, 1);
+    assert_eq!(rig.received(A), [1]);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use crate::api::{
     StartAt, SubscriptionKind,
 };
 use crate::entries::Offset;
+use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, SubscriptionKey};
 use crate::subscription::{
@@ -75,7 +76,13 @@ pub fn admit_consumer(
                 let message = cx.shared.budgets.refusal(Limit::ConsumersPerSubscription, &reason);
                 return Err(RefusalKind::ConsumerBusy.because(message).into());
             }
-            SubscriptionKey { ledger, id: subscription.id }
+            let key = SubscriptionKey { ledger, id: subscription.id };
+            let wanted = reader.as_ref().and_then(|it| it.unfinished_from(topic, start_of(request, topic)));
+            if let Some(wanted) = wanted.filter(|&it| subscription.is_shared() && it < subscription.began_at)
+            {
+                go_back(shard, key, wanted, cx);
+            }
+            key
         }
         None => {
             topic.check_room_for_subscription(&request.subscription, demand, cx.shared)?;
@@ -89,7 +96,10 @@ pub fn admit_consumer(
             let start = resumed.unwrap_or(asked);
             let key =
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
-            shard.table.subscription(key).0.search = search.filter(|_| resumed.is_none());
+            let subscription = shard.table.subscription(key).0;
+            subscription.search = search.filter(|_| resumed.is_none());
+            // A place that was saved is behind all that any consumer had left unacked.
+            subscription.began_at = if resumed.is_some() { 0 } else { start };
             key
         }
     };
@@ -107,6 +117,16 @@ pub fn admit_consumer(
         consumer.is_sent_back = request.is_marked && !was_sent_back;
     }
     Ok((key, consumer))
+}
+
+/// Takes a shared subscription back to what a returning consumer had not finished. It ended while all its consumers were
+/// away, and the first to return has begun it anew where that one had got to.
+fn go_back(shard: &mut Shard, key: SubscriptionKey, wanted: Offset, cx: &mut Context<impl Log, impl Events>) {
+    shard.table.subscription(key).0.kept_until = cx.now.time + RECONNECTION;
+    detach::evict_consumers(shard, key, cx);
+    let subscription = shard.table.subscription(key).0;
+    subscription.reset(wanted);
+    subscription.began_at = wanted;
 }
 
 /// Adds a consumer that has been admitted to its subscription.

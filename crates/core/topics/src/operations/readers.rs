@@ -10,7 +10,10 @@ use std::time::Duration;
 use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
 
-use crate::api::{Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt};
+use crate::api::{
+    Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt,
+    SubscriptionKind,
+};
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
@@ -176,6 +179,14 @@ impl<'a> Arrival<'a> {
         Some(offset.clamp(chain.start().offset, chain.end()))
     }
 
+    /// The first entry that it may not have finished, if it is returning.
+    pub fn unfinished_from(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
+        match self.is_forgetful {
+            true => self.resumption(topic, asked),
+            false => self.place(topic).map(|place| place.floor.max(asked)),
+        }
+    }
+
     /// Saves its place, now that it has a subscription. Its attach is answered only once that is durable.
     pub fn settle(
         &self,
@@ -204,7 +215,9 @@ impl<'a> Arrival<'a> {
             } else if self.opens_slowly(topic) {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
-            } else if self.habits.keeps_permit_of_start {
+            } else if self.habits.keeps_permit_of_start
+                || (self.request.kind == SubscriptionKind::Shared && !self.is_forgetful)
+            {
                 consumer.opening = named.ok().map(Opening::at);
             }
         }

@@ -122,6 +122,7 @@ impl Subscription {
                 round.steps += 1 + self.consumers.len() / VISITS_PER_STEP;
                 if slot.is_some() { continue } else { break }
             };
+            let Some(taker) = self.keeper(taker, offset, round) else { continue };
             let Some(entry) = self.fetcher.get(offset, round.tail) else {
                 let last = self.sharing.last_parked_before(offset + PARKED_READ_ENTRIES).unwrap_or(offset);
                 self.fetcher.request(self.id, offset..last + 1, round);

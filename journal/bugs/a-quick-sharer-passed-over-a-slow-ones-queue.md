@@ -1,0 +1,15 @@
+# Java consumers that shared a subscription without durability lost messages at a move
+
+**How it showed.** Two Java consumers shared a `NonDurable` subscription. After each move of the topic, or a broken connection, neither got what the slower one had had in its queue.
+
+**Cause.** Such a subscription ends with its last consumer. Each consumer that returns names the message before its own queue, but only the first one's word counted, since it made the subscription anew.
+
+**Fix.** A subscription remembers where it began. If a returning consumer of a Shared or Key_Shared one has not got that far, the others are sent away and it goes back to that consumer's place.
+A consumer that is new has no place, and moves nothing. Java's client also discards the entry that it names, which may have been in the other's queue. So that entry goes to another consumer, if there is one.
+
+**Rejected.** To begin always at the oldest unacked entry would be simpler. But a lone consumer discards the entry that it names without acking it, so each reconnection would repeat all since the one before.
+
+**Cost.** When the subscription goes back, what the quicker consumers had acked since that place comes again, and they reconnect once more.
+
+**Tests.** `what_a_slow_sharer_had_queued_comes_again_although_a_quick_one_returns_first`, `a_sharer_is_not_sent_the_entry_that_it_would_discard_if_another_can_have_it`,
+`a_sharer_that_is_new_or_has_missed_nothing_disturbs_no_other`, and the case `topics/java-shares-without-durability`.
