@@ -1,6 +1,7 @@
 //! Which habits a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
 
 use pulsar_wire::Connect;
+use records::TopicName;
 use topics::{Counting, Habits};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
@@ -120,6 +121,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let may_be_java = dialect == Dialect::Java || is_old;
     Habits {
         drops_chunks_below_its_ack: may_be_java,
+        drops_during_its_seek: may_be_java,
         hides_its_epoch: may_be_java,
         doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
         forgets_its_only_permit: may_be_java,
@@ -164,6 +166,12 @@ pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
     subscription.strip_prefix("reader-").is_some_and(is_cpps)
         || is_drawn_by_pulsar_rs(subscription, "sub_")
         || is_drawn_by_pulsar_rs(consumer, "consumer_")
+}
+
+/// Whether a consumer may be one of several that its application takes for one. Java's readers tell by their names.
+pub fn may_have_siblings(topic: &TopicName, subscription: &str) -> bool {
+    subscription.contains("multiTopicsReader-")
+        || (topic.partition_index().is_some() && !subscription.starts_with("reader-"))
 }
 
 /// It draws eight letters or digits. Any that look like a word or two, perhaps with a number, are more likely somebody's choice.

@@ -14,7 +14,7 @@ use topics::{
     SubscriptionKind,
 };
 
-use crate::dialect::{RETURNING, are_random_names};
+use crate::dialect::{RETURNING, are_random_names, may_have_siblings};
 use crate::events::schema_response;
 use crate::expected::Expected;
 
@@ -257,6 +257,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         allows_disorder: kind == SubscriptionKind::KeyShared
             && keys.is_some_and(|keys| keys.allow_out_of_order),
         has_random_name: are_random_names(&request.subscription, &request.consumer_name),
+        may_have_siblings: may_have_siblings(&topic, &request.subscription),
         is_marked: unmarked.is_some(),
         name: unmarked.unwrap_or(&request.consumer_name).into(),
         subscription: request.subscription,

@@ -125,6 +125,37 @@ fn a_sharer_is_not_sent_the_entry_that_it_would_discard_if_another_can_have_it()
     assert_eq!(rig.received(A), [1]);
 }
 
+/// What a reader with this name has been sent, so long after its seek to the start.
+fn sent_after_a_seek(version: &str, subscription: &str, millis: u64) -> Vec<u64> {
+    let request =
+        |request_id| Subscribe { subscription: subscription.into(), ..nth(request_id, MessageId::EARLIEST) };
+    let mut rig = rig_for(version);
+    rig.fill(2);
+    read(&mut rig, A, request(1));
+    rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    rig.consume(A, request(3), 100);
+    rig.wait(millis);
+    rig.received(A)
+}
+
+#[test]
+fn javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_unanswered() {
+    assert_eq!(sent_after_a_seek(JAVA, "multiTopicsReader-5af3ecd", 600), [0; 0]);
+    assert_eq!(sent_after_a_seek(JAVA, "multiTopicsReader-5af3ecd", 800), [0, 1]);
+    assert_eq!(sent_after_a_seek(JAVA, "reader-5af3ecd", 1), [0, 1]);
+    assert_eq!(sent_after_a_seek("Pulsar-CPP-v4.2.0", "multiTopicsReader-5af3ecd", 1), [0, 1]);
+}
+
+#[test]
+#[should_panic(expected = "its client would drop these")]
+fn known_issue_javas_reader_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take() {
+    assert_eq!(
+        sent_after_a_seek(JAVA, "multiTopicsReader-5af3ecd", 2_000),
+        [0; 0],
+        "its client would drop these"
+    );
+}
+
 #[test]
 fn a_reader_keeps_the_place_of_a_seek_by_time() {
     // Java's client then asks for the earliest message, and C++'s names none.

@@ -75,6 +75,8 @@ pub struct ConsumerOptions {
     pub subscription: String,
     /// Whether the client is known to have drawn its names at random, so that no other consumer will ever have them.
     pub has_random_name: bool,
+    /// Whether its application may read other topics or partitions through the same consumer.
+    pub may_have_siblings: bool,
     /// Whether it has been [marked](super::Event::Marked) at an earlier attach.
     pub is_marked: bool,
     /// How the subscription shares entries among its consumers.

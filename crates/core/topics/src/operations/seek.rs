@@ -3,6 +3,8 @@
 //! Clients depend on the order: every consumer is sent away, the cursor moves, and only then is the
 //! seek answered.
 
+use std::time::Duration;
+
 use ledger::WallTime;
 use ledger::log::Log;
 
@@ -16,6 +18,10 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search};
+
+/// How much longer than this one the seeks of a consumer's other partitions may take. Nothing tells when they end. It is
+/// short of a second, which applications often wait for a message before they conclude that there is none.
+const OTHER_SEEKS: Duration = Duration::from_millis(750);
 
 /// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
@@ -117,6 +123,13 @@ fn move_knowingly(
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     subscription.kept_until = cx.now.time + RECONNECTION;
+    if let Asker::Client(address, _) = asker
+        && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
+        && seeker.may_have_siblings
+        && seeker.habits.drops_during_its_seek
+    {
+        subscription.quiet_until = subscription.quiet_until.max(cx.now.time + OTHER_SEEKS);
+    }
     detach::evict_consumers(shard, key, cx);
     for (reader, names_ids) in places {
         readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);

@@ -65,6 +65,8 @@ pub struct Consumer {
     pub ranges: KeyRanges,
     /// Whether it takes a key at once, while the key's former consumer still holds older messages.
     pub allows_disorder: bool,
+    /// Whether its application may read other topics or partitions through the same consumer.
+    pub may_have_siblings: bool,
     /// Where its place is saved, if it is a reader.
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
@@ -141,6 +143,7 @@ impl Consumer {
             has_refused_all: false,
             ranges,
             allows_disorder: request.allows_disorder,
+            may_have_siblings: request.may_have_siblings,
             place: None,
             is_forgetful: false,
             appetite: Appetite::Awaited(None),
