@@ -6,6 +6,8 @@ import queue
 import random
 import re
 import signal
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -530,6 +532,59 @@ def rewind_under_cumulative_acks(site):
     cluster.admin("POST", f"{path_of(TOPIC)}/subscription/billing/resetcursor/0")
     again = len(list(received(consumer, 10)))
     return again == 10, f"{again} of 10 messages came again"
+
+
+REFUSER = """
+import sys, pulsar
+client = pulsar.Client(sys.argv[1], logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
+policy = pulsar.ConsumerDeadLetterPolicy(1, sys.argv[3])
+consumer = client.subscribe(sys.argv[2], "billing", pulsar.ConsumerType.Shared, negative_ack_redelivery_delay_ms=100, dead_letter_policy=policy)
+while True:
+    print("ready", flush=True)
+    input()
+    consumer.negative_acknowledge(consumer.receive(20_000))
+"""
+
+
+@case
+def python_dead_letter_through_a_crash(site):
+    """A consumer reconnects while its dead letter is unanswered, and that letter is then resent. Control: it does not reconnect."""
+    cluster = Cluster(site)
+    dead = next((name for name in (f"{TOPIC}-dead-{n}" for n in range(99)) if cluster.owner(name) != cluster.owner()), None)
+    require(dead, "one broker has all the topics")
+    owner, port = cluster.owner(dead), cluster.http_port_of(cluster.owner())
+    # Memory that is freed is overwritten at once, as it is sooner or later in a busy application.
+    command = ["env", "MALLOC_PERTURB_=120", sys.executable, "-c", REFUSER, cluster.url, TOPIC, dead]
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def refuse():
+        print(file=process.stdin, flush=True)
+        require("ready\n" in process.stdout, "the consumer got no message")
+
+    require("ready\n" in process.stdout, "the consumer was not created")
+    letters = ["a" * 100_000, "b" * 100_000]
+    cluster.publish(letters[:1])
+    refuse()
+    refuse()
+    cluster.publish(letters[1:])
+    refuse()
+    time.sleep(1)
+    cluster.tell([owner], signal.SIGSTOP)
+    cluster.stopped.add(owner)
+    refuse()
+    time.sleep(0.5)
+    if not CONTROL:
+        cluster.begin_unload(port)
+    # These take the place of the letter in the connection's own buffer.
+    cluster.publish(["c" * 100_000] * 20)
+    time.sleep(1)
+    cluster.end(owner)
+    time.sleep(5)
+    if process.poll() is not None:
+        return False, f"its process ended with status {process.returncode}"
+    read = [message.data() for message in received(cluster.python_client().subscribe(dead, "audit", **EARLIEST), 5)]
+    garbled = [data for data in read if data not in map(str.encode, letters)]
+    return not garbled, f"{len(garbled)} of {len(read)} dead letters are garbled; the backlog was {backlog(cluster)}"
 
 
 @case

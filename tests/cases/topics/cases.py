@@ -4,6 +4,8 @@ import contextlib
 import json
 import signal
 import socket
+import subprocess
+import sys
 import threading
 import time
 import zlib
@@ -14,7 +16,7 @@ import pulsar
 
 import servers
 import wire
-from harness import CONTROL, PROGRAMS
+from harness import CONTROL, PROGRAMS, require
 from subscribers import TOPIC, Cluster, drain, drive, numbers, on_a_site, path_of
 
 SECONDS = 240
@@ -461,6 +463,55 @@ def interrupted_seek(site, end):
         return True, f"the seek raised {type(error).__name__}"
     read = drain(reader, 10)
     return read[:1] == ["scan"], f"the seek returned, and it then read {read}"
+
+
+@case
+def java_shares_without_durability(site):
+    """Two consumers share a subscription that is not durable. The one that is further returns first from an unload. Control: it is durable."""
+    cluster = Cluster(site)
+    return java(cluster, "shares-without-durability", unload=cluster.unload)
+
+
+@case
+def java_seeks_partitions(site):
+    """Java's reader of 16 partitions seeks back while one of their brokers is paused. Control: none is."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 16)
+
+    def pause():
+        paused = [] if CONTROL else [cluster.owner(f"{TOPIC}-partition-0")]
+        cluster.tell(paused, signal.SIGSTOP)
+        threading.Timer(0.4, cluster.tell, (paused, signal.SIGCONT)).start()
+
+    return java(cluster, "seeks-partitions", pause=pause)
+
+
+ASKER = """
+import sys, time, pulsar
+reader = pulsar.Client(sys.argv[1], logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error)).create_reader(sys.argv[2], pulsar.MessageId.earliest)
+print("DO break", flush=True)
+input()
+try:
+    reader.has_message_available()
+except Exception:
+    pass
+time.sleep(1)
+print("ok it lived", flush=True)
+"""
+
+
+@case
+def python_asks_partitions_through_a_crash(site):
+    """Python's reader of two partitions asks frozen brokers whether there is a message, and they are killed. Control: the topic has one partition."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1 if CONTROL else 2)
+    command = [sys.executable, "-c", ASKER, cluster.url, TOPIC]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        require("DO break\n" in process.stdout, "the reader was not created")
+        cluster.tell(cluster.named("broker"), signal.SIGSTOP)
+        threading.Timer(1, lambda: [cluster.end(broker) for broker in cluster.named("broker")]).start()
+        has_lived = "ok it lived" in process.communicate("\n")[0]
+    return has_lived, "it lived" if has_lived else f"its process ended with status {process.returncode}"
 
 
 @case

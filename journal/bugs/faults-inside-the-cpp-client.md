@@ -1,0 +1,29 @@
+# Two faults inside Python's and C++'s client, which no broker can avoid
+
+Both showed when ordinary applications were run through moves, crashes and broken connections.
+
+## A dead letter was garbled
+
+**How it showed.** A Python consumer with a dead-letter policy went through a move. One of its dead letters then held other bytes than its message, and the message itself was acked.
+
+**Cause.** The client's dead letter does not own its payload, but points into the message. The consumer lets go of that message when it reconnects. If the letter has yet to be written then, or must be resent, it is read
+from memory that has been freed. The process may also crash.
+
+**Why no broker can mend it.** A crash makes the consumer and its producer reconnect, whatever a broker does. The client computes the checksum as it writes, so the letter is well formed. If its first copy was never
+stored there is nothing to compare it with, and the ack of the message is like any other.
+
+**What to do.** Publish dead letters from the application, with the message's `redelivery_count`. The message is still in its topic unless retention has deleted it, and the letter's property `ORIGIN_MESSAGE_ID` names it.
+
+**Test.** `clients/python-dead-letter-through-a-crash` is expected to fail.
+
+## A reader of several partitions ended its process
+
+**How it showed.** Python 3.4, 3.6 and 3.13 each aborted with "Promise already satisfied".
+
+**Cause.** `has_message_available` and `seek` ask every partition, and report each failure to a caller that takes only one answer. The second failure throws, and on the client's own thread that ends the process.
+
+**Why no broker can mend it.** The client fails every request of a connection that breaks, and every seek of a partition that is reconnecting, by itself.
+
+**What to do.** Use one reader for each partition.
+
+**Test.** `topics/python-asks-partitions-through-a-crash` is expected to fail.
