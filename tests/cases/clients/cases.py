@@ -534,6 +534,20 @@ def rewind_under_cumulative_acks(site):
     return again == 10, f"{again} of 10 messages came again"
 
 
+@case
+def old_go_consumer_through_two_moves(site):
+    """A busy consumer of release 0.17 has not sent an ack yet when its topic is unloaded twice. Control: it is of the latest release."""
+    cluster = Cluster(site)
+    cluster.publish(numbers(2))
+    command = [PROGRAMS / ("go-producers" if CONTROL else "go-0.17.0-producers"), "ack-out-of-turn", cluster.url, TOPIC]
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    require("ready\n" in process.stdout, "the consumer got no messages")
+    for _ in range(2):
+        cluster.begin_unload(cluster.http_port)
+        time.sleep(3)
+    return process.poll() is None, "it lived" if process.poll() is None else f"its process ended with status {process.returncode}"
+
+
 REFUSER = """
 import sys, pulsar
 client = pulsar.Client(sys.argv[1], logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error))
