@@ -60,6 +60,13 @@ Nothing was lost. Three results were poor, and none is fixed.
   from noticing. It seems to have ended with the broker's keep-alive, and 255,000 messages were delivered again. We do not know whether TCP, the load generator or the
   broker stopped; reading the socket code found nothing. It happened once in seven catch-ups.
 
+  A second reading, of the code that ran then, points at the connection itself. None of the bugs mended since explains it.
+  - The keep-alive ends a connection after 60 s without *any* frame, and pings it after 30 s. So the answer to that ping was lost too, and no rule about subscriptions or permits can be the cause.
+  - The broker left a socket unread only behind a publish, or while its output was congested. This one carried no publishes, and its deliveries show that it was not congested.
+  - The load generator stopped writing only after a short write, until an event said that there was room. Every event of a socket says so, and the deliveries kept bringing events.
+
+  That leaves the bytes of one direction held up between the two kernels, on a tunnel that dropped packets in other runs too. We have not shown that, since the run kept no TCP counters.
+
 ## 1,000 nodes
 
 Nothing more broke. What would have broken had been [found on one machine](growth.md), which also says what breaks at ten times the size.
