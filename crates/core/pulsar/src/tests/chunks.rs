@@ -138,6 +138,20 @@ fn an_old_client_may_date_each_chunk_anew() {
 }
 
 #[test]
+fn chunks_that_an_application_has_made_by_itself_may_each_have_a_date() {
+    let mut rig = Rig::new();
+    greet(&mut rig, CAMERA, JAVA);
+    rig.produce(CAMERA, producer("camera"));
+    for index in 0..3 {
+        let (chunk, number) = (Some(Chunk { uuid: b"photo", index, count: 3 }), u64::from(index));
+        let metadata = Metadata { chunk, publish_time: number, ..metadata("camera", number) };
+        rig.tell(CAMERA, send_with(&metadata, number));
+    }
+    rig.settle();
+    assert_eq!(rig.unacked(), [0, 1, 2]);
+}
+
+#[test]
 fn one_permit_brings_a_whole_message_and_each_chunk_is_paid_for() {
     for kind in KINDS {
         let mut rig = Rig::new();

@@ -87,7 +87,11 @@ pub fn publish(
         Verdict::New(stamp) => {
             if let Some(piece) = Piece::of(&metadata) {
                 let uploads = topic.producers.uploads.get_or_insert_default();
-                let is_dated_alike = cx.shared.connections.habits(address.client).dates_chunks_alike;
+                // A client begins each uuid with the producer's name. Any other chunk was made by its application.
+                let is_dated_alike = cx.shared.connections.habits(address.client).dates_chunks_alike
+                    && metadata
+                        .chunk
+                        .is_some_and(|it| it.uuid.starts_with(metadata.producer_name.as_bytes()));
                 let sender = shard.roster.get(address);
                 // A replicator may start again in the middle of a message, and would never get past a refusal.
                 if !metadata.is_replicated && uploads.would_break(piece, sender, is_dated_alike) {
