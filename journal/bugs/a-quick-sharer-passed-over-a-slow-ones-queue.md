@@ -9,7 +9,10 @@ A consumer that is new has no place, and moves nothing. Java's client also disca
 
 **Rejected.** To begin always at the oldest unacked entry would be simpler. But a lone consumer discards the entry that it names without acking it, so each reconnection would repeat all since the one before.
 
+**What is left.** An unacked message before every place that is named does not come again, as with Pulsar. It may have been nacked, or have been redelivered to the back of a queue.
+`known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
+
 **Cost.** When the subscription goes back, what the quicker consumers had acked since that place comes again, and they reconnect once more.
 
 **Tests.** `what_a_slow_sharer_had_queued_comes_again_although_a_quick_one_returns_first`, `a_sharer_is_not_sent_the_entry_that_it_would_discard_if_another_can_have_it`,
-`a_sharer_that_is_new_or_has_missed_nothing_disturbs_no_other`, and the case `topics/java-shares-without-durability`.
+`a_slow_sharer_misses_nothing_although_the_quick_one_has_returned_twice`, `a_sharer_that_is_new_or_has_missed_nothing_disturbs_no_other`, and the case `topics/java-shares-without-durability`.

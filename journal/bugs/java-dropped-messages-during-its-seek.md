@@ -11,6 +11,9 @@ So messages were lost whenever one partition's seek took 100 ms longer than anot
 says nothing when its last seek ends: it grants more permits then, but only on the partitions that are connected at that moment. So a client that still waits sends the same bytes as one that had finished before it
 reconnected. To hold every Java consumer would slow all seeks, and a longer hold would outlast the second for which applications often wait for a message.
 
+A second race showed once, in a reader that sought again and again beside a producer. A message arrived just as it sought, and the client noted it as its last one after the seek had been answered. It then
+discarded that one entry when the replay came to it. To answer a seek only after some quiet, as an unload does, would narrow this. That has not been tried.
+
 **Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms.
 
 **Tests.** `javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_unanswered` and the case `topics/java-seeks-partitions`.

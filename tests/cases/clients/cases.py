@@ -197,7 +197,9 @@ def rust_reader_at_latest_through_a_stop(site):
     """Its queue is full, so it finds the connection closed before it comes to the eviction."""
     cluster = Cluster(site)
     stop = lambda: cluster.restart(cluster.owner(), signal.SIGTERM)
-    return rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=stop)
+    _, seen = rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=stop)
+    # What it had queued comes again, as `rust_reader_with_a_queue_through_a_crash` shows.
+    return "3000 of 3000" in seen, seen
 
 
 @case

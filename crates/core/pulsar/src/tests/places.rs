@@ -105,6 +105,28 @@ fn what_a_slow_sharer_had_queued_comes_again_although_a_quick_one_returns_first(
 }
 
 #[test]
+fn a_slow_sharer_misses_nothing_although_the_quick_one_has_returned_twice() {
+    let mut rig = rig_for(JAVA);
+    let ids = share_and_crash(&mut rig, SubType::Shared);
+    rig.consume(B, sharer(SubType::Shared, "quick", 2, Some(ids[4])), 0);
+    rig.crash();
+    rig.consume(B, sharer(SubType::Shared, "quick", 3, Some(ids[4])), 0);
+    assert_eq!(read(&mut rig, A, sharer(SubType::Shared, "slow", 2, Some(ids[0]))), [1, 2, 3, 4]);
+}
+
+#[test]
+#[should_panic(expected = "the unacked message")]
+fn known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again() {
+    let mut rig = rig_for(JAVA);
+    let ids = rig.fill(3);
+    read(&mut rig, A, sharer(SubType::Shared, "billing", 1, None));
+    take(&mut rig, A, &ids[1..]);
+    rig.crash();
+    let again = read(&mut rig, A, sharer(SubType::Shared, "billing", 2, Some(ids[2])));
+    assert!(again.contains(&0), "the unacked message did not come again");
+}
+
+#[test]
 fn a_sharer_that_is_new_or_has_missed_nothing_disturbs_no_other() {
     let mut rig = rig_for(JAVA);
     let ids = share_and_crash(&mut rig, SubType::Shared);

@@ -98,8 +98,7 @@ pub fn admit_consumer(
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
             let subscription = shard.table.subscription(key).0;
             subscription.search = search.filter(|_| resumed.is_none());
-            // A place that was saved is behind all that any consumer had left unacked.
-            subscription.began_at = if resumed.is_some() { 0 } else { start };
+            subscription.began_at = start;
             key
         }
     };
