@@ -77,15 +77,16 @@ with its cause.
 
 **The C++ suite is not fetched or built by the command.** No registry has it, and its build needs a dozen system libraries.
 
-## Four tests that the rules for chunks cost
+## The tests that the rules for chunks cost
 
-We ran the suites of Go, Python, pulsar-rs and C++ again after the fixes for chunked messages and reconnections. Four tests that used to pass now
-fail, and we have listed them. Each builds chunks by hand, through functions that an application cannot call.
+We ran the suites of Go, Python, pulsar-rs and C++ again after the fixes for chunked messages and reconnections. Four tests that used to pass then
+failed. Each builds chunks by hand, through functions that an application cannot call.
 
-Two look for a first chunk inside the consumer, while the last has not been sent. But [a message's chunks now go out together](bugs/chunks-delivered-one-by-one.md),
-so that no client is left with a part. The other two give each chunk a publish time of its own. These clients never do that by themselves, and the time is what
-[tells a namesake's chunks apart](bugs/chunked-message-acknowledged-with-a-chunk-missing.md). We could exempt a chunk whose uuid is not of the clients' usual
-form. That would serve these two tests and no application, so we left the rule as it is.
+Two of them pass again. They give each chunk a publish time of its own, and the time is what [tells a namesake's chunks apart](bugs/chunked-message-acknowledged-with-a-chunk-missing.md).
+That rule now holds only for a chunk whose uuid begins with its producer's name, as every uuid does that a client has made.
+
+The other two stay listed. They look for a first chunk inside the consumer, while the last has not been sent. But [a message's chunks now go out together](bugs/chunks-delivered-one-by-one.md),
+so that no client is left with a part. Go's also demands that a message whose chunks were all acknowledged is never received.
 
 A fifth, Go's `TestResendChunkWithAckHoleMessages`, failed in one run of two. It acks a message, and at once sends a chunk whose number is impossible. Go is
 refused with a code that makes it reconnect, since the usual one would end its producer for good. An ack that still waits to be sent can be lost then.
