@@ -36,8 +36,13 @@ fn destroys(method: &Method, route: &str) -> bool {
         ["{tenant}", "{namespace}", "{topic}", "partitions", "{subscription}", "schema"];
     const MOVES: [&str; 6] =
         ["skip", "skip_all", "expireMessages", "resetcursor", "clearBacklog", "unsubscribe"];
+    // Even to remove one can drop messages, since a topic then has its namespace's.
+    const LIMITS: [&str; 5] =
+        ["retention", "messageTTL", "backlogQuota", "deduplication", "deduplicationEnabled"];
+    let last = route.rsplit('/').next().unwrap_or_default();
     match *method {
-        Method::DELETE => route.rsplit('/').next().is_some_and(|last| WHOLES.contains(&last)),
+        Method::DELETE | Method::POST | Method::PUT if LIMITS.contains(&last) => true,
+        Method::DELETE => WHOLES.contains(&last),
         Method::POST => route.split('/').any(|segment| MOVES.contains(&segment)),
         _ => false,
     }
