@@ -227,3 +227,29 @@ fn a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
     });
     assert!(!is_dropped(), "the lifted limit has dropped a message");
 }
+
+#[test]
+#[should_panic(expected = "the restored policy has dropped a new message")]
+fn known_issue_a_restore_does_not_turn_deduplication_back_on() {
+    const SWITCH: &str = "namespaces/public/default/deduplication";
+    let mut cluster = Cluster::up(SHAPE);
+    call(&cluster, "POST", SWITCH, "true");
+    let backup = cluster.snapshot("meta-0");
+    call(&cluster, "POST", SWITCH, "false");
+    restore(&mut cluster, &backup);
+    cluster.produce("topic", &["the shard is open"]);
+    let mut producer =
+        RawClient::connect(RawClient::connect(cluster.node("broker-0").ports[0]).owner_port("topic"));
+    producer.attach_producer("topic");
+    producer.publish(5);
+    eventually("the send is answered", || {
+        producer.write(&RawClient::send_frame(4));
+        let Some(Command::SendReceipt(receipt)) = producer.next() else {
+            // Its broker has yet to hear that the limits are current.
+            producer.attach_producer("topic");
+            return false;
+        };
+        assert!(receipt.message_id.entry >= 0, "the restored policy has dropped a new message");
+        true
+    });
+}
