@@ -87,7 +87,7 @@ def python_inherits_a_begun_batch(site):
     first.acknowledge(first.receive(10_000))
     time.sleep(1)
     first.close()
-    second, read, until = subscribe(bool(CONTROL)), [], time.monotonic() + 120
+    second, read, until = subscribe(bool(CONTROL)), [], time.monotonic() + 15
     while backlog(cluster) and time.monotonic() < until:
         with contextlib.suppress(pulsar.Timeout):
             message = second.receive(1_000)

@@ -70,7 +70,6 @@ impl Dialect {
             Self::Java => Habits { keeps_permit_of_start: true, ..official },
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
-                awaits_acked_messages: true,
                 asks_before_attaching: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
@@ -79,7 +78,6 @@ impl Dialect {
             },
             Self::Go => Habits {
                 counting: Counting::Overtaking,
-                awaits_acked_messages: true,
                 attaches_twice: true,
                 overtakes_sends: true,
                 misplaces_readers: true,

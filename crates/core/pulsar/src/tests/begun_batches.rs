@@ -1,28 +1,31 @@
-//! A batch of which one consumer has acked a part comes to an end at the next, however that acks.
+//! A batch of which one consumer has acked a part, at a client that acks only what it has handed over whole.
 
-use pulsar_wire::{Ack, AckId, MessageId, SubType};
+use pulsar_wire::{Ack, AckId, MessageId, SubType, Subscribe};
 
 use super::rig::*;
 use super::unprocessed::greet;
 
-const GO: &str = "Pulsar-Go-v0.21.0";
-const PYTHON: &str = "Pulsar-CPP-v4.2.0";
-
-fn part(id: MessageId, unacked: i64) -> Ack {
-    Ack { ids: vec![AckId { ack_set: vec![unacked], ..AckId::new(id.ledger, id.entry) }], ..ack(&[]) }
+/// Python's `A` has been sent three batches with one key, of which the first had been begun. It has acked the other two.
+fn inherited(name: &str) -> Rig {
+    let mut rig = Rig::new();
+    let ids = fill(&mut rig, 3);
+    rig.consume(C, subscribe(SubType::KeyShared), 1);
+    let part = AckId { ack_set: vec![0b1110], ..AckId::new(ids[0].ledger, ids[0].entry) };
+    rig.ask(C, Ack { ids: vec![part], ..ack(&[]) });
+    rig.disconnect(C);
+    greet(&mut rig, A, "Pulsar-CPP-v4.2.0");
+    rig.consume(A, named(name), 100);
+    assert_eq!(deliveries(&mut rig, 1), [(0, vec![0b1110]), (1, vec![]), (2, vec![])]);
+    rig.ask(A, ack(&ids[1..]));
+    rig
 }
 
-/// Of three batches with one key, the first has been begun. `A` has been sent them all.
-fn inherited(version: &str) -> (Rig, Vec<MessageId>) {
-    let mut rig = Rig::new();
-    let ids = rig.fill_with(3, |_, it| (it.batch_size, it.partition_key) = (Some(4), Some(&b"north"[..])));
-    rig.consume(C, subscribe(SubType::KeyShared), 1);
-    rig.ask(C, part(ids[0], 0b1110));
-    rig.disconnect(C);
-    greet(&mut rig, A, version);
-    rig.consume(A, subscribe(SubType::KeyShared), 100);
-    assert_eq!(deliveries(&mut rig, 1), [(0, vec![0b1110]), (1, vec![]), (2, vec![])]);
-    (rig, ids)
+fn named(name: &str) -> Subscribe {
+    Subscribe { consumer_name: name.into(), ..subscribe(SubType::KeyShared) }
+}
+
+fn fill(rig: &mut Rig, batches: u64) -> Vec<MessageId> {
+    rig.fill_with(batches, |_, it| (it.batch_size, it.partition_key) = (Some(4), Some(&b"north"[..])))
 }
 
 /// What `A` is sent in so many seconds, with the ack sets.
@@ -32,45 +35,18 @@ fn deliveries(rig: &mut Rig, seconds: u64) -> Vec<(u64, Vec<i64>)> {
 }
 
 #[test]
-fn a_consumer_that_passes_a_begun_batch_in_silence_is_sent_it_whole() {
-    for version in [PYTHON, GO] {
-        let (mut rig, ids) = inherited(version);
-        rig.ask(A, ack(&ids[1..]));
-        assert_eq!(deliveries(&mut rig, 85), [], "a nack may still come");
-        assert_eq!(deliveries(&mut rig, 20), [(0, vec![])], "it can never ack what it has");
-        assert_eq!(deliveries(&mut rig, 200), []);
-    }
+fn no_acked_message_of_a_begun_batch_comes_again() {
+    assert_eq!(deliveries(&mut inherited("a"), 600), []);
 }
 
 #[test]
-fn what_is_acked_does_not_come_again_to_a_consumer_that_is_slow_or_acks_by_index() {
-    let requests: [fn(&[MessageId]) -> Ack; 3] =
-        [|_| ack(&[]), |ids| part(ids[1], 0b1100), |ids| ack(&[ids[1], ids[1]])];
-    for request in requests {
-        let (mut rig, ids) = inherited(PYTHON);
-        rig.ask(A, request(&ids));
-        assert_eq!(deliveries(&mut rig, 200), []);
+#[should_panic(expected = "the key has stalled")]
+fn known_issue_a_key_passes_on_from_a_consumer_that_cannot_ack_a_begun_batch() {
+    // Under one of these, the key is the newcomer's.
+    for [first, second] in [["a", "b"], ["b", "a"]] {
+        let mut rig = inherited(first);
+        rig.consume(B, named(second), 100);
+        fill(&mut rig, 1);
+        assert_eq!(deliveries(&mut rig, 600).len() + rig.received(B).len(), 1, "the key has stalled");
     }
-    let (mut rig, ids) = inherited(GO);
-    rig.ask(A, ack(&ids[1..]));
-    for _ in 0..4 {
-        assert_eq!(deliveries(&mut rig, 80), []);
-        rig.tell(A, redeliver(&ids[..1]));
-        assert_eq!(deliveries(&mut rig, 1), [(0, vec![0b1110])], "it has nacked the rest");
-    }
-}
-
-#[test]
-#[should_panic(expected = "it is never acked")]
-fn known_issue_a_begun_batch_is_acked_by_a_consumer_that_acks_no_later_message() {
-    let (mut rig, _) = inherited(PYTHON);
-    assert!(deliveries(&mut rig, 600).contains(&(0, vec![])), "it is never acked");
-}
-
-#[test]
-#[should_panic(expected = "its first message was acked")]
-fn known_issue_no_acked_message_of_a_begun_batch_comes_again() {
-    let (mut rig, ids) = inherited(PYTHON);
-    rig.ask(A, ack(&ids[1..]));
-    assert!(!deliveries(&mut rig, 600).contains(&(0, vec![])), "its first message was acked");
 }

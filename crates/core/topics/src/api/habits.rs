@@ -25,8 +25,6 @@ pub struct Habits {
     pub doubles_first_permit: bool,
     /// A consumer acks each message of a batch by its index, and repeats the batch's size if its delivery named that.
     pub acks_by_index: bool,
-    /// A consumer that does not ack by index never acks a batch whose delivery marks some messages as acked.
-    pub awaits_acked_messages: bool,
     /// A producer whose send is refused for good never attaches again, and does not fail that send either.
     pub dies_of_a_refused_send: bool,
     /// A reader that reconnects repeats its first subscribe, whatever it has read, and its request ids begin anew.

@@ -107,11 +107,6 @@ fn apply_ack(
     if index.is_some_and(|index| index.words() > ACK_SET_WORDS_MAX) {
         return Err(RefusalKind::NotAllowed.because("that batch is too large to be acked in parts"));
     }
-    if let Some(acks) = &mut subscription.consumer(handle).batch_acks {
-        acks.note_request(entries);
-        let newest = entries.iter().filter_map(|it| chain.find(it.id.ledger, it.id.entry).ok()).max();
-        newest.into_iter().for_each(|offset| acks.note_ack(offset, cx.now.time));
-    }
     for EntryPart { id, unacked } in entries {
         match chain.find(id.ledger, id.entry) {
             _ if chain.is_foreign(id.ledger) => {

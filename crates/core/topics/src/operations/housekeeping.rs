@@ -121,11 +121,6 @@ impl Housekeeper {
             readers::review(shard, ledger, elapsed, cx);
             epochs::review(shard, ledger, cx);
             review_appetites(shard, ledger, cx);
-            for subscription in shard.table[ledger].subscriptions.iter_mut() {
-                if subscription.review_begun_batches(cx.now.time) {
-                    shard.agenda.wake(ledger);
-                }
-            }
             save_postponed(shard, ledger, cx);
             let topic = &mut shard.table[ledger];
             let between = Elapsed { since_start: elapsed, since_end };

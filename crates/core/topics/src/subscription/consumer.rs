@@ -9,7 +9,6 @@ use records::TopicName;
 use rustc_hash::FxBuildHasher;
 use smol_str::SmolStr;
 
-use super::begun_batches::BatchAcks;
 use super::chunks::Parcel;
 use super::key_ranges::KeyRanges;
 use super::opening::Opening;
@@ -36,8 +35,6 @@ pub struct Consumer {
     pub epoch_doubt: Option<Box<EpochDoubt>>,
     /// Present if it keeps an order, and its client may attach it again unasked.
     pub second_attach: Option<Box<SecondAttach>>,
-    /// Present if it shares its subscription, and may be unable to ack a batch that another has begun.
-    pub batch_acks: Option<Box<BatchAcks>>,
     /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
     pub is_sent_back: bool,
     /// It is sent nothing until its client has answered this ping.
@@ -128,7 +125,6 @@ impl Consumer {
             epoch: request.epoch,
             epoch_doubt: None,
             second_attach: None,
-            batch_acks: None,
             is_sent_back: false,
             awaited_pong: None,
             is_permit_in_doubt: false,
