@@ -1,35 +1,28 @@
-# Go's client discards messages after a seek
+# Go's client discarded messages after a seek
 
-**This is open.** It comes from a filter in the client, release 0.21. It discards, and acks, every message whose ID is not above its *start ID*.
+**How it showed.** A consumer that had once sought to an ID got 99 of 100 messages after a crash. If its subscription was later put back before that ID, it got nothing of the messages up to there.
 
-**A consumer that has once sought to an ID** has a start ID from then on. Whenever it reconnects with entries queued, it sets that to just before its
-queue's first entry. So it discards the entry that it held apart from the queue, and every earlier one that comes again. It got 99 of 100 messages.
+**Cause.** The client discards, and acks, every message whose ID is not above its *start ID*. A consumer has one once it has sought to an ID. Whenever it reconnects with entries queued, it sets that to just before its
+queue's first entry. So it discards the entry that it held apart from the queue, and every earlier one that comes again. [A reader that seeks back to a time](go-reader-skipped-after-a-seek-back.md) met the same filter.
 
-[A reader that seeks back to a time](go-reader-skipped-after-a-seek-back.md) met the same filter.
+No broker can undo that. Nothing that it sends lowers a consumer's start ID, and a message could pass only under another ID. The start ID stays put only if the queue is empty at each reconnection, which a crash can bring at any moment.
 
-**Why no broker can undo it.** The start ID changes in four places: at a seek to an ID, and in a reader's `HasNext`, which only the application can cause; to the
-last message that a reader's application took, which a consumer never notes and a seek forgets; and to just before a queued message, which has passed the filter and so is
-no lower. Nothing that a broker sends lowers it. [Asking twice](go-reader-drops-an-entry.md) mends readers only by way of the third. A message could pass only
-under another ID, which would break the promise that IDs rise and name one message each.
+**Fix.** The broker keeps that queue empty (`subscription/pace.rs`). It sends such a consumer an entry only once the client has handed the last one over. Acks cannot show that: they are grouped for 100 ms, and an application
+may ack much later. Permits can. The client counts each message that it hands over or passes over, and grants the count when that reaches half of its queue. So each entry follows a batch of empty messages, all marked as acked, which is just
+so long that the entry's last message completes a grant. The client passes over them before any interceptor sees them, and they have no ID that could be acked.
 
-**Why it cannot be prevented.** The consumer's start ID stays put only if its queue is empty at each reconnection, which a crash can bring at any moment. Only an ack shows
-that the application has taken an entry, so the consumer could have just one unacked entry at a time. That is ten a second with the client's grouping of acks, and
-none for an application that acks in groups. Nor can the broker ignore the filter's acks, which look like the late acks of messages that the application has
-handled; and this consumer would discard the message again.
+A client that cannot read an entry does not count it. Once it has acked that entry or given it back, and still owes permits at two looks of housekeeping, it is sent away, which resets its count.
 
-Two more ways were weighed. The filter is off while the start ID is "the latest", and a made-up message at the head of the queue could set it so. But the client would
-hand that message to its application. And a consumer's seek to an ID could be refused, which is the only way to keep it without a start ID. That would take seeking
-from every Go consumer, among them all that seek and then keep up.
+The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/seekers.rs`). So every later owner knows, and a restarted application
+is not slowed. If the subscription has gone back before that ID, the consumer is refused with an error that says to create it anew. Release 0.21 then closes it. Earlier ones keep trying, and receive nothing.
+An unload no longer needs to spare such a consumer.
 
-**What is mended.** An unload spares a Go consumer that holds more than one entry, if its owner has seen the subscription sought to an ID. A move or a crash cannot.
+**Cost.** It gets one entry for each round trip: FIGURES. Each entry takes 3 KB more on the wire with the default queue. The client's own count of received messages includes the empty ones.
+An entry that it cannot decrypt holds up the later ones. No other consumer is affected, and one that subscribes anew after its seek is as fast as before. The protocol is stretched by the padding and by a longer mark.
 
-**Why it is not made an error.** [A mark in its name](a-go-restart-was-taken-for-a-return.md) could say that a consumer has a start ID, and its next subscribe could then be refused, which closes it. But
-a subscribe that is durable does not name that ID, so the broker cannot see whether it has risen. It would have to refuse whenever two entries may have been under way. Acks are grouped for 100 ms,
-so that would close every such consumer that gets over ten entries a second, at every move, although those that keep up lose nothing. The filter's acks cannot be told from the
-application's, and its permits are counted with the others. Only a made-up entry could test the filter. The one kind that passes it and is dropped later, a batch in chunks, is first shown to the
-application's interceptors, and would reach the application itself in any release that handled it.
+**What failed.** To follow a queue that scales by itself. It grants its growth together with its count, so the consumer was released early, and then stalled at a step that the broker did not know. To send it away at each growth
+would itself cause the loss, since the first doubling looks like a message that was handed over. So the broker stops pacing a queue whose size is a power of two at its first grant that is larger than a step.
+It also does not pace a queue of over 131,072, for the size of the padding. Those consumers still have the bug.
 
-**What to do.** Close a Go consumer after a seek to an ID and subscribe again, or seek to a time.
-
-**Test.** `an_unload_spares_gos_consumer_that_has_sought_to_an_id_and_has_entries_queued` and the case `topics/go-consumer-after-seek` pass.
-`topics/go-consumer-after-seek-through-a-crash` is expected to fail.
+**Tests.** `pulsar/src/tests/seekers.rs`, and the cases `topics/go-consumer-after-seek`, `topics/go-consumer-after-seek-through-a-crash` and `topics/go-consumers-after-seeks`.
+`known_issue_gos_consumer_that_has_sought_to_an_id_gets_every_message_although_its_queue_grows` shows what is left.

@@ -279,6 +279,12 @@ def go_consumer_after_seek_through_a_crash(site):
 
 
 @case
+def go_consumers_after_seeks(site):
+    cluster = Cluster(site)
+    return go(cluster, "consumers-after-seeks", unload=cluster.unload)
+
+
+@case
 def go_reads_a_closed_connection(site):
     cluster = Cluster(site)
     return go(cluster, "reads-a-closed-connection", publish=lambda: cluster.publish(numbers(100)))

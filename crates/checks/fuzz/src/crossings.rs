@@ -249,19 +249,15 @@ fn what_pulsar_rs_acks_before_it_hears_of_an_unload_does_not_come_again() {
     assert_eq!(scene.read_again(), scene.ids[1..]);
 }
 
-/// Whether an unload evicts a consumer that has granted these permits, after a seek to an id if it `seeks`.
-fn is_unloaded(version: &str, seeks: bool, permits: &[u32]) -> bool {
+/// Whether an unload evicts a consumer that has granted these permits.
+fn is_unloaded(version: &str, permits: &[u32]) -> bool {
     let mut scene = Scene::new(version);
     scene.ask(CloseConsumer::default());
     let consumer = Subscribe { subscription: "billing".into(), durable: None, ..reader() };
-    scene.ask(consumer.clone());
-    if seeks {
-        scene.ask(seek_to(scene.ids[0]));
-        scene.ask(consumer);
-    }
+    scene.ask(consumer);
     for &permits in permits {
         let ids = scene.ask(Flow { consumer_id: 0, permits }).into_iter().filter_map(id_of);
-        let ids = ids.filter(|_| !seeks).map(|id| AckId::new(id.ledger, id.entry)).collect();
+        let ids = ids.map(|id| AckId::new(id.ledger, id.entry)).collect();
         scene.ask(Ack { ids, ..Ack::default() });
     }
     let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb: Verb::Unload };
@@ -270,15 +266,9 @@ fn is_unloaded(version: &str, seeks: bool, permits: &[u32]) -> bool {
 }
 
 #[test]
-fn an_unload_spares_gos_consumer_that_has_sought_to_an_id_and_has_entries_queued() {
-    assert!(!is_unloaded("Pulsar-Go-v0.21.0", true, &[10]));
-    assert!(is_unloaded("Pulsar-Go-v0.21.0", true, &[1]));
-}
-
-#[test]
 fn an_unload_spares_javas_consumer_that_waits_without_a_queue() {
-    assert!(!is_unloaded("Pulsar-Java-v4.2.4", false, &[1; 4]));
-    assert!(is_unloaded("Pulsar-Java-v4.2.4", false, &[4]));
+    assert!(!is_unloaded("Pulsar-Java-v4.2.4", &[1; 4]));
+    assert!(is_unloaded("Pulsar-Java-v4.2.4", &[4]));
 }
 
 /// A reader of pulsar-rs that has been sent two messages, and has acked none.

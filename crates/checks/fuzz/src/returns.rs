@@ -106,7 +106,7 @@ fn deliveries_go_on_if_gos_lookup_was_a_producers_or_nothing_follows_it() {
 fn is_let_in(rig: &mut Rig, client: ClientId) -> bool {
     rig.send(client, subscribe(SubType::Shared));
     rig.settle(None);
-    matches!(rig.port.heard.last(), Some(Command::Success(_)))
+    matches!(rig.port.heard.last(), Some(Command::Success(_) | Command::Renamed(_)))
 }
 
 #[test]

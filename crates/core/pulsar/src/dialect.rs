@@ -2,7 +2,7 @@
 
 use pulsar_wire::Connect;
 use records::TopicName;
-use topics::{Counting, Habits};
+use topics::{Counting, Habits, MessageId};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
 // count their reconnections.
@@ -13,8 +13,10 @@ const GO: &str = "Pulsar-Go-";
 const GO_BEFORE_0_17: [&str; 2] = ["Pulsar Go ", "Pulsar-Go-v0.16."];
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
-/// What the broker appends to the name of a reader that takes a name, and removes again when that reader returns.
-pub const RETURNING: &str = "#ledgerline-returning";
+/// What the broker appends to the name of a consumer that takes a name, and removes again when that consumer returns.
+const RETURNING: &str = "#ledgerline-returning";
+/// This and an id go before that, if the consumer has sought to the id.
+const SOUGHT: &str = "#ledgerline-from-";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 /// It takes a consumer for connected as soon as it has sent its subscribe.
 const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
@@ -151,6 +153,22 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
     (GO_BEFORE_0_17.iter().any(|prefix| version.starts_with(prefix)) && !claims_later).then_some(
         "this release of pulsar-client-go doubles and loses messages when it resends them; publish with 0.17.0 or later",
     )
+}
+
+/// A consumer's name with its mark.
+pub fn marked(name: &str, start: Option<MessageId>) -> String {
+    let start = start.map(|id| format!("{SOUGHT}{}:{}", id.ledger, id.entry));
+    format!("{name}{}{RETURNING}", start.unwrap_or_default())
+}
+
+/// What a name was [marked] from. `None` if it has no mark.
+pub fn unmarked(name: &str) -> Option<(&str, Option<MessageId>)> {
+    let name = name.strip_suffix(RETURNING)?;
+    let with_start = name.rsplit_once(SOUGHT).and_then(|(name, start)| {
+        let (ledger, entry) = start.split_once(':')?;
+        Some((name, Some(MessageId { ledger: ledger.parse().ok()?, entry: entry.parse().ok()? })))
+    });
+    with_start.or(Some((name, None)))
 }
 
 /// Whether a client has drawn enough of a reader's names that no other reader will have both. Go's draws five

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use lane::{ClientTable, Destination, Peers, Protocol, Referral, Response};
+use message::{Body, Metadata};
 use pulsar_wire::{
     AckResponse, ActiveConsumerChange, CloseConsumer, CloseProducer, Command, ConsumerStatsResponse,
     GetLastMessageIdResponse, GetOrCreateSchemaResponse, GetSchemaResponse, GetTopicsOfNamespaceResponse,
@@ -16,7 +17,7 @@ use topics::{
     RefusalKind,
 };
 
-use crate::dialect::RETURNING;
+use crate::dialect::marked;
 use crate::expected::Expected;
 use crate::port::Clients;
 use crate::returning::Returning;
@@ -25,6 +26,8 @@ use crate::subscribing::Subscribing;
 
 /// The error for a lookup or a question that may succeed later. Any other would make the client close its connection.
 const TRY_AGAIN: ServerError = ServerError::Metadata;
+/// A batch of so many empty messages takes 6 KB, which is less than clients allow for any frame's metadata.
+const PADDING_BATCH_MAX: u32 = 1000;
 
 /// Sends the topics' events and the lane's responses to Pulsar clients.
 pub struct Wire<'a, C>(pub &'a mut C, pub &'a mut ClientTable<Session>);
@@ -41,6 +44,21 @@ impl<C: Clients> Wire<'_, C> {
 
     fn returning(&mut self, client: ClientId) -> Option<&mut Returning> {
         self.1.get_mut(client)?.returning.as_deref_mut()
+    }
+
+    /// Sends batches of empty messages that are all marked as acked. They have no id, so no ack of one can do harm.
+    #[inline(never)]
+    fn pad(&mut self, client: ClientId, consumer_id: u64, messages: u32) {
+        let mut empty = Vec::new();
+        message::append_to_batch(&[], &mut empty);
+        for sent in (0..messages).step_by(PADDING_BATCH_MAX as usize) {
+            let size = (messages - sent).min(PADDING_BATCH_MAX);
+            let metadata = Metadata { batch_size: Some(size), ..Metadata::default() };
+            let body = Body::compose(&metadata, &empty.repeat(size as usize));
+            let message =
+                Message { consumer_id, message_id: MessageId::NONE, ack_set: vec![0], ..Default::default() };
+            self.0.send(client, &Command::Message(message), Some(&body));
+        }
     }
 
     /// The command that refuses a request, after any that the client must have first.
@@ -91,6 +109,7 @@ impl<C: Clients> Events for Wire<'_, C> {
                     consumer_epoch: delivery.epoch,
                 })
             }
+            Event::Padding(messages) => return self.pad(to.client, id, messages),
             Event::Acked(request_id, outcome) => {
                 let (error, message) = outcome.err().map(error_fields).unzip();
                 AckResponse { consumer_id: id, error, message, request_id }.into()
@@ -108,8 +127,8 @@ impl<C: Clients> Events for Wire<'_, C> {
                 }
                 Success { request_id }.into()
             }
-            Event::Marked(request_id, name) => {
-                let consumer_name = format!("{name}{RETURNING}");
+            Event::Marked(request_id, name, start) => {
+                let consumer_name = marked(name, start);
                 Command::Renamed(
                     ConsumerStatsResponse { request_id, consumer_name, ..Default::default() }.into(),
                 )

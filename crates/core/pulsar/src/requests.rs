@@ -14,7 +14,7 @@ use topics::{
     SubscriptionKind,
 };
 
-use crate::dialect::{RETURNING, are_random_names, may_have_siblings};
+use crate::dialect::{are_random_names, may_have_siblings, unmarked};
 use crate::events::schema_response;
 use crate::expected::Expected;
 
@@ -239,7 +239,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         .as_ref()
         .filter(|_| matches!(kind, SubscriptionKind::Exclusive | SubscriptionKind::KeyShared));
     let chosen = keys.filter(|keys| keys.mode() == KeySharedMode::Sticky || !keys.hash_ranges.is_empty());
-    let unmarked = request.consumer_name.strip_suffix(RETURNING);
+    let unmarked = unmarked(&request.consumer_name);
     let options = ConsumerOptions {
         kind,
         durable: request.durable(),
@@ -259,7 +259,8 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
         has_random_name: are_random_names(&request.subscription, &request.consumer_name),
         may_have_siblings: may_have_siblings(&topic, &request.subscription),
         is_marked: unmarked.is_some(),
-        name: unmarked.unwrap_or(&request.consumer_name).into(),
+        marked_start: unmarked.and_then(|(_, start)| start),
+        name: unmarked.map_or(request.consumer_name.as_str(), |(name, _)| name).into(),
         subscription: request.subscription,
         subscription_properties: pairs(request.subscription_properties).collect(),
     };

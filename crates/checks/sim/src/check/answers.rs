@@ -19,6 +19,17 @@ pub(super) struct Line {
 impl Checker {
     pub fn on_answer(&mut self, broker: Incarnation, socket: Socket, command: &Command, body: Option<&Body>) {
         self.step();
+        if let (Command::Message(message), Some(body)) = (command, body)
+            && message.message_id == MessageId::NONE
+        {
+            let is_batch = body.metadata().is_ok_and(|metadata| metadata.batch_size.is_some());
+            ensure!(
+                is_batch && message.ack_set == [0],
+                RightAnswer,
+                "a client would not pass over {message:?}"
+            );
+            return;
+        }
         let line = Line { broker, socket };
         let shard = self.topic_in(socket, command).map(|topic| self.topics[topic].shard);
         if let Some(shard) = shard {

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use ledger::Position;
 use message::Body;
 use pulsar_wire::{
-    Ack, AckId, AckType, Command, Flow, GetLastMessageId, InitialPosition, KeySharedMeta, Message, MessageId,
-    Redeliver, Seek, SubType, Subscribe, Unsubscribe,
+    Ack, AckId, AckType, Command, ErrorResponse, Flow, GetLastMessageId, InitialPosition, KeySharedMeta,
+    Message, MessageId, Redeliver, Seek, ServerError, SubType, Subscribe, Unsubscribe,
 };
 
 use super::{Kind, Session, Wish};
@@ -194,6 +194,13 @@ impl Consumer {
         Wish::Stay
     }
 
+    /// A durable consumer that is ended for good is created anew by its application, and so loses its mark.
+    pub(super) fn on_refused(&mut self, refusal: &ErrorResponse) {
+        if self.plan.subscription.is_some() && refusal.error() == ServerError::NotAllowed {
+            self.name = None;
+        }
+    }
+
     pub(super) fn on_command(
         &mut self,
         session: &mut Session,
@@ -213,7 +220,15 @@ impl Consumer {
     fn on_message(&mut self, session: &mut Session, message: &Message, body: &Body) {
         let metadata = body.metadata().expect("the checker has compared it with what was sent");
         let (id, messages) = (message.message_id, metadata.message_count());
+        if id == MessageId::NONE {
+            probe::reached("client: passes over padding");
+            return self.refund(session, messages);
+        }
         let unacked = message.ack_set.first().map_or((1 << messages) - 1, |&bits| bits as u64);
+        if session.links.kind == Kind::Go {
+            // It gives back a permit for each message of a batch, even one that was acked already.
+            self.refund(session, messages - unacked.count_ones());
+        }
         if self.is_ordered() && message.consumer_epoch.is_some_and(|epoch| epoch < self.epoch) {
             probe::reached("client: discards a delivery from before its rewind");
             return self.refund(session, unacked.count_ones());

@@ -265,8 +265,9 @@ impl Client {
                     return probe::reached("client: a producer waits for exclusive access");
                 }
                 if let Command::Error(refusal) = &command {
-                    if let Role::Producer(producer) = &mut self.handlers[index].role {
-                        producer.on_refused(env, refusal);
+                    match &mut self.handlers[index].role {
+                        Role::Producer(producer) => producer.on_refused(env, refusal),
+                        Role::Consumer(consumer) => consumer.on_refused(refusal),
                     }
                     return self.back_off(env, index);
                 }

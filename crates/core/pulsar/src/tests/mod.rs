@@ -33,6 +33,7 @@ mod readers;
 mod receipts;
 mod retention;
 mod rig;
+mod seekers;
 mod sharing;
 mod snapshots;
 mod state;

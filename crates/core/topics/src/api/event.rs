@@ -37,6 +37,8 @@ pub enum Event<'a> {
     SendRefused(SendId, Refusal),
     /// An entry for a consumer.
     Delivery(Delivery<'a>),
+    /// So many messages that the consumer's client is to pass over, and to count towards its next grant of permits.
+    Padding(u32),
     /// An ack is durable, or was refused.
     Acked(u64, Result<(), Refusal>),
     /// A producer may send.
@@ -45,8 +47,9 @@ pub enum Event<'a> {
     ProducerQueued(u64),
     /// A consumer's attach, seek or unsubscribe is durable.
     Done(u64),
-    /// The attach of a reader with this name is durable, and its client is to mark every later one as a return.
-    Marked(u64, &'a str),
+    /// The attach of a consumer with this name is durable. Its client is to mark every later one as a return, and with
+    /// the id to which it has sought, if that is given.
+    Marked(u64, &'a str, Option<MessageId>),
     /// A close has taken effect.
     Closed(u64),
     /// An attach, a seek, an unsubscribe or a request for the last id was refused.

@@ -79,6 +79,8 @@ pub struct ConsumerOptions {
     pub may_have_siblings: bool,
     /// Whether it has been [marked](super::Event::Marked) at an earlier attach.
     pub is_marked: bool,
+    /// The id in that mark, if it has one.
+    pub marked_start: Option<MessageId>,
     /// How the subscription shares entries among its consumers.
     pub kind: SubscriptionKind,
     /// A reader's subscription is not durable: it ends with its last consumer.

@@ -38,14 +38,23 @@ pub fn flow(
         consumer.is_permit_in_doubt = true;
         consumer.pause(&mut cx.shared.connections, cx.events);
     }
+    let is_paced = consumer.pace.is_some();
+    let has_heard_its_mark = is_paced && !consumer.has_begun;
     consumer.has_begun = consumer.welcomed;
     consumer.has_queue |= permits > 1;
+    let permits = consumer.count_grant(permits, cx.events);
     consumer.permits.grant(permits, &shard.pending);
     if std::mem::replace(&mut consumer.appetite, Appetite::Shown) == Appetite::Lacking {
         subscription.choose_again(cx.events);
     }
+    if is_paced {
+        subscription.note_ready();
+    }
     if subscription.oldest_unsent() < chain.end() {
         shard.agenda.wake(key.ledger);
+    }
+    if has_heard_its_mark {
+        readers::forget(shard, key, handle, cx);
     }
 }
 
@@ -187,6 +196,9 @@ pub fn redeliver(
     let (subscription, chain) = shard.table.subscription(key);
     let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
     let oldest = offsets.clone().min();
+    if let Some(pace) = &mut subscription.consumer(handle).pace {
+        pace.on_redeliver(offsets.clone());
+    }
     // A reader gives back only what it cannot decrypt, and will never ack that.
     subscription.consumer(handle).opening.take_if(|it| matches!(it, Opening::OneAtATime { .. }));
     subscription.redeliver(handle, (!request.ids.is_empty()).then(|| offsets.collect()), request.epoch);

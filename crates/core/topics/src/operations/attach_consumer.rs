@@ -5,7 +5,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::readers::Arrival;
-use super::{bookmarks, create, detach, epochs, unload};
+use super::{bookmarks, create, detach, epochs, seekers, unload};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
     StartAt, SubscriptionKind,
@@ -13,7 +13,7 @@ use crate::api::{
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::shared::{Context, Demand, Identity, SubscriptionKey};
 use crate::subscription::{
     Consumer, KeyRanges, Opening, Properties, STORED_BYTE, Search, SecondAttach, Subscription,
 };
@@ -56,6 +56,14 @@ pub fn admit_consumer(
             let key = SubscriptionKey { ledger, id: kept.id };
             create::remove_subscription(shard, key, cx);
         }
+    }
+    let topic = &shard.table[ledger];
+    let seeker = Identity::of(attach, request, &cx.shared.connections).place.filter(|_| request.durable);
+    let sought = seeker.and_then(|seeker| seekers::start_of(topic, seeker, request));
+    if let Some((seeker, start)) = seeker.zip(sought) {
+        let existing = topic.subscriptions.named(&request.subscription);
+        let floor = existing.map_or_else(|| start_of(request, topic), |it| it.cursor.floor());
+        seekers::check_start(shard, ledger, seeker, start, floor, cx)?;
     }
     let topic = &shard.table[ledger];
     let existing = topic.subscriptions.named(&request.subscription);
@@ -105,6 +113,7 @@ pub fn admit_consumer(
 
     create::adopt_properties(shard, key, properties, cx);
     let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
+    consumer.place = seeker;
     if let Some(reader) = reader {
         reader.settle(shard, key, &mut consumer, cx);
     } else if request.durable
@@ -114,6 +123,9 @@ pub fn admit_consumer(
         // A new consumer could hang if it were evicted so early, and only a mark tells it from one that returns.
         consumer.needs_mark = !request.is_marked;
         consumer.is_sent_back = request.is_marked && !was_sent_back;
+    }
+    if let Some(start) = sought {
+        seekers::settle(&mut consumer, start, request);
     }
     Ok((key, consumer))
 }
@@ -170,7 +182,9 @@ pub fn welcome_consumer(
         cx.events.emit(address, Event::Evicted(None));
     }
     let answer = match subscription.consumer(handle) {
-        Consumer { needs_mark: true, name, .. } => Event::Marked(request_id, name),
+        Consumer { needs_mark: true, name, start, .. } => {
+            Event::Marked(request_id, name, start.as_deref().copied())
+        }
         _ => Event::Done(request_id),
     };
     cx.events.emit(address, answer);

@@ -7,7 +7,7 @@ use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
-use super::{create, epochs, readers, retention};
+use super::{create, epochs, readers, retention, seekers};
 use crate::api::{Events, SubscriptionKind};
 use crate::deduplication::Elapsed;
 use crate::settings::TIMER_RESOLUTION;
@@ -120,6 +120,7 @@ impl Housekeeper {
             drop_lost_readers(shard, ledger, cx);
             readers::review(shard, ledger, elapsed, cx);
             epochs::review(shard, ledger, cx);
+            seekers::review(shard, ledger, cx);
             review_appetites(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
             let topic = &mut shard.table[ledger];

@@ -25,6 +25,7 @@ pub mod requests;
 pub mod retention;
 pub mod rivals;
 pub mod seek;
+pub mod seekers;
 pub mod takeover;
 pub mod unload;
 pub mod waiting;

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use budget::Charge;
 use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
 
@@ -44,7 +45,7 @@ impl<'a> Arrival<'a> {
     pub fn of(attach: &'a Attach, request: &'a ConsumerOptions, shared: &Shared) -> Option<Self> {
         let Identity { place, is_forgetful, .. } = Identity::of(attach, request, &shared.connections);
         let habits = shared.connections.habits(attach.address.client);
-        Some(Self { attach, request, habits, key: place?, is_forgetful })
+        Some(Self { attach, request, habits, key: place.filter(|_| !request.durable)?, is_forgetful })
     }
 
     /// Its place, unless that is more likely another reader's.
@@ -222,8 +223,6 @@ impl<'a> Arrival<'a> {
             }
         }
         let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
-        let account = cx.shared.budgets.fixed.account(topic.name.namespace());
-        topic.places.make_room(self.key, cx.shared.tuning.budgets.subscriptions_per_topic, &account);
         let place = Place {
             asked: discards_since.is_none().then_some(start),
             request_id: self.attach.request_id,
@@ -239,7 +238,7 @@ impl<'a> Arrival<'a> {
             is_drained: discards_since.is_some(),
             was_refused: false,
             discards_since,
-            charge: Some(account.charge(PLACE_BYTES)),
+            charge: Some(charge_for_place(topic, self.key, cx.shared)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
         let is_news = |old: &Place| {
@@ -253,6 +252,13 @@ impl<'a> Arrival<'a> {
         }
         topic.places.insert(self.key, place, is_news);
     }
+}
+
+/// Pays for a place that is about to be saved. Another may have to make room for it.
+pub fn charge_for_place(topic: &mut Topic, key: ReaderKey, shared: &mut Shared) -> Charge {
+    let account = shared.budgets.fixed.account(topic.name.namespace());
+    topic.places.make_room(key, shared.tuning.budgets.subscriptions_per_topic, &account);
+    account.charge(PLACE_BYTES)
 }
 
 /// Changes the places of those of a subscription's consumers that `picks` chooses.
@@ -397,14 +403,16 @@ pub fn note_close(
     }
 }
 
-/// Forgets the place of a reader that has ended for good.
+/// Forgets the place of a consumer that has no more need of it.
 pub fn forget(
     shard: &mut Shard,
     key: SubscriptionKey,
     handle: Handle,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if let Some(reader) = shard.table.subscription(key).0.consumer(handle).place {
+    if let Some(reader) = shard.table.subscription(key).0.consumer(handle).place
+        && shard.table[key.ledger].places.get(reader).is_some()
+    {
         shard.table[key.ledger].places.forget(reader);
         shard.writer.touch(key.ledger, cx.now);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledger::WallTime;
 use ledger::log::Log;
 
-use super::{detach, readers};
+use super::{detach, readers, seekers};
 use crate::api::{
     Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
 };
@@ -120,8 +120,16 @@ fn move_knowingly(
     known: Option<MessageId>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let subscription = shard.table.subscription(key).0;
+    let seeker = match asker {
+        Asker::Client(address, _) => {
+            subscription.consumers.iter().find(|it| it.address == address).and_then(|it| it.place)
+        }
+        Asker::Operator(_) => subscription.absent_seeker.map(|(seeker, _)| seeker),
+    };
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
+    let is_durable = subscription.durable;
     subscription.kept_until = cx.now.time + RECONNECTION;
     if let Asker::Client(address, _) = asker
         && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
@@ -131,13 +139,16 @@ fn move_knowingly(
         subscription.quiet_until = subscription.quiet_until.max(cx.now.time + OTHER_SEEKS);
     }
     detach::evict_consumers(shard, key, cx);
-    for (reader, names_ids) in places {
-        readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
+    if !is_durable {
+        for (reader, names_ids) in places {
+            readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
+        }
+    } else if let Some((seeker, id)) = seeker.zip(known) {
+        seekers::note_seek(shard, key.ledger, seeker, id, offset, cx);
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
     subscription.unsent_since_seek = offset;
-    subscription.was_sought_by_id |= known.is_some();
     subscription.end_at_seek = chain.end();
     // An application that replays need not ack, and must not be taken for deaf.
     subscription.has_lost_consumer = false;

@@ -40,7 +40,7 @@ const EARLY_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Identity {
     pub topic: TopicName,
     pub subscription: SmolStr,
-    /// Where its place is saved, if it is a reader.
+    /// Where its place is saved, if it is a reader, or its client keeps the id of a seek.
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come.
     pub is_forgetful: bool,
@@ -88,7 +88,8 @@ impl Identity {
     pub fn of(attach: &Attach, options: &ConsumerOptions, connections: &Connections) -> Self {
         let Address { client, attachment: Attachment::Producer(id) | Attachment::Consumer(id) } =
             attach.address;
-        let place = (!options.durable && attach.topic.is_persistent()).then(|| {
+        let may_have_place = !options.durable || connections.habits(client).keeps_start_after_seek;
+        let place = (may_have_place && attach.topic.is_persistent()).then(|| {
             let subject = connections.subject(client);
             let names = (subject.as_str(), &options.subscription, &options.name, id);
             let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
@@ -101,7 +102,7 @@ impl Identity {
             topic: attach.topic.clone(),
             subscription,
             place,
-            is_forgetful: place.is_some() && !names_ids,
+            is_forgetful: place.is_some() && !options.durable && !names_ids,
             queued: None,
         }
     }

@@ -12,9 +12,10 @@ use smol_str::SmolStr;
 use super::chunks::Parcel;
 use super::key_ranges::KeyRanges;
 use super::opening::Opening;
+use super::pace::Pace;
 use super::permits::Permits;
 use super::second_attach::SecondAttach;
-use crate::api::{Address, ConsumerOptions, Events, Habits, Handle};
+use crate::api::{Address, ConsumerOptions, Events, Habits, Handle, MessageId};
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
@@ -37,6 +38,10 @@ pub struct Consumer {
     pub second_attach: Option<Box<SecondAttach>>,
     /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
     pub is_sent_back: bool,
+    /// The id to which it has last sought, if it is durable and its client discards what is before that.
+    pub start: Option<Box<MessageId>>,
+    /// Present if its client's queue must stay empty.
+    pub pace: Option<Box<Pace>>,
     /// It is sent nothing until its client has answered this ping.
     pub awaited_pong: Option<PingNumber>,
     /// Whether that pause is for its first permit, which it may grant again.
@@ -64,7 +69,7 @@ pub struct Consumer {
     pub allows_disorder: bool,
     /// Whether its application may read other topics or partitions through the same consumer.
     pub may_have_siblings: bool,
-    /// Where its place is saved, if it is a reader.
+    /// Where its place is saved, if it is a reader, or may come to have a `start`.
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
@@ -73,7 +78,7 @@ pub struct Consumer {
     pub has_queue: bool,
     /// Whether it has asked for any entry again.
     pub has_given_back: bool,
-    /// Whether it is a reader that only a mark can tell from a later one with the same names.
+    /// Whether the answer to its attach is to give it a new mark.
     pub needs_mark: bool,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
     pub has_begun: bool,
@@ -126,6 +131,8 @@ impl Consumer {
             epoch_doubt: None,
             second_attach: None,
             is_sent_back: false,
+            start: None,
+            pace: None,
             awaited_pong: None,
             is_permit_in_doubt: false,
             is_leaving: false,

@@ -1,0 +1,197 @@
+//! A durable consumer of Go's discards nothing unseen, although it has sought to an id.
+
+use std::collections::VecDeque;
+
+use pulsar_wire::{Ack, AckId, Command, Connect, Flow, MessageId, Seek, ServerError, SubType, Subscribe};
+
+use super::rig::*;
+
+/// Go's client as far as it matters here, and what its application has had.
+struct Go {
+    rig: Rig,
+    request: Subscribe,
+    /// It discards, and acks, the entries before this.
+    start: Option<i64>,
+    /// The first is the entry that it holds apart. Each has the number of messages that are left of it.
+    queue: VecDeque<(MessageId, u64, u32)>,
+    queue_size: u32,
+    counted: u32,
+    taken: Vec<u64>,
+}
+
+impl Go {
+    /// A consumer of twelve entries, of which every third is a batch of seven.
+    fn new(kind: SubType) -> (Self, Vec<MessageId>) {
+        let mut rig = Rig::new();
+        let client_version = "Pulsar-Go-v0.21.0".into();
+        rig.greet(A, &Connect { client_version, protocol_version: 20, ..Connect::default() });
+        let ids = rig.fill_with(12, |number, metadata| metadata.batch_size = (number % 3 == 2).then_some(7));
+        let (request, queue) = (subscribe(kind), VecDeque::new());
+        let mut go = Self { rig, request, start: None, queue, queue_size: 10, counted: 0, taken: Vec::new() };
+        go.attach();
+        (go, ids)
+    }
+
+    fn attach(&mut self) {
+        if let Some((next, ..)) = self.queue.get(1).filter(|_| self.start.is_some()) {
+            self.start = Some(next.entry);
+        }
+        self.queue.clear();
+        let heard = self.rig.ask(A, self.request.clone());
+        assert_eq!(error_in(&heard), None);
+        if let Some(Command::Renamed(stats)) = heard.iter().find(|it| matches!(it, Command::Renamed(_))) {
+            self.request.consumer_name = stats.consumer_name.clone();
+        }
+        if matches!(heard[0], Command::CloseConsumer(_)) {
+            return self.attach();
+        }
+        self.counted = 0;
+        self.rig.flow(A, self.queue_size);
+        self.read();
+    }
+
+    fn seek(&mut self, id: MessageId) {
+        self.rig.ask(A, Seek { message_id: Some(AckId::new(id.ledger, id.entry)), ..Seek::default() });
+        self.queue.clear();
+        self.start = Some(id.entry);
+    }
+
+    fn count(&mut self, messages: u32) {
+        self.counted += messages;
+        if self.counted >= self.queue_size / 2 {
+            self.rig.tell(A, Flow { consumer_id: 0, permits: std::mem::take(&mut self.counted) });
+        }
+    }
+
+    fn read(&mut self) {
+        self.rig.wait(200);
+        for frame in self.rig.frames(A) {
+            let (Command::Message(message), Some(body)) = (frame.command, frame.body) else { continue };
+            let (id, messages) = (message.message_id, body.metadata().unwrap().message_count());
+            if message.ack_set == [0] {
+                self.count(messages);
+            } else if Some(id.entry) < self.start {
+                self.rig.tell(A, Ack { request_id: None, ..ack(&[id]) });
+                self.count(messages);
+            } else {
+                self.queue.push_back((id, number_in(&body), messages));
+            }
+        }
+    }
+
+    /// Hands so many messages to the application, which acks only at its end.
+    fn take(&mut self, messages: usize) {
+        for _ in 0..messages {
+            self.read();
+            let Some((_, number, left)) = self.queue.front_mut() else { return };
+            *left -= 1;
+            if *left == 0 {
+                self.taken.push(*number);
+                self.queue.pop_front();
+            }
+            self.count(1);
+        }
+        self.read();
+    }
+}
+
+#[test]
+fn gos_consumer_that_has_sought_to_an_id_gets_every_message_through_crashes() {
+    for kind in [SubType::Exclusive, SubType::Shared, SubType::KeyShared] {
+        for (crashes_at_once, before) in
+            [false, true].into_iter().flat_map(|it| (0..12).map(move |n| (it, n)))
+        {
+            let (mut go, ids) = Go::new(kind);
+            go.seek(ids[1]);
+            if crashes_at_once {
+                go.rig.crash();
+            }
+            for _ in 0..2 {
+                go.attach();
+                go.take(before);
+                go.rig.crash();
+            }
+            go.attach();
+            go.take(100);
+            go.taken.sort_unstable();
+            go.taken.dedup();
+            assert_eq!(go.taken, (1..12).collect::<Vec<_>>(), "{kind:?}, after {before} messages");
+        }
+    }
+}
+
+#[test]
+fn gos_consumer_goes_on_without_an_ack_after_its_client_has_passed_over_most_of_a_long_batch() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    go.attach();
+    go.queue[0].2 -= 6;
+    go.count(6);
+    go.take(1);
+    assert_eq!((&go.taken[..], go.queue.len()), (&[2][..], 1));
+}
+
+#[test]
+#[should_panic(expected = "it misses a message")]
+fn known_issue_gos_consumer_that_has_sought_to_an_id_gets_every_message_although_its_queue_grows() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    go.queue_size = 4;
+    go.attach();
+    go.queue_size = 8;
+    go.count(4);
+    go.take(7);
+    go.rig.crash();
+    go.attach();
+    go.take(100);
+    assert!((2..12).all(|number| go.taken.contains(&number)), "it misses a message");
+}
+
+#[test]
+fn only_the_consumer_that_has_sought_to_an_id_gets_one_entry_at_a_time() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    go.attach();
+    assert!(go.queue.len() > 1);
+    go.seek(ids[0]);
+    go.attach();
+    assert_eq!(go.queue.len(), 1);
+
+    // Its application restarts under the same names.
+    go.rig.crash();
+    (go.request, go.start) = (subscribe(SubType::Exclusive), None);
+    go.attach();
+    assert!(go.queue.len() > 1);
+}
+
+#[test]
+fn a_consumer_that_never_counts_an_entry_that_it_is_done_with_is_sent_away() {
+    for is_acked in [false, true] {
+        let (mut go, ids) = Go::new(SubType::Shared);
+        go.seek(ids[0]);
+        go.attach();
+        (0..20).for_each(|_| go.rig.wait(5000));
+        assert_eq!(go.rig.heard(A), [], "its application may just be slow");
+        if is_acked {
+            go.rig.ask(A, ack(&ids[..1]));
+        } else {
+            go.rig.ask(A, redeliver(&ids[..1]));
+        }
+        (0..2).for_each(|_| go.rig.wait(5000));
+        assert!(matches!(go.rig.heard(A)[..], [Command::CloseConsumer(_)]));
+    }
+}
+
+#[test]
+fn gos_consumer_is_ended_rather_than_sent_what_is_before_the_id_that_it_has_sought_to() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[6]);
+    go.attach();
+    go.rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    assert_eq!(error_in(&go.rig.ask(A, go.request.clone())), Some(ServerError::NotAllowed));
+
+    (go.request, go.start) = (subscribe(SubType::Exclusive), None);
+    go.attach();
+    go.take(100);
+    assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
+}

@@ -1,0 +1,95 @@
+//! Remembering the durable consumers that have sought to an id, if their clients [keep it as a start](crate::api::Habits::keeps_start_after_seek).
+//!
+//! Such a client discards, and acks, whatever is before its start. Its attach does not name that, so the broker puts it in
+//! the mark in the consumer's name. The answer to a seek cannot carry a mark. So until the consumer has heard the answer to
+//! its next attach, the id is saved as a reader's place is.
+
+use std::time::Duration;
+
+use ledger::LedgerId;
+use ledger::log::Log;
+
+use super::{detach, readers};
+use crate::api::{ConsumerOptions, Events, MessageId, Refusal, RefusalKind, StartAt};
+use crate::entries::Offset;
+use crate::shard::Shard;
+use crate::shared::Context;
+use crate::stored::{ReaderKey, StartReason};
+use crate::subscription::Consumer;
+use crate::topic::{Place, Topic};
+
+/// Saves the id to which a consumer has sought, which is at `offset`.
+pub fn note_seek(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    seeker: ReaderKey,
+    id: MessageId,
+    offset: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    let place = Place {
+        asked: Some(StartAt::Id(id)),
+        request_id: 0,
+        origin: offset,
+        floor: offset,
+        away: Duration::ZERO,
+        began_at_id: false,
+        index: None,
+        reason: StartReason::Sought,
+        subscription: None,
+        client: None,
+        is_drained: false,
+        was_refused: false,
+        was_closed: false,
+        discards_since: None,
+        charge: Some(readers::charge_for_place(topic, seeker, cx.shared)),
+    };
+    topic.places.insert(seeker, place, true);
+    shard.writer.touch(ledger, cx.now);
+}
+
+/// The start that a consumer's client has, if any.
+pub fn start_of(topic: &Topic, seeker: ReaderKey, request: &ConsumerOptions) -> Option<MessageId> {
+    match topic.places.get(seeker).and_then(|place| place.asked) {
+        Some(StartAt::Id(id)) => Some(id),
+        _ => request.marked_start,
+    }
+}
+
+/// Ends a consumer whose subscription has gone back to `floor`, if that is before its start. An error is all that can tell its application.
+pub fn check_start(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    seeker: ReaderKey,
+    start: MessageId,
+    floor: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    if !shard.table[ledger].entries.chain.find(start.ledger, start.entry).is_ok_and(|start| floor < start) {
+        return Ok(());
+    }
+    // The consumer that takes its place may have the same names.
+    shard.table[ledger].places.forget(seeker);
+    shard.writer.touch(ledger, cx.now);
+    Err(RefusalKind::NotAllowed.because(
+        "this consumer has once sought to a message id, and its client would discard the earlier messages that its \
+         subscription has gone back to; create the consumer anew",
+    ))
+}
+
+/// Has a consumer that is being admitted marked with its start, and its queue kept empty.
+pub fn settle(consumer: &mut Consumer, start: MessageId, request: &ConsumerOptions) {
+    consumer.needs_mark |= request.marked_start != Some(start);
+    consumer.start = Some(start.into());
+    consumer.pace = Some(Box::default());
+}
+
+/// Evicts the consumers whose clients do not count their permits as they were taken to.
+pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
+    let subscriptions = shard.table[ledger].subscriptions.iter_mut();
+    let miscounted: Vec<_> = subscriptions.flat_map(|subscription| subscription.review_paces()).collect();
+    for address in miscounted {
+        detach::evict(shard, address, cx);
+    }
+}
