@@ -19,14 +19,16 @@ first answer, by which it shows that it is returning. All this is for releases f
 
 **Rejected.** To send one entry at a time until it is acked proves nothing, because the client picks at random between an ack and the reconnection.
 
-**What is left.** A reader is not sent back, since each of its subscribes names a start, from which the owner infers what it has read and whether it has sought. That was not tried. If its lookup comes by
-another way it has only the 100 ms, as `known_issue_the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_unannounced` shows. The same goes for a client that does not say its release, and for a consumer's first
-return after an upgrade of the brokers.
+A reader is sent back too, after [the refusal](go-reader-drops-an-entry.md) that makes it name its true place. It is sent nothing in between, so it names that place again, and is not refused again. A `Reader` had seldom
+been hit, since it gets one entry at a time until it acks. A consumer that is not durable has no such protection.
 
-**Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. Each reconnection of an ordered consumer, also after a seek, takes one more lookup and subscribe.
+**What is left.** A client that does not say its release has only the lookup and the 100 ms, and so has a consumer at its first return after an upgrade of the brokers.
+
+**Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. Each reconnection of an ordered consumer or a reader, also after a seek, takes one more lookup and subscribe.
 A Key_Shared consumer of Go that may be returning gets its first message 100 ms later.
 With several connections to a broker, a producer's lookup can pause a new consumer of the same client and topic for a second.
 
 **Test.** `nothing_is_delivered_between_gos_lookup_and_its_second_subscribe_however_long_that_takes`, `gos_second_subscribe_crosses_no_delivery_on_key_shared`,
 `deliveries_go_on_if_gos_lookup_was_a_producers_or_nothing_follows_it`, `gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced`, `topics/go-subscribes-twice`,
+`the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_slow_and_unannounced`, `topics/go-reader-subscribes-twice-with-many-connections`,
 `topics/go-subscribes-twice-with-many-connections`.

@@ -587,11 +587,11 @@ class Relay:
                 client.shutdown(socket.SHUT_RDWR)
 
 
-def subscribes_twice(site, name):
+def subscribes_twice(site, name, backlog=1):
     """A connection breaks, and so does the next, under its subscribe. The network is then slow. Control: only the first breaks."""
     cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
     relays = {port: Relay(port) for port in cluster.ports}
-    cluster.publish(["0"])
+    cluster.publish(numbers(backlog))
     relay, subscribes = relays[cluster.owner_port(TOPIC)], []
 
     def delay(command):
@@ -604,7 +604,7 @@ def subscribes_twice(site, name):
             time.sleep(0.5)
 
     def publish():
-        for number in range(1, 300):
+        for number in range(backlog, 300):
             cluster.publish([str(number)])
             time.sleep(0.02)
 
@@ -628,6 +628,11 @@ def go_subscribes_twice(site):
 @case
 def go_subscribes_twice_with_many_connections(site):
     return subscribes_twice(site, "subscribes-twice-with-many-connections")
+
+
+@case
+def go_reader_subscribes_twice_with_many_connections(site):
+    return subscribes_twice(site, "reader-subscribes-twice-with-many-connections", backlog=150)
 
 
 @case

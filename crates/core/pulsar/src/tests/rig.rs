@@ -292,9 +292,12 @@ impl Rig {
         }
     }
 
-    /// Attaches a consumer and gives it permits.
+    /// Attaches a consumer, a second time if it is sent back with the answer, and gives it permits.
     pub fn consume(&mut self, client: ClientId, request: Subscribe, permits: u32) {
-        let heard = self.ask(client, request);
+        let mut heard = self.ask(client, request.clone());
+        if let [Command::CloseConsumer(_), Command::Success(_)] = heard[..] {
+            heard = self.ask(client, request);
+        }
         assert!(matches!(heard[0], Command::Success(_) | Command::Renamed(_)), "{heard:?}");
         self.flow(client, permits);
     }

@@ -2,7 +2,7 @@
 
 use message::{Body, Metadata};
 use pulsar_wire::{
-    Ack, AckId, AckType, Command, Connect, Flow, Frame, MessageId, Seek, SendMessage, SubType, Subscribe,
+    Ack, AckId, AckType, Command, Connect, Flow, Frame, MessageId, Seek, SendMessage, SubType,
 };
 use topics::ClientId;
 use topics::admin::Verb;
@@ -236,23 +236,25 @@ fn no_consumer_is_marked_whose_client_would_not_hear_an_early_close_or_that_has_
 }
 
 #[test]
-#[should_panic(expected = "a delivery crosses the second subscribe")]
-fn known_issue_the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_unannounced() {
+fn the_second_subscribe_of_gos_reader_crosses_no_delivery_if_it_is_slow_and_unannounced() {
     let mut rig = Rig::new();
     greet(&mut rig, A, "Pulsar-Go-v0.21.0");
-    let reader = || Subscribe {
-        durable: Some(false),
-        subscription: "reader-abcde".into(),
-        consumer_name: "fghij".into(),
-        start_message_id: Some(MessageId::LATEST),
-        ..subscribe(SubType::Exclusive)
-    };
-    rig.consume(A, reader(), 10);
+    let mut request = reader(MessageId::LATEST);
+    if let [Command::Renamed(stats), ..] = &rig.ask(A, request.clone())[..] {
+        request.consumer_name = stats.consumer_name.clone();
+    }
     rig.crash();
-    rig.consume(A, reader(), 10);
+    let nth = |request_id| pulsar_wire::Subscribe { request_id, ..request.clone() };
+    assert!(error_in(&rig.ask(A, nth(1))).is_some(), "it is asked twice where it goes on");
+    let heard = rig.ask(A, nth(2));
+    rig.flow(A, 10);
     rig.fill(1);
-    rig.wait(150);
+    rig.wait(5_000);
     assert!(rig.received(A).is_empty(), "a delivery crosses the second subscribe");
+    assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_)]), "{heard:?}");
+    rig.consume(A, nth(3), 10);
+    rig.wait(150);
+    assert_eq!(rig.received(A), [0]);
 }
 
 #[test]

@@ -114,15 +114,16 @@ pub fn admit_consumer(
     create::adopt_properties(shard, key, properties, cx);
     let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
     consumer.place = seeker;
-    if let Some(reader) = reader {
-        reader.settle(shard, key, &mut consumer, cx);
-    } else if request.durable
-        && request.kind != SubscriptionKind::Shared
+    if request.kind != SubscriptionKind::Shared
+        && (request.durable || reader.is_some())
         && cx.shared.connections.habits(attach.address.client).heeds_early_eviction
     {
         // A new consumer could hang if it were evicted so early, and only a mark tells it from one that returns.
         consumer.needs_mark = !request.is_marked;
         consumer.is_sent_back = request.is_marked && !was_sent_back;
+    }
+    if let Some(reader) = reader {
+        reader.settle(shard, key, &mut consumer, cx);
     }
     if let Some(start) = sought {
         seekers::settle(&mut consumer, start, request);

@@ -212,7 +212,8 @@ impl<'a> Arrival<'a> {
                 .filter(|_| reason == StartReason::Taken)
                 .map(|offset| (offset, self.request.start_index));
             if discards_since.is_some() {
-                consumer.opening = Some(Opening::AskAgain);
+                // It is sent nothing, and its application needs the time to ask.
+                (consumer.opening, consumer.is_sent_back) = (Some(Opening::AskAgain), false);
             } else if self.opens_slowly(topic) {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
@@ -235,7 +236,7 @@ impl<'a> Arrival<'a> {
             reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
-            is_drained: discards_since.is_some(),
+            is_drained: discards_since.is_some() || consumer.is_sent_back,
             was_refused: false,
             discards_since,
             charge: Some(charge_for_place(topic, self.key, cx.shared)),

@@ -5,7 +5,7 @@
 //! connection in order, so a lookup on the consumer's own connection is warning enough: all that was sent before the
 //! answer is in the queue by then. From such a lookup until the attach that follows it, the consumer is sent nothing.
 //!
-//! The lookup may come by another way. So a durable consumer that returns is also [sent back](super::Consumer::is_sent_back)
+//! The lookup may come by another way. So a consumer that returns is also [sent back](super::Consumer::is_sent_back)
 //! once. Its client notes one reconnection at most, so that none is left over after the attach that follows.
 
 use ledger::Time;
