@@ -285,6 +285,11 @@ def go_consumers_after_seeks(site):
 
 
 @case
+def go_unsubscribes_after_seek(site):
+    return go(Cluster(site), "unsubscribes-after-seek")
+
+
+@case
 def go_reads_a_closed_connection(site):
     cluster = Cluster(site)
     return go(cluster, "reads-a-closed-connection", publish=lambda: cluster.publish(numbers(100)))

@@ -133,3 +133,24 @@ fn a_closed_consumer_of_gos_is_let_in_only_once_it_has_waited_for_an_answer_on_t
         assert!(is_let_in(&mut rig, client));
     }
 }
+
+#[test]
+fn gos_consumer_may_unsubscribe_right_after_its_seek_unless_another_has_a_part_in_the_subscription() {
+    for (before, after) in [(false, false), (true, false), (false, true)] {
+        let (mut rig, client) = consume(SubType::Shared);
+        let other = rig.connect(PROTOCOL_VERSION);
+        let join_if = |rig: &mut Rig, joins: bool| {
+            joins.then(|| rig.send(other, subscribe(SubType::Shared)));
+            rig.settle(None);
+        };
+        join_if(&mut rig, before);
+        rig.send(client, Seek { publish_time: Some(0), ..Default::default() });
+        rig.settle(None);
+        join_if(&mut rig, after);
+        rig.port.heard.clear();
+        rig.send(client, pulsar_wire::Unsubscribe::default());
+        rig.settle(None);
+        let heard = &rig.port.heard;
+        assert_eq!(matches!(heard[..], [Command::Success(_)]), !(before || after), "{heard:?}");
+    }
+}

@@ -7,7 +7,7 @@ use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
 
 use crate::api::admin::{self, RequestId, TopicReport};
-use crate::api::{Ack, Address, Attach, ClientId, Events, Handle, Request};
+use crate::api::{Address, Attach, ClientId, Events, Handle, Request};
 use crate::log::Action;
 use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
@@ -172,9 +172,14 @@ impl Topics {
         requests::route(self.ready(), address, handle, request, cx);
     }
 
-    /// Takes an ack from a consumer that has been sent away.
-    pub fn note_late_ack(&mut self, address: Address, ack: &Ack, cx: &mut Context<impl Log, impl Events>) {
-        errands::note_late_ack(&mut self.shard, address, ack, cx);
+    /// Takes a request from a consumer that has been sent away.
+    pub fn handle_late(
+        &mut self,
+        address: Address,
+        request: Request,
+        cx: &mut Context<impl Log, impl Events>,
+    ) {
+        errands::on_late_request(&mut self.shard, address, request, cx);
     }
 
     /// Drops a send for which there is no room, and makes its producer attach again and resend.

@@ -153,6 +153,7 @@ pub fn add_consumer(
     let (subscription, chain) = shard.table.subscription(key);
     let was_active = subscription.active();
     subscription.kept_until = Default::default();
+    subscription.lone_seeker = None;
     consumer.habits = cx.shared.connections.habits(consumer.address.client);
     consumer.epoch_doubt = epochs::doubt(subscription, &consumer, chain.end());
     subscription.attach(consumer, kind);

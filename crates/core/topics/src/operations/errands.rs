@@ -3,12 +3,12 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{acknowledge, create, readers, seek};
+use super::{acknowledge, create, detach, readers, seek};
 use crate::api::admin::{Outcome, Relayed, RequestId};
-use crate::api::{Ack, Address, EntryPart, Events, SubscriptionKind};
+use crate::api::{Ack, Address, EntryPart, Events, Request, SubscriptionKind};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::subscription::{ACK_SET_WORDS_MAX, Asker};
 
@@ -76,14 +76,47 @@ pub fn carry_out(
     Ok(None)
 }
 
-/// Counts the ack of a reader that has been sent away, if it has no other way to say that it has read the entry. Such a
-/// client hears of its eviction only after all that it had queued.
-pub fn note_late_ack(
+/// Takes a request from a consumer that this shard has sent away.
+pub fn on_late_request(
     shard: &mut Shard,
     address: Address,
-    ack: &Ack,
+    request: Request,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    if let Request::Ack(ack) = &request {
+        note_late_ack(shard, address, ack, cx);
+    }
+    match (&request, sought_alone(shard, address, cx.shared)) {
+        (&Request::Unsubscribe { request_id, force }, Some((key, place))) => {
+            place.into_iter().for_each(|place| shard.table[key.ledger].places.forget(place));
+            shard.writer.touch(key.ledger, cx.now);
+            cx.shared.errands.forget(address);
+            detach::unsubscribe(shard, address, key, request_id, force, cx);
+        }
+        _ => cx.shared.on_stray(address, request, cx.events),
+    }
+}
+
+/// The subscription and the place of a consumer that only its own seek has sent away, if no other has had a part in
+/// that subscription since. Go's client may send its application's next request before it attaches again.
+fn sought_alone(
+    shard: &Shard,
+    address: Address,
+    shared: &Shared,
+) -> Option<(SubscriptionKey, Option<ReaderKey>)> {
+    let identity = shared
+        .errands
+        .identity(address)
+        .filter(|_| shared.connections.habits(address.client).waits_for_its_seek)?;
+    let ledger = shard.table.find(&identity.topic)?;
+    let subscription = shard.table[ledger].subscriptions.named(&identity.subscription)?;
+    (subscription.lone_seeker.as_deref() == Some(&address))
+        .then_some((SubscriptionKey { ledger, id: subscription.id }, identity.place))
+}
+
+/// Counts the ack of a reader that has been sent away, if it has no other way to say that it has read the entry. Such a
+/// client hears of its eviction only after all that it had queued.
+fn note_late_ack(shard: &mut Shard, address: Address, ack: &Ack, cx: &mut Context<impl Log, impl Events>) {
     let Some(identity) = cx.shared.errands.identity(address).filter(|it| it.is_forgetful) else { return };
     let (Some(ledger), Some(reader)) = (shard.table.find(&identity.topic), identity.place) else { return };
     let topic = &mut shard.table[ledger];

@@ -130,6 +130,9 @@ fn move_knowingly(
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
+    if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len()) {
+        subscription.lone_seeker = Some((*address).into());
+    }
     subscription.kept_until = cx.now.time + RECONNECTION;
     if let Asker::Client(address, _) = asker
         && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
