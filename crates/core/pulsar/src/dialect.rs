@@ -2,7 +2,7 @@
 
 use pulsar_wire::Connect;
 use records::TopicName;
-use topics::{Counting, Habits, MessageId};
+use topics::{Counting, Habits, Mark, MessageId};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
 // count their reconnections.
@@ -15,8 +15,6 @@ const GO_BEFORE_0_17: [&str; 2] = ["Pulsar Go ", "Pulsar-Go-v0.16."];
 const PLAIN_PROTOCOL: i32 = 12;
 /// What the broker appends to the name of a consumer that takes a name, and removes again when that consumer returns.
 const RETURNING: &str = "#ledgerline-returning";
-/// This and an id go before that, if the consumer has sought to the id.
-const SOUGHT: &str = "#ledgerline-from-";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 /// It takes a consumer for connected as soon as it has sent its subscribe.
 const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
@@ -156,19 +154,26 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
 }
 
 /// A consumer's name with its mark.
-pub fn marked(name: &str, start: Option<MessageId>) -> String {
-    let start = start.map(|id| format!("{SOUGHT}{}:{}", id.ledger, id.entry));
-    format!("{name}{}{RETURNING}", start.unwrap_or_default())
+pub fn marked(name: &str, mark: Mark) -> String {
+    match mark {
+        Mark::Plain => format!("{name}{RETURNING}"),
+        Mark::Sought(id) => format!("{name}{RETURNING}@{}:{}", id.ledger, id.entry),
+        Mark::Reader(serial) => format!("{name}{RETURNING}-{serial:x}"),
+    }
 }
 
 /// What a name was [marked] from. `None` if it has no mark.
-pub fn unmarked(name: &str) -> Option<(&str, Option<MessageId>)> {
-    let name = name.strip_suffix(RETURNING)?;
-    let with_start = name.rsplit_once(SOUGHT).and_then(|(name, start)| {
-        let (ledger, entry) = start.split_once(':')?;
-        Some((name, Some(MessageId { ledger: ledger.parse().ok()?, entry: entry.parse().ok()? })))
-    });
-    with_start.or(Some((name, None)))
+pub fn unmarked(name: &str) -> Option<(&str, Mark)> {
+    let (name, rest) = name.rsplit_once(RETURNING)?;
+    let mark = if rest.is_empty() {
+        Mark::Plain
+    } else if let Some(serial) = rest.strip_prefix('-') {
+        Mark::Reader(u64::from_str_radix(serial, 16).ok()?)
+    } else {
+        let (ledger, entry) = rest.strip_prefix('@')?.split_once(':')?;
+        Mark::Sought(MessageId { ledger: ledger.parse().ok()?, entry: entry.parse().ok()? })
+    };
+    Some((name, mark))
 }
 
 /// Whether a client has drawn enough of a reader's names that no other reader will have both. Go's draws five

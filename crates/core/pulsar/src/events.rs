@@ -127,8 +127,8 @@ impl<C: Clients> Events for Wire<'_, C> {
                 }
                 Success { request_id }.into()
             }
-            Event::Marked(request_id, name, start) => {
-                let consumer_name = marked(name, start);
+            Event::Marked(request_id, name, mark) => {
+                let consumer_name = marked(name, mark);
                 Command::Renamed(
                     ConsumerStatsResponse { request_id, consumer_name, ..Default::default() }.into(),
                 )

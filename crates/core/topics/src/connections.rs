@@ -33,6 +33,7 @@ struct Connection {
     /// The subject of its token. It is empty in a cluster without authentication.
     subject: SmolStr,
     habits: Habits,
+    serial: u64,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
     /// How many other commands came before its latest pong.
@@ -56,26 +57,41 @@ struct Lookups {
 }
 
 /// A lane's connections.
-#[derive(Debug, Default)]
-pub struct Connections(FxHashMap<ClientId, Connection>);
+#[derive(Debug)]
+pub struct Connections {
+    by_client: FxHashMap<ClientId, Connection>,
+    last_serial: u64,
+}
 
 impl Connections {
+    /// None yet. Their serial numbers count on from a `random` one.
+    pub(crate) fn new(random: u64) -> Self {
+        Self { by_client: FxHashMap::default(), last_serial: random }
+    }
+
+    /// A number that no other connection to any lane has had.
+    pub(crate) fn serial(&self, client: ClientId) -> u64 {
+        self.by_client.get(&client).map_or(0, |connection| connection.serial)
+    }
+
     /// The client has shown a token of this subject.
     pub fn on_authenticated(&mut self, client: ClientId, subject: SmolStr) {
-        self.0.entry(client).or_default().subject = subject;
+        self.by_client.entry(client).or_default().subject = subject;
     }
 
     /// The client has said what it is.
     pub fn on_connected(&mut self, client: ClientId, version: &str, habits: Habits) {
-        let connection = self.0.entry(client).or_default();
+        let connection = self.by_client.entry(client).or_default();
         connection.version = version.chars().take(VERSION_CHARS_MAX).collect();
         connection.habits = habits;
+        self.last_serial = self.last_serial.wrapping_add(1);
+        connection.serial = self.last_serial;
     }
 
     /// Counts a pong, which follows so many other `commands`. One that nothing asked for must not answer a later ping.
     /// Returns the paused producer or consumer that has waited for it, which is due a [`Request::Resume`](crate::Request::Resume).
     pub fn on_pong(&mut self, client: ClientId, commands: u64) -> Option<Address> {
-        let connection = self.0.get_mut(&client)?;
+        let connection = self.by_client.get_mut(&client)?;
         connection.pings_answered.0 += u64::from(connection.pings_answered < connection.pings_sent);
         connection.commands_before_pong = commands;
         connection.probed_at = None;
@@ -85,7 +101,8 @@ impl Connections {
     /// The lane is leaving the client's input unread. Its answer to a ping may be among that, so it is not late. But
     /// neither has it come: an answer shows that all that the client sent before it has been seen.
     pub fn on_throttled(&mut self, client: ClientId, now: Time) {
-        if let Some(probed_at) = self.0.get_mut(&client).and_then(|connection| connection.probed_at.as_mut())
+        if let Some(probed_at) =
+            self.by_client.get_mut(&client).and_then(|connection| connection.probed_at.as_mut())
         {
             *probed_at = now;
         }
@@ -93,12 +110,12 @@ impl Connections {
 
     /// Forgets a connection that has closed.
     pub fn on_closed(&mut self, client: ClientId) {
-        self.0.remove(&client);
+        self.by_client.remove(&client);
     }
 
     /// Notes that a producer which was allowed to send has been detached.
     pub(crate) fn on_detached(&mut self, producer: Address) {
-        if let Some(connection) = self.0.get_mut(&producer.client)
+        if let Some(connection) = self.by_client.get_mut(&producer.client)
             && connection.habits.overtakes_sends
             && connection.detached.len() < DETACHED_MAX
         {
@@ -108,7 +125,7 @@ impl Connections {
 
     /// Notes that the client itself has closed that producer, and has no more sends for it.
     pub(crate) fn on_producer_closed(&mut self, producer: Address) {
-        if let Some(connection) = self.0.get_mut(&producer.client)
+        if let Some(connection) = self.by_client.get_mut(&producer.client)
             && connection.detached.len() < DETACHED_MAX
         {
             connection.detached.remove(&producer.attachment);
@@ -117,13 +134,15 @@ impl Connections {
 
     /// Whether sends of an earlier attachment at this address may yet arrive, even after a new attach.
     pub(crate) fn may_have_stragglers(&self, producer: Address) -> bool {
-        let detached = self.0.get(&producer.client).map(|connection| &connection.detached);
+        let detached = self.by_client.get(&producer.client).map(|connection| &connection.detached);
         detached.is_some_and(|it| it.len() == DETACHED_MAX || it.contains(&producer.attachment))
     }
 
     /// The client is being told to attach to this topic here.
     pub fn on_lookup(&mut self, client: ClientId, topic: &TopicName, now: Time) {
-        let Some(connection) = self.0.get_mut(&client).filter(|it| it.habits.attaches_twice) else { return };
+        let Some(connection) = self.by_client.get_mut(&client).filter(|it| it.habits.attaches_twice) else {
+            return;
+        };
         if connection.looked_up.len() == LOOKED_UP_MAX {
             connection.looked_up.pop_first();
         }
@@ -137,7 +156,7 @@ impl Connections {
 
     /// The client asks to attach to this topic.
     pub fn on_attach(&mut self, client: ClientId, topic: &TopicName) {
-        if let Some(connection) = self.0.get_mut(&client)
+        if let Some(connection) = self.by_client.get_mut(&client)
             && let Some(lookups) = connection.looked_up.get_mut(&key_of(topic))
         {
             lookups.count -= 1;
@@ -156,7 +175,7 @@ impl Connections {
         now: Time,
         events: &mut impl Events,
     ) -> bool {
-        let Some(connection) = self.0.get_mut(&client).filter(|it| !it.looked_up.is_empty()) else {
+        let Some(connection) = self.by_client.get_mut(&client).filter(|it| !it.looked_up.is_empty()) else {
             return false;
         };
         let Some(lookups) = connection.looked_up.get_mut(&key_of(topic)) else { return false };
@@ -178,47 +197,48 @@ impl Connections {
     /// Pings a client whose connection is open.
     pub fn ping(&mut self, client: ClientId, events: &mut impl Events) -> PingNumber {
         events.ping(client);
-        let connection = self.0.entry(client).or_default();
+        let connection = self.by_client.entry(client).or_default();
         connection.pings_sent.0 += 1;
         connection.pings_sent
     }
 
     /// Notes that a paused producer or consumer waits for the answer to `ping`.
     pub(crate) fn await_pong(&mut self, address: Address, ping: PingNumber) {
-        self.0.entry(address.client).or_default().paused.insert(ping, address);
+        self.by_client.entry(address.client).or_default().paused.insert(ping, address);
     }
 
     /// Whether the client has answered this ping.
     pub(crate) fn is_answered(&self, client: ClientId, ping: PingNumber) -> bool {
-        let is_answered = self.0.get(&client).is_some_and(|connection| connection.pings_answered >= ping);
+        let is_answered =
+            self.by_client.get(&client).is_some_and(|connection| connection.pings_answered >= ping);
         is_answered || probe::planted(probe::Bug::PingIsPong)
     }
 
     /// Pings a client to see whether it is alive. Until it answers, [`Self::probed_at`] gives this time.
     pub(crate) fn probe(&mut self, client: ClientId, now: Time, events: &mut impl Events) {
         self.ping(client, events);
-        self.0.entry(client).or_default().probed_at = Some(now);
+        self.by_client.entry(client).or_default().probed_at = Some(now);
     }
 
     pub(crate) fn commands_before_pong(&self, client: ClientId) -> u64 {
-        self.0.get(&client).map_or(0, |connection| connection.commands_before_pong)
+        self.by_client.get(&client).map_or(0, |connection| connection.commands_before_pong)
     }
 
     pub(crate) fn probed_at(&self, client: ClientId) -> Option<Time> {
-        self.0.get(&client)?.probed_at
+        self.by_client.get(&client)?.probed_at
     }
 
     pub(crate) fn version(&self, client: ClientId) -> SmolStr {
-        self.0.get(&client).map(|connection| connection.version.clone()).unwrap_or_default()
+        self.by_client.get(&client).map(|connection| connection.version.clone()).unwrap_or_default()
     }
 
     pub(crate) fn subject(&self, client: ClientId) -> SmolStr {
-        self.0.get(&client).map(|connection| connection.subject.clone()).unwrap_or_default()
+        self.by_client.get(&client).map(|connection| connection.subject.clone()).unwrap_or_default()
     }
 
     /// What may be assumed of a connection's client.
     pub fn habits(&self, client: ClientId) -> Habits {
-        self.0.get(&client).map(|connection| connection.habits).unwrap_or_default()
+        self.by_client.get(&client).map(|connection| connection.habits).unwrap_or_default()
     }
 }
 

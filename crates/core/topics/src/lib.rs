@@ -45,7 +45,7 @@ mod topics;
 
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
-    Delivery, EntryPart, Event, Events, Habits, Handle, Labels, LastId, MessageId, NAME_BYTES_MAX,
+    Delivery, EntryPart, Event, Events, Habits, Handle, Labels, LastId, Mark, MessageId, NAME_BYTES_MAX,
     ProducerAttached, ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId,
     StartAt, SubscriptionKind, admin,
 };

@@ -518,6 +518,27 @@ fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
 }
 
 #[test]
+fn gos_reader_keeps_its_place_although_a_namesake_has_read_meanwhile() {
+    for is_at_latest in [true, false] {
+        let mut rig = rig_for(GO);
+        let mut ids = rig.fill(1);
+        let start = if is_at_latest { MessageId::LATEST } else { ids[0] };
+        let consumer_name = go_reader(&mut rig, A, nth(1, start));
+        rig.disconnect(A);
+        ids.extend(rig.fill(2));
+        go_reader(&mut rig, B, nth(1, if is_at_latest { start } else { ids[2] }));
+        rig.crash();
+        let again = |request_id| Subscribe { consumer_name: consumer_name.clone(), ..nth(request_id, start) };
+        rig.ask(C, again(2));
+        assert_eq!(
+            read(&mut rig, C, again(3)),
+            [u64::from(is_at_latest)],
+            "it was given its namesake's place"
+        );
+    }
+}
+
+#[test]
 fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() {
     let mut rig = rig_for(GO);
     let ids = rig.fill(4);

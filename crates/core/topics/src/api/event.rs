@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::address::{Address, ClientId};
 use super::message_id::MessageId;
-use super::options::SubscriptionKind;
+use super::options::{Mark, SubscriptionKind};
 use super::refusal::Refusal;
 
 /// The way to the clients, which a protocol implements. An event for a closed connection is dropped.
@@ -47,9 +47,8 @@ pub enum Event<'a> {
     ProducerQueued(u64),
     /// A consumer's attach, seek or unsubscribe is durable.
     Done(u64),
-    /// The attach of a consumer with this name is durable. Its client is to mark every later one as a return, and with
-    /// the id to which it has sought, if that is given.
-    Marked(u64, &'a str, Option<MessageId>),
+    /// The attach of a consumer with this name is durable. Its client is to show this mark with every later one.
+    Marked(u64, &'a str, Mark),
     /// A close has taken effect.
     Closed(u64),
     /// An attach, a seek, an unsubscribe or a request for the last id was refused.

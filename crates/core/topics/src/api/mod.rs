@@ -16,7 +16,7 @@ pub use self::habits::{Counting, Habits};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{
-    Access, Attach, ConsumerOptions, NAME_BYTES_MAX, ProducerOptions, Role, StartAt, SubscriptionKind,
+    Access, Attach, ConsumerOptions, Mark, NAME_BYTES_MAX, ProducerOptions, Role, StartAt, SubscriptionKind,
 };
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::request::{Ack, BatchIndex, EntryPart, Redeliver, Request, SeekTarget};

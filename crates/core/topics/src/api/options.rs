@@ -68,6 +68,17 @@ pub enum Access {
     ExclusiveWithFencing,
 }
 
+/// What a consumer's client keeps for the broker, and shows whenever it attaches again. Any mark says that it is returning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mark {
+    /// It says no more.
+    Plain,
+    /// A durable consumer has sought to this id.
+    Sought(MessageId),
+    /// The serial number of a reader's first connection, which tells it from any namesake.
+    Reader(u64),
+}
+
 /// What a consumer asks for.
 #[derive(Debug)]
 pub struct ConsumerOptions {
@@ -77,10 +88,8 @@ pub struct ConsumerOptions {
     pub has_random_name: bool,
     /// Whether its application may read other topics or partitions through the same consumer.
     pub may_have_siblings: bool,
-    /// Whether it has been [marked](super::Event::Marked) at an earlier attach.
-    pub is_marked: bool,
-    /// The id in that mark, if it has one.
-    pub marked_start: Option<MessageId>,
+    /// What it has been [marked](super::Event::Marked) with at an earlier attach.
+    pub mark: Option<Mark>,
     /// How the subscription shares entries among its consumers.
     pub kind: SubscriptionKind,
     /// A reader's subscription is not durable: it ends with its last consumer.

@@ -143,7 +143,7 @@ impl Publisher {
             0,
             Rule::Bytes,
         );
-        Self { names, id, connections: Connections::default(), tuning: TopicTuning::default() }
+        Self { names, id, connections: Connections::new(0), tuning: TopicTuning::default() }
     }
 
     fn publish(&mut self, offset: u64, body: &Body) {

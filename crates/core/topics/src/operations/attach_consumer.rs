@@ -7,8 +7,8 @@ use ledger::log::Log;
 use super::readers::Arrival;
 use super::{bookmarks, create, detach, epochs, seekers, unload};
 use crate::api::{
-    Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, NAME_BYTES_MAX, Refusal, RefusalKind,
-    StartAt, SubscriptionKind,
+    Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, Mark, NAME_BYTES_MAX, Refusal,
+    RefusalKind, StartAt, SubscriptionKind,
 };
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
@@ -119,8 +119,8 @@ pub fn admit_consumer(
         && cx.shared.connections.habits(attach.address.client).heeds_early_eviction
     {
         // A new consumer could hang if it were evicted so early, and only a mark tells it from one that returns.
-        consumer.needs_mark = !request.is_marked;
-        consumer.is_sent_back = request.is_marked && !was_sent_back;
+        consumer.new_mark = request.mark.is_none().then(|| Mark::Plain.into());
+        consumer.is_sent_back = request.mark.is_some() && !was_sent_back;
     }
     if let Some(reader) = reader {
         reader.settle(shard, key, &mut consumer, cx);
@@ -184,9 +184,7 @@ pub fn welcome_consumer(
         cx.events.emit(address, Event::Evicted(None));
     }
     let answer = match subscription.consumer(handle) {
-        Consumer { needs_mark: true, name, start, .. } => {
-            Event::Marked(request_id, name, start.as_deref().copied())
-        }
+        Consumer { new_mark: Some(mark), name, .. } => Event::Marked(request_id, name, **mark),
         _ => Event::Done(request_id),
     };
     cx.events.emit(address, answer);

@@ -12,7 +12,7 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
 
 use crate::api::{
-    Attach, ConsumerOptions, Events, Habits, Handle, MessageId, Refusal, RefusalKind, StartAt,
+    Attach, ConsumerOptions, Events, Habits, Handle, Mark, MessageId, Refusal, RefusalKind, StartAt,
     SubscriptionKind,
 };
 use crate::entries::Offset;
@@ -71,7 +71,7 @@ impl<'a> Arrival<'a> {
 
     /// Whether it would have a mark, if it had been attached before.
     fn needs_mark(&self) -> bool {
-        self.habits.takes_a_name && !self.request.is_marked
+        self.habits.takes_a_name && self.request.mark.is_none()
     }
 
     /// Whether it may take over a subscription that was kept for the reader that sought. A client that repeats its
@@ -125,7 +125,7 @@ impl<'a> Arrival<'a> {
     fn surely_owns(&self, place: &Place) -> bool {
         place.client == Some(self.attach.address.client)
             || self.request.has_random_name
-            || self.request.is_marked
+            || self.request.mark.is_some()
     }
 
     fn opens_slowly(&self, topic: &Topic) -> bool {
@@ -142,7 +142,9 @@ impl<'a> Arrival<'a> {
         let names_taken =
             |place: &&Place| self.opens_slowly(topic) || (self.habits.keeps_permit_of_start && is_own(place));
         match self.place(topic).filter(names_taken) {
-            Some(place) if self.request.is_marked && self.has_acked_start(place, topic) => StartReason::Taken,
+            Some(place) if self.request.mark.is_some() && self.has_acked_start(place, topic) => {
+                StartReason::Taken
+            }
             None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
                 StartReason::Chosen
             }
@@ -204,7 +206,8 @@ impl<'a> Arrival<'a> {
         let reason = self.reason(topic);
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
-        consumer.needs_mark = self.needs_mark();
+        let serial = cx.shared.connections.serial(self.attach.address.client);
+        consumer.new_mark = self.needs_mark().then(|| Mark::Reader(serial).into());
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
             consumer.taken = named

@@ -10,7 +10,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{detach, readers};
-use crate::api::{ConsumerOptions, Events, MessageId, Refusal, RefusalKind, StartAt};
+use crate::api::{ConsumerOptions, Events, Mark, MessageId, Refusal, RefusalKind, StartAt};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -53,7 +53,7 @@ pub fn note_seek(
 pub fn start_of(topic: &Topic, seeker: ReaderKey, request: &ConsumerOptions) -> Option<MessageId> {
     match topic.places.get(seeker).and_then(|place| place.asked) {
         Some(StartAt::Id(id)) => Some(id),
-        _ => request.marked_start,
+        _ => request.mark.and_then(|mark| if let Mark::Sought(id) = mark { Some(id) } else { None }),
     }
 }
 
@@ -80,8 +80,8 @@ pub fn check_start(
 
 /// Has a consumer that is being admitted marked with its start, and its queue kept empty.
 pub fn settle(consumer: &mut Consumer, start: MessageId, request: &ConsumerOptions) {
-    consumer.needs_mark |= request.marked_start != Some(start);
-    consumer.start = Some(start.into());
+    let mark = Mark::Sought(start);
+    consumer.new_mark = (request.mark != Some(mark)).then(|| mark.into());
     consumer.pace = Some(Box::default());
 }
 

@@ -17,7 +17,7 @@ use smol_str::SmolStr;
 use super::budgets::Budgets;
 use crate::api::admin::{self, Outcome, Relayed, RequestId, Verb};
 use crate::api::{
-    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, MessageId, Refusal, Request,
+    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Mark, MessageId, Refusal, Request,
     SeekTarget, StartAt,
 };
 use crate::connections::Connections;
@@ -92,7 +92,15 @@ impl Identity {
         let place = (may_have_place && attach.topic.is_persistent()).then(|| {
             let subject = connections.subject(client);
             let names = (subject.as_str(), &options.subscription, &options.name, id);
-            let names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
+            let mut names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
+            if !options.durable && connections.habits(client).takes_a_name {
+                let serial = if let Some(Mark::Reader(first)) = options.mark {
+                    first
+                } else {
+                    connections.serial(client)
+                };
+                names.extend(serial.to_le_bytes());
+            }
             ReaderKey(SipHasher13::new().hash(&names))
         });
         let names_ids =

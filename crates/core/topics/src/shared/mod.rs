@@ -16,6 +16,7 @@ mod waitlist;
 
 use budget::Budget;
 use ledger::{ShardId, Time};
+use rand::RngExt;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -80,6 +81,7 @@ pub struct Shared {
 impl Shared {
     /// For a cluster of `shards` shards. Generated names and the keys of fingerprints come from `secret`.
     pub fn new(tuning: TopicTuning, shards: u32, secret: [u8; 32]) -> Self {
+        let mut secrets = StdRng::from_seed(secret);
         Self {
             shards,
             attachments: Attachments::default(),
@@ -90,8 +92,8 @@ impl Shared {
             top_ten: TopTen::default(),
             budgets: Budgets::new(&tuning.budgets),
             policies: Policies::default(),
-            connections: Connections::default(),
-            secrets: StdRng::from_seed(secret),
+            connections: Connections::new(secrets.random()),
+            secrets,
             state_window: Budget::new(tuning.state_window_bytes),
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),

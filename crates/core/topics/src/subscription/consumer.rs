@@ -15,7 +15,7 @@ use super::opening::Opening;
 use super::pace::Pace;
 use super::permits::Permits;
 use super::second_attach::SecondAttach;
-use crate::api::{Address, ConsumerOptions, Events, Habits, Handle, MessageId};
+use crate::api::{Address, ConsumerOptions, Events, Habits, Handle, Mark};
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
@@ -38,8 +38,6 @@ pub struct Consumer {
     pub second_attach: Option<Box<SecondAttach>>,
     /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
     pub is_sent_back: bool,
-    /// The id to which it has last sought, if it is durable and its client discards what is before that.
-    pub start: Option<Box<MessageId>>,
     /// Present if its client's queue must stay empty.
     pub pace: Option<Box<Pace>>,
     /// It is sent nothing until its client has answered this ping.
@@ -69,7 +67,7 @@ pub struct Consumer {
     pub allows_disorder: bool,
     /// Whether its application may read other topics or partitions through the same consumer.
     pub may_have_siblings: bool,
-    /// Where its place is saved, if it is a reader, or may come to have a `start`.
+    /// Where its place is saved, if it is a reader, or its client keeps the id of a seek.
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
@@ -78,8 +76,8 @@ pub struct Consumer {
     pub has_queue: bool,
     /// Whether it has asked for any entry again.
     pub has_given_back: bool,
-    /// Whether the answer to its attach is to give it a new mark.
-    pub needs_mark: bool,
+    /// The mark that the answer to its attach is to give it.
+    pub new_mark: Option<Box<Mark>>,
     /// Whether it has granted permits since its attach was answered, which shows that it has heard the answer.
     pub has_begun: bool,
     /// The entry at which it starts, if its application is known to have taken that; with an index, its batch up to there.
@@ -131,7 +129,6 @@ impl Consumer {
             epoch_doubt: None,
             second_attach: None,
             is_sent_back: false,
-            start: None,
             pace: None,
             awaited_pong: None,
             is_permit_in_doubt: false,
@@ -152,7 +149,7 @@ impl Consumer {
             appetite: Appetite::Awaited(None),
             has_queue: false,
             has_given_back: false,
-            needs_mark: false,
+            new_mark: None,
             has_begun: false,
             taken: None,
             opening: None,
