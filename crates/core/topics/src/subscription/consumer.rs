@@ -15,7 +15,7 @@ use super::opening::Opening;
 use super::pace::Pace;
 use super::permits::Permits;
 use super::second_attach::SecondAttach;
-use crate::api::{Address, ConsumerOptions, Events, Habits, Handle, Mark};
+use crate::api::{Address, ConsumerOptions, Event, Events, Habits, Handle, Mark};
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
@@ -165,6 +165,16 @@ impl Consumer {
             doubt.silent_since = None;
             doubt.new_from <= offset
         });
+    }
+
+    /// Takes a grant of permits, and returns how many of them are not for padding.
+    pub fn count_grant(&mut self, permits: u32, events: &mut impl Events) -> u32 {
+        let Some((real, padding)) = self.pace.as_mut().and_then(|pace| pace.on_grant(permits)) else {
+            self.pace = None;
+            return permits;
+        };
+        events.emit(self.address, Event::Padding(padding));
+        real
     }
 
     /// Stops its deliveries until its client has dealt with all that it has been sent.

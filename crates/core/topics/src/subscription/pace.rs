@@ -6,8 +6,8 @@
 //! over, and grants that count whenever it reaches half of its queue. So each entry follows just so much padding that its
 //! last message completes a grant.
 
-use super::{Consumer, Subscription};
-use crate::api::{Address, Event, Events};
+use super::Subscription;
+use crate::api::Address;
 use crate::entries::Offset;
 
 /// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
@@ -38,7 +38,7 @@ impl Pace {
 
     /// Takes a grant. Returns how much of it is for real messages, and how much more padding must be sent. `None` if the
     /// client's count cannot be followed, because its queue is too long or may have grown.
-    fn on_grant(&mut self, permits: u32) -> Option<(u32, u32)> {
+    pub(super) fn on_grant(&mut self, permits: u32) -> Option<(u32, u32)> {
         let Some(queue) = self.queue else {
             self.queue = Some(permits);
             return (permits <= QUEUE_MAX).then_some((permits, 0));
@@ -84,18 +84,6 @@ impl Pace {
     /// Notes the entries that it asks for again.
     pub fn on_redeliver(&mut self, mut offsets: impl Iterator<Item = Offset>) {
         self.is_given_back |= offsets.any(|offset| self.held == Some(offset));
-    }
-}
-
-impl Consumer {
-    /// Takes a grant of permits, and returns how many of them are not for padding.
-    pub fn count_grant(&mut self, permits: u32, events: &mut impl Events) -> u32 {
-        let Some((real, padding)) = self.pace.as_mut().and_then(|pace| pace.on_grant(permits)) else {
-            self.pace = None;
-            return permits;
-        };
-        events.emit(self.address, Event::Padding(padding));
-        real
     }
 }
 
