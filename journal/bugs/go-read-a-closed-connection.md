@@ -10,7 +10,14 @@ still handled up to three seconds later. Exactly the ten messages of the applica
 not from an earlier attach on the same connection, and a new attach would have begun with the first unacked entry. The log does not say which connection this consumer had, so that link is an inference.
 The move and the question are not needed: the test has neither, and fails at `e6206ed` too.
 
-**No fix is known.** The messages were sent rightly, and are inside the client before anything goes wrong. No command reaches them, and the thread may wake at any later time, so no wait of the new owner is long enough.
-Only a broker that kept one unacked entry in flight would leave nothing to overtake. To refuse a cumulative ack beyond what the new attach was sent would only narrow the loss, since the new owner soon sends as far.
+**Nothing mends it afterwards.** The messages were sent rightly, and are inside the client before anything goes wrong. No command reaches them, and the thread may wake at any later time, so no wait of the new owner is long enough.
+To refuse the cumulative ack does not help either. The client remembers that ack, and drops every earlier message that comes again. Its next ack then covers them.
+
+**What was tried.** So the only cure is that the client never holds an entry that a later one could overtake. The broker can do that, as it does [after a seek to an ID](go-discards-after-a-seek.md), and it was built for every Go consumer.
+With an application that pauses, and a thread that stalls at the 51st message, the consumer then passed over nothing; without it, it got 50 before 15.
+
+It was undone. Nothing shows beforehand which client will stall, so every Go consumer would get one entry for each round trip: 1,300 a second on one machine, and 50 across a network of 20 ms. Any whose topic is busier would fall behind
+for good, until a time to live or a backlog limit dropped its messages, and each would log a warning for every entry. That is worse than a loss which takes a cumulative ack and a stall of a minute.
+A queue of one, `ReceiverQueueSize: 1`, should do the same for an application that wants it, but that has not been run.
 
 **Test.** `topics/go-reads-a-closed-connection`, which is expected to fail. An interceptor stands in for the stall.

@@ -17,6 +17,9 @@ These clients also say how far they are in a batch, and the messages up to there
 **Still open.** Go's subscribe names only the batch, and its reader acks nothing of one until it has taken all. So the bytes are the same however much it has taken, and no broker can know what to
 leave out. An inclusive Go reader gets one message of it twice. `topics/go-inclusive-reader-in-a-batch` is expected to fail.
 
+[Its permits](go-discards-after-a-seek.md) could show how many messages of the batch it discards. But an inclusive reader that has taken three discards two, just as another does that has taken two. The first wants
+the third left out, and the second would lose it.
+
 **Two subscribes that mean two things.** Python's client names the message before the first in its queue. For the first message of a batch that is the batch itself, without an index. For a message that is in no batch
 it is the entry before, also without an index. So a batch of which it has had nothing and one of which it has had everything are named alike, and its acks do not tell them apart, because it acks only at a batch's first message.
 Likewise an inclusive reader that has taken only the message at which it began repeats its first subscribe. To pass over either could lose messages, so both come again. `topics/reader-behind-a-batch` is expected to fail.
