@@ -20,6 +20,12 @@ That is no proof that nothing can be done, since what follows differs: only a tw
 could show it, and the twin could then be stored out of turn. That has not been built. It would double an ordinary message whenever the client
 [throws its receipts away and still answers pings](attach-overtook-its-own-sends.md), which it does in just these seconds.
 
+**An attempt that failed.** If all stragglers had their receipts before the repeated attach was answered, the client would write no copies, and every match could be saved as a twin. So the answer was held back until a
+barrier had passed without a send from that producer, and the seconds in which a match counts as a copy were dropped. The test of this bug then passed. But `go run ./reattach -for 10s` still showed 20 copies, against 24
+without the hold: a straggler can lie behind up to 255 sends of other producers, and nothing says when the last has come. So an ordinary producer's lone copy was taken for a twin, which costs its client the connection and
+doubles the message if its receipt is thrown away. `sends_that_a_repeated_attach_overtakes_are_stored_once_and_in_order` failed for that. Such a copy is rare, and ten runs with the real client stored nothing twice.
+But it needs nothing of the application, whereas a twin needs one that repeats its sequence IDs. So the attempt was undone.
+
 **Tests.** `a_twin_is_stored_after_a_repeated_attach_unless_it_looks_just_like_a_copy`, and for what remains `known_issue_a_twin_right_after_go_s_repeated_attach_is_stored`.
 
 **A bug that this fix caused.** It saved only the twin of a new entry, and no longer the twin of a resend. Seed 85880200042078 at `3ba3f3e` showed two such twins being dropped, and a later
