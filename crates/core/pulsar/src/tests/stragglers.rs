@@ -197,6 +197,40 @@ fn the_twin_of_a_resend_is_stored_after_a_repeated_attach() {
 }
 
 #[test]
+fn late_resends_after_a_repeated_attach_are_each_stored_once_whether_copies_or_twins_follow() {
+    // So many sends were stored without a receipt, and so many more are pending. Without copies, the last has a twin.
+    for (stored, more) in (0..4).flat_map(|stored| (0..3).map(move |more| (stored, more))).skip(1) {
+        for copied in 0..=stored + more {
+            let mut rig = Rig::new();
+            [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+            rig.produce(C, again("p"));
+            rig.send_all(C, 0..stored);
+            rig.disconnect(C);
+            rig.produce(A, attach(2));
+            rig.produce(A, attach(3));
+            (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+            let twin = (copied == 0).then_some(stored + more - 1);
+            let sends: Vec<_> = (0..stored + more).chain(twin).chain([9]).collect();
+            write(&mut rig, (0..copied).chain(sends.iter().copied()));
+            rig.settle();
+            let heard = rig.heard(A);
+            let receipts = heard.iter().filter_map(|it| match it {
+                Command::SendReceipt(receipt) => Some(receipt.sequence_id),
+                _ => None,
+            });
+            let answered = receipts.zip(&sends).take_while(|(receipt, send)| receipt == *send).count();
+            if heard.iter().any(|it| matches!(it, Command::CloseProducer(_))) {
+                rig.ask(A, attach(4));
+            }
+            rig.disconnect(A);
+            rig.produce(B, attach(5));
+            rig.send_all(B, sends[answered..].iter().copied());
+            assert_eq!(rig.stored(), sends, "{stored} stored, {more} more, {copied} copied");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "both twins are stored")]
 fn known_issue_a_twin_right_after_go_s_repeated_attach_is_stored() {
     assert_eq!(twins_after_a_repeated_attach(0, &[], &[5, 5, 6]), [5, 5, 6], "both twins are stored");
