@@ -88,11 +88,18 @@ impl Checker {
         let send = format!("{}: a send of {} is called a duplicate", topic.name, publisher.name);
         ensure!(!publisher.is_new, NeverLost, "{send}, but its producer is new");
         // Pulsar's rule still knows a whole message after a chunk that was resent too late.
-        let sender = Label::of(body).expect("every send has a label").sender;
+        let Label { sender, serial, .. } = Label::of(body).expect("every send has a label");
         let may_follow_new = self.is_by_number && topic.senders[usize::from(sender)].is_resending_late;
         ensure!(!publisher.has_stored || may_follow_new, NeverLost, "{send}, but follows a new one");
 
-        let from = publisher.excused_before;
+        let is_late_chunk = self.is_by_number
+            && topic.senders[usize::from(sender)].is_stored_again(serial)
+            && Metadata::of_body(body).is_ok_and(|it| it.chunk.is_some());
+        let excused_before = match is_late_chunk {
+            true => &mut publisher.late_chunks_excused_before,
+            false => &mut publisher.excused_before,
+        };
+        let from = *excused_before;
         let original = |topic: &super::Topic| {
             (from..topic.log.len()).find(|&ordinal| is_same(&topic.log[ordinal].payload.bytes, body))
         };
@@ -109,7 +116,7 @@ impl Checker {
             NeverLost,
             "{send}, but nothing stored before the attach is left to excuse it"
         );
-        publisher.excused_before = original + 1;
+        *excused_before = original + 1;
     }
 }
 

@@ -78,6 +78,8 @@ struct Publisher {
     has_stored: bool,
     /// The entries before this one can excuse no more of its sends.
     excused_before: Ordinal,
+    /// The same for chunks that were resent too late under Pulsar's rule. Their second copies lie beyond later messages.
+    late_chunks_excused_before: Ordinal,
     /// The sends that have arrived and have no receipt yet: their sequence ids and bodies, and when they came.
     unanswered: VecDeque<(u64, Bytes, Step)>,
 }

@@ -41,7 +41,11 @@ impl Sender {
 
     /// Whether this send is stored as twins.
     pub fn is_twin(&self, serial: Serial) -> bool {
-        self.has_twins && self.stored.get(&serial).is_some_and(|&(times, _)| times > 1)
+        self.has_twins && self.is_stored_again(serial)
+    }
+
+    pub fn is_stored_again(&self, serial: Serial) -> bool {
+        self.stored.get(&serial).is_some_and(|&(times, _)| times > 1)
     }
 
     /// It was written at the true time `millis`. If it `may_be_twin`, no broker could tell its resend from a new message.
