@@ -574,7 +574,8 @@ def python_dead_letter_through_a_crash(site):
     process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def refuse():
-        print(file=process.stdin, flush=True)
+        with contextlib.suppress(BrokenPipeError):
+            print(file=process.stdin, flush=True)
         require("ready\n" in process.stdout, "the consumer got no message")
 
     require("ready\n" in process.stdout, "the consumer was not created")

@@ -37,7 +37,8 @@ class Traffic:
 
     def ask(self):
         """`seconds` is the longest stall since the last call."""
-        self.process.stdin.write(b"\n")
+        with contextlib.suppress(BrokenPipeError):
+            self.process.stdin.write(b"\n")
         while select.select([self.process.stdout], [], [], 90)[0] and (line := self.process.stdout.readline()):
             if line.startswith(b"answer "):
                 milliseconds, *rest = map(int, line.split()[1:])

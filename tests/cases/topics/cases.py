@@ -521,6 +521,8 @@ def python_asks_partitions_through_a_crash(site):
         require("DO break\n" in process.stdout, "the reader was not created")
         cluster.tell(cluster.named("broker"), signal.SIGSTOP)
         threading.Timer(1, lambda: [cluster.end(broker) for broker in cluster.named("broker")]).start()
+        # A client whose memory is corrupt may hang, and then it has not lived either.
+        threading.Timer(90, process.kill).start()
         has_lived = "ok it lived" in process.communicate("\n")[0]
     return has_lived, "it lived" if has_lived else f"its process ended with status {process.returncode}"
 
