@@ -22,3 +22,5 @@ A and B have the same bytes in both, and [a disk that is only seconds old cannot
 
 etcd and every running node have the same bytes in both. So the roll call waits for one of the two, or for `ledgerline cluster skip-absent`.
 [The roll call](roll-call.md) has the rule, and `hangs/two-absent-at-a-cold-start` shows the wait.
+
+A third wait needs no operator: [a roll that meets the loss of etcd](bugs/a-roll-waits-for-etcd.md) ends when etcd returns.
