@@ -233,7 +233,7 @@ that follows a broken connection. Its last acks came too late for the old owner 
 where it [used to get a false answer](bugs/python-took-an-error-for-success.md). Python also raises that error by itself once it has had no broker for five seconds, as under a stuck shard.
 
 **24. While every sync takes 1.2 s, a producer can wait for over 30 s** (`stall-any-client`; breaks B11). This is what is left of that row of finding 6. The one that was traced had been evicted, and each new attach
-took longer than its operation timeout of 5 s, so it gave up and began again until the fault ended. No other test shows it.
+took longer than its operation timeout of 5 s, so it gave up and began again until the fault ended. [Two other causes have since been mended](bugs/producers-waited-on-slow-disks.md).
 
 **One more mistake of the check showed, in a trial of `proxy` with the seed 18606.** It failed `deletions`, because one of four partitions seemed empty after a deletion that had never reached a broker.
 The last reading had stopped after a second of silence, since an empty topic was one of the allowed outcomes. But that shard was about to move, and held its deliveries to all such readers for three seconds.

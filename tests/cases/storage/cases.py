@@ -290,4 +290,29 @@ def all_disks_slow(folder):
         return worst >= rate / 10 and takeovers == 0, figure
 
 
-CASES = by_name(dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow)
+def slow_disks_and_small_generations(folder):
+    """Every sync takes about a second. The disks could carry the load, but generations and the journal are small."""
+    sync_ms, healthy, slow = 200 if CONTROL else 1200, 45, 45
+    settings = "storage:journal_bytes=33554432", "broker:roll_bytes=100000", "broker:balance=false"
+    with Cluster(folder / "cluster", PORT, *settings, meta=1, storage=6, brokers=3, shards=16) as cluster:
+        cluster.shim_disks()
+        cluster.up()
+        report = folder / "bench.json"
+        flags = ["--rate", 550, "--message-bytes", 1000, "--topics", 32, "--duration", healthy + slow + 5, "--patience", 150]
+        bench = cluster.load(*flags, "--json", report)
+        time.sleep(healthy)
+        cluster.delay_syncs("storage", sync_ms)
+        time.sleep(slow)
+        cluster.delay_syncs("storage", 0)
+        cluster.require_delayed("storage")
+
+        require(wait_until(lambda: bench.poll() is not None, 240) and report.exists(), "bench gave no report")
+        result = json.loads(report.read_text())
+        longest = result["overall"]["publish"]["max_ms"] / 1000
+        return result["verified"] and longest < 15, f"the slowest publish took {longest:.0f} s; verified: {result['verified']}"
+
+
+CASES = by_name(
+    dead_seat, full_restart, filled_by_another, unread_journal, old_and_empty, full_inodes, full_rewrite, hung_disk, all_disks_slow,
+    slow_disks_and_small_generations,
+)

@@ -22,6 +22,9 @@ use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
 
 /// Clients pack an entry number into 28 bits. Half of that leaves room for a roll that has to wait.
 const ENTRIES_MAX: u64 = 1 << 27;
+/// What is unconfirmed is written again, behind its first copy. So a roll for size waits until it closes this many times
+/// as much. Otherwise each roll would lengthen the queue of a slow disk for the next.
+const CLOSED_PER_REWRITTEN: u64 = 8;
 
 #[derive(Debug)]
 enum Phase {
@@ -132,7 +135,9 @@ impl Roller {
                     return;
                 }
                 let size = writer.confirmed();
-                let is_big = size.bytes >= env.tuning.roll_bytes || size.entries >= ENTRIES_MAX;
+                let bytes_max =
+                    env.tuning.roll_bytes.max(CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64);
+                let is_big = size.bytes >= bytes_max || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
                 let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
                 if self.next_attempt <= now || (is_big && may_retry) {

@@ -52,6 +52,22 @@ fn a_generation_is_closed_promptly_for_its_size() {
     assert_eq!(cluster.open_generation(), 2);
 }
 
+/// Otherwise the whole queue would be written again for each little that a slow disk confirms.
+#[test]
+fn a_roll_for_size_waits_while_it_would_write_much_again() {
+    let mut cluster = Cluster::serving();
+    cluster.append("old", "x");
+    ["a", "b", "c"].iter().for_each(|node| cluster.hold(node, &["old"]));
+    (0..10).for_each(|_| cluster.append("old", "y"));
+    cluster.broker("old").env.tuning.roll_bytes = 1;
+    cluster.wait(500);
+    assert_eq!(cluster.stats("a").entries_appended, 11);
+
+    ["a", "b", "c"].iter().for_each(|node| cluster.release(node, &["old"]));
+    cluster.wait(500);
+    assert_eq!(cluster.open_generation(), 2, "it was only put off");
+}
+
 #[test]
 fn an_owner_that_cannot_confirm_rolls_at_once_and_one_that_can_takes_its_time() {
     for (dead, generation_soon) in [(&["a"][..], 1), (&["a", "b"], 2)] {

@@ -119,6 +119,19 @@ fn a_slow_snapshot_is_not_followed_at_once_by_another() {
     assert_eq!(rig.shared.stats().snapshots, snapshots + 1, "it was only put off");
 }
 
+/// Otherwise it takes two trips to storage, which on slow disks can outlast a short operation timeout every time.
+#[test]
+#[should_panic(expected = "it is not answered yet")]
+fn known_issue_an_attach_waits_for_no_earlier_commit() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("first"));
+    rig.tell(B, producer("second"));
+    rig.tell(C, producer("third"));
+    (0..rig.log.unconfirmed.len()).for_each(|_| assert!(rig.confirm_one()));
+    assert_eq!(rig.heard(B).len(), 1);
+    assert!(!rig.heard(C).is_empty(), "it is not answered yet");
+}
+
 #[test]
 fn a_snapshot_that_its_owner_did_not_finish_counts_for_nothing() {
     let mut rig = large();
