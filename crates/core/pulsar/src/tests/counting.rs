@@ -52,6 +52,26 @@ fn fail_over(rig: &mut Rig, millis: u64) -> i64 {
     rig.produce(A, again("p")).last_sequence_id
 }
 
+#[test]
+fn a_tail_of_compressed_batches_is_replayed_over_many_turns() {
+    const MESSAGES: u64 = 1_000;
+    let mut rig = attached(GO);
+    for first in (0..20).map(|nth| nth * MESSAGES) {
+        rig.ask(A, batch(first..first + MESSAGES, LZ4, 0));
+    }
+    let policies = std::mem::take(&mut rig.shared.policies);
+    rig.shared = Rig::tuned(|tuning| tuning.load_steps_per_turn = 200).shared;
+    rig.shared.policies = policies;
+    rig.claim(|_| true);
+    let mut turns = 0;
+    while !rig.topics.is_ready() {
+        turns += usize::from(!rig.answer_one() && rig.load_some());
+    }
+    assert!(turns >= 9, "{turns}");
+    rig.connect(B, GO);
+    assert_eq!(rig.produce(B, again("p")).last_sequence_id, 20 * MESSAGES as i64 - 1);
+}
+
 /// The client reads its receipts, and answers its pings.
 fn answer_pings(rig: &mut Rig) {
     (0..8).for_each(|_| rig.pong(A));

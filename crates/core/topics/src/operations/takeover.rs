@@ -3,6 +3,8 @@
 //!
 //! A topic's *checkpoint* is the first entry that the state ledger does not account for yet.
 
+use std::collections::VecDeque;
+
 use ledger::log::Log;
 use ledger::meta::Cause;
 use ledger::protocol::Class;
@@ -11,11 +13,14 @@ use ledger::{LedgerId, Payload, Time};
 use crate::api::Events;
 use crate::entries::{Offset, body_of, metadata_of};
 use crate::log::{Read, Reader};
-use crate::settings::RETURN_AFTER_TAKEOVER;
+use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::state::{Loader, LostTopicNamer, StateError, Writer};
 use crate::topic::{Life, Table};
+
+/// Decompressing this many bytes takes about as long as a step of loading.
+const DECOMPRESSED_BYTES_PER_STEP: usize = 64;
 
 /// How far a new owner has come.
 #[derive(Debug)]
@@ -23,12 +28,55 @@ pub enum Phase {
     /// It is reading the state ledger.
     Loading(Loader),
     /// It is reading the entries beyond each topic's checkpoint.
-    Replaying,
+    Replaying(Tails),
     Ready,
     /// Part of its state is lost.
     Failed(String),
     /// Its state is intact, but this build cannot read it.
     Unreadable(String),
+}
+
+/// The entries that have been read and not yet replayed. A topic has one read's at most.
+#[derive(Debug, Default)]
+pub struct Tails {
+    /// Each with the offset of its first.
+    waiting: VecDeque<(LedgerId, Offset, VecDeque<Payload>)>,
+    /// When to go on with them, once a turn has had no steps left.
+    resume_at: Option<Time>,
+}
+
+impl Tails {
+    /// Does a turn's replaying. Only compressed batches count, since all else costs no more than its read did.
+    fn replay_some(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        if self.resume_at.is_some_and(|time| cx.now.time < time) {
+            return;
+        }
+        self.resume_at = None;
+        while let Some((ledger, offset, payloads)) = self.waiting.front_mut() {
+            let topic = &mut shard.table[*ledger];
+            while let Some(body) = payloads.front().cloned().map(body_of) {
+                let metadata = metadata_of(&body);
+                if metadata.compression != 0
+                    && metadata.message_count() > 1
+                    && !cx.shared.try_spend(
+                        metadata.uncompressed_size as usize / DECOMPRESSED_BYTES_PER_STEP,
+                        cx.now.time,
+                    )
+                {
+                    self.resume_at = Some(cx.now.time + TIMER_RESOLUTION);
+                    return;
+                }
+                topic.entries.replay(*offset, &metadata);
+                topic.producers.names.replay(*offset, &metadata, &body);
+                topic.note_chunk(*offset, &metadata);
+                payloads.pop_front();
+                *offset += 1;
+            }
+            shard.writer.touch(topic.ledger, cx.now);
+            replay_from(shard, *ledger, *offset, cx);
+            self.waiting.pop_front();
+        }
+    }
 }
 
 impl Phase {
@@ -64,21 +112,18 @@ impl Phase {
         cx: &mut Context<impl Log, impl Events>,
     ) {
         probe::reached("takeover: a tail is replayed");
-        let topic = &mut shard.table[ledger];
-        let next = first + payloads.len() as u64;
-        for (offset, body) in (first..).zip(payloads.into_iter().map(body_of)) {
-            let metadata = metadata_of(&body);
-            topic.entries.replay(offset, &metadata);
-            topic.producers.names.replay(offset, &metadata, &body);
-            topic.note_chunk(offset, &metadata);
-        }
-        shard.writer.touch(topic.ledger, cx.now);
-        replay_from(shard, ledger, next, cx);
+        let Phase::Replaying(tails) = self else {
+            unreachable!("a shard replays until all its tails have come")
+        };
+        tails.waiting.push_back((ledger, first, payloads.into()));
         self.advance(shard, cx);
     }
 
-    /// Once no read is left, does a turn's loading, and moves to the next phase if this one is over.
+    /// Does a turn's loading or replaying, and moves to the next phase if this one is over.
     pub fn advance(&mut self, shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
+        if let Phase::Replaying(tails) = self {
+            tails.replay_some(shard, cx);
+        }
         while shard.reads.is_empty() {
             match self {
                 Phase::Loading(loader) => match loader.advance(cx) {
@@ -86,7 +131,8 @@ impl Phase {
                     Ok(None) => return,
                     Err(error) => self.fail(shard, &error, cx.log),
                 },
-                Phase::Replaying => {
+                Phase::Replaying(tails) if !tails.waiting.is_empty() => return,
+                Phase::Replaying(_) => {
                     *self = Phase::Ready;
                     open_names(shard, cx);
                 }
@@ -97,7 +143,11 @@ impl Phase {
 
     /// When [`Self::advance`] must next be called.
     pub fn deadline(&self) -> Time {
-        if let Phase::Loading(loader) = self { loader.deadline() } else { Time::NEVER }
+        match self {
+            Phase::Loading(loader) => loader.deadline(),
+            Phase::Replaying(tails) => tails.resume_at.unwrap_or(Time::NEVER),
+            Phase::Ready | Phase::Failed(_) | Phase::Unreadable(_) => Time::NEVER,
+        }
     }
 
     fn start_replay(
@@ -110,7 +160,7 @@ impl Phase {
         cx.shared.stats.topics += table.live();
         shard.table = table;
         shard.writer = writer;
-        *self = Phase::Replaying;
+        *self = Phase::Replaying(Tails::default());
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
             topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);
@@ -169,7 +219,7 @@ impl Phase {
     pub fn failure(&self) -> Option<&str> {
         match self {
             Self::Failed(alert) | Self::Unreadable(alert) => Some(alert),
-            Self::Loading(_) | Self::Replaying | Self::Ready => None,
+            Self::Loading(_) | Self::Replaying(_) | Self::Ready => None,
         }
     }
 }

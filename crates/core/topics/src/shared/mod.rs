@@ -131,6 +131,15 @@ impl Shared {
         self.upkeep.spend(|| "", steps);
     }
 
+    /// Spends the steps of a piece of work that cannot be divided, unless the turn has none left.
+    pub(crate) fn try_spend(&mut self, steps: usize, now: Time) -> bool {
+        let has_steps = self.upkeep.left(|| "", now) > 0;
+        if has_steps {
+            self.spend(steps);
+        }
+        has_steps
+    }
+
     /// Whether so much has been read that nobody should keep more than it is about to deliver.
     pub(crate) fn are_reads_tight(&self) -> bool {
         self.stats.read_bytes > self.tuning.read_budget_bytes / 4
