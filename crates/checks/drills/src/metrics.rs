@@ -19,10 +19,12 @@ impl Metrics {
         Self { pages: nodes.filter_map(|node| Some((node.name.clone(), page(node).ok()?))).collect() }
     }
 
-    /// The sum of the series whose names or labels contain `series`, for each node that has any.
+    /// The sum of the series whose names or labels contain `series`, for each node that has any. A space at the end
+    /// asks for just that name, and no longer one.
     pub fn by_node(&self, series: &str) -> BTreeMap<&str, f64> {
         let sum = |page: &str| {
-            let matching = transport::status::series(page).filter(|(name, _)| name.contains(series));
+            let matching =
+                transport::status::series(page).filter(|(name, _)| format!("{name} ").contains(series));
             matching.map(|(_, value)| value).reduce(|sum, value| sum + value)
         };
         self.pages.iter().filter_map(|(node, page)| Some((node.as_str(), sum(page)?))).collect()
@@ -47,4 +49,16 @@ impl Metrics {
 pub fn unevenness(values: &[f64]) -> Option<f64> {
     let largest = values.iter().copied().reduce(f64::max).filter(|&largest| largest > 0.0)?;
     Some(largest * values.len() as f64 / values.iter().sum::<f64>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_series_is_found_by_its_whole_name_or_by_a_part() {
+        let page = "shards 3\nshards_lost_total 4\n";
+        let metrics = Metrics { pages: [("broker".to_owned(), page.to_owned())].into() };
+        assert_eq!(["shards ", "shards"].map(|series| metrics.of("broker", series)), [Some(3.0), Some(7.0)]);
+    }
 }
