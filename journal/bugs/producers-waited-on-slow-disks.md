@@ -10,7 +10,7 @@
 - *Storage nodes stopped committing for 10 to 15 s at a time.* Reusing a segment of the journal takes a sync of the directory. Those run one at a time, and seven other threads may each be waiting to make their own.
   That fits the pauses, but the records do not show what the nodes waited for.
 
-**Fix.** A roll for size waits until it closes eight times as much as it would write again (`ledger/src/owner/roll.rs`). Threads that wait to sync the directory share the next sync, which begins after all of them
+**Fix.** While a shard's seats are slow, a roll for size waits until it closes eight times as much as it would write again (`ledger/src/owner/roll.rs`). Threads that wait to sync the directory share the next sync, which begins after all of them
 have asked (`storage-node/src/syncs.rs`). With such settings and 600 kB a second, the slowest publish fell from 40 s to 10 s, in one run each.
 
 **Tried first.** With a roll that waited only until it closed as much as it wrote again, the disks still had half as much again to write, and the slowest publish took 18 and 35 s.

@@ -22,8 +22,8 @@ use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
 
 /// Clients pack an entry number into 28 bits. Half of that leaves room for a roll that has to wait.
 const ENTRIES_MAX: u64 = 1 << 27;
-/// What is unconfirmed is written again, behind its first copy. So a roll for size waits until it closes this many times
-/// as much. Otherwise each roll would lengthen the queue of a slow disk for the next.
+/// What is unconfirmed is written again, behind its first copy. So while the seats are slow, a roll for size waits until
+/// it closes this many times as much. Otherwise each roll would lengthen their queues for the next.
 const CLOSED_PER_REWRITTEN: u64 = 8;
 
 #[derive(Debug)]
@@ -135,9 +135,12 @@ impl Roller {
                     return;
                 }
                 let size = writer.confirmed();
-                let bytes_max =
-                    env.tuning.roll_bytes.max(CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64);
-                let is_big = size.bytes >= bytes_max || size.entries >= ENTRIES_MAX;
+                let is_affordable = || {
+                    size.bytes >= CLOSED_PER_REWRITTEN * writer.pending_bytes() as u64
+                        || writer.has_quorums_of(Health::Good, env)
+                };
+                let is_big =
+                    (size.bytes >= env.tuning.roll_bytes && is_affordable()) || size.entries >= ENTRIES_MAX;
                 let now = env.now.time;
                 let may_retry = env.roll_call.is_over && self.last_attempt + RETRY_SWAP <= now;
                 if self.next_attempt <= now || (is_big && may_retry) {

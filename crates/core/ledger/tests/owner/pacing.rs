@@ -59,6 +59,7 @@ fn a_roll_for_size_waits_while_it_would_write_much_again() {
     cluster.append("old", "x");
     ["a", "b", "c"].iter().for_each(|node| cluster.hold(node, &["old"]));
     (0..10).for_each(|_| cluster.append("old", "y"));
+    cluster.wait(1_500);
     cluster.broker("old").env.tuning.roll_bytes = 1;
     cluster.wait(500);
     assert_eq!(cluster.stats("a").entries_appended, 11);
