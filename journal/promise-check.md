@@ -257,7 +257,8 @@ In `moves`, pulsar-rs's readers repeated messages once, after an owner's pause. 
 
 ## The checks at 529bff6
 
-Nine scenarios ran with the seed 663312, and all eleven with 28015, on an overloaded machine. **No acknowledged message was lost or stored twice, and no node crashed.** Three findings were new.
+Nine scenarios ran with the seed 663312, all eleven with 28015, and two or three with each of [seven more seeds](../docs/evidence.md#runs-of-the-promise-check), on an overloaded machine.
+**No acknowledged message was lost or stored twice, and no node crashed.** Four findings were new.
 
 **27. A reader of pulsar-rs lost its place when its connection ended right after an eviction** (`rust-client`, in `storm`; breaks D25). The client found the connection dead first, and attached to the next owner.
 Then it came to the old eviction in its queue, and answered that by closing and subscribing once more. The broker took that close for the reader's end, and forgot its place (`close` in `topics/src/operations/detach.rs`).
@@ -271,3 +272,33 @@ the new partitions inherit. `admin/unheard-first-claim` showed the wrong list. [
 **29. A request whose caller had hung up brought a deleted topic back** (`deletions`, in `tls`; breaks D49). It asked for a subscription at a broker that was cut off from etcd, and waited there for six seconds.
 By then its caller had repeated it elsewhere and deleted the partitioned topic. The old request then created that name as a plain topic, so the partitions could not be made anew. The admin API asks whether
 the caller still waits only between two tries, and not between its read and its write (`after_deletion` in `admin-api/src/change.rs`). `admin/late-subscription-revives-topic` showed it. [It is fixed.](bugs/a-request-outlived-its-caller.md)
+
+**30. Python's question overtook its own subscribe** (`no-fatal-error`, in `disks` and `known-restarts`; breaks D24). As it reconnected, another thread wrote a request for the last ID just before the subscribe,
+and the broker refused it. It has since been mended.
+
+The other findings had causes that were known.
+
+| Finding | Promises |
+|---|---|
+| Topics stalled under the five faults of finding 6. | B11 |
+| Go's readers that had sought back to a time got nothing and were closed, or missed the part of a batch before their start: finding 21. | B12, D1, D16, D24, D35, D36, D90 |
+| A key stalled behind a batch that Python never acked: finding 26. | B12, D36 |
+| A Java consumer's lookup of one new partition timed out, and it kept another without reading it. After a reconnection it held that Failover partition, although it had not been closed. | B12, D36 |
+| Pattern consumers gave up a new topic whose subscribe had timed out, and Go's consumer closed its old partitions. | D1, D22, D35 |
+| Seeks failed as their topics changed owner, and Python's questions when their broker was cut off. Python made answers up when its connection broke. | D16, D17, D24 |
+| Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
+
+## The checks after 529bff6
+
+The check as it was at `e6206ed` ran at `22b1b8b` with the seed 966696. The present one ran at `3fb3f37` with 854008, and in part at `90ecba5` with 255693.
+**Outside finding 1, which gave some of Go's messages the IDs of others, no acknowledged message was lost or stored twice, no reader met a gap, and no node crashed.** Finding 29 came once more at `22b1b8b`, before its fix.
+Findings 27 to 30 did not come in the two later runs. Most causes in the last table came again, and one finding was new.
+
+**31. A Go consumer that has sought to an ID is closed if it later seeks back to an earlier time** (`no-fatal-error`, in `brokers` and `storm` at `90ecba5`; breaks D24).
+That is the price of [no longer letting it discard those messages](bugs/go-discards-after-a-seek.md).
+
+**Two rules of the check changed.** The first form of the check has neither change, nor the later rule for chunks.
+
+- A returning Python producer is now [told a last sequence ID far below zero](bugs/python-ignored-every-receipt.md), which failed `sequence-rule`. D15 is about new producers, and the client ignores that answer once it has a count.
+  The rule now excuses it only then. It also judges what Java's and Python's applications are told, and none saw such a number. Go's client reports -1 until its first receipt, whatever a broker says.
+- The padding that Go's consumer is sent after a seek is left out of the wire's record. No application was given any of it.
