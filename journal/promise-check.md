@@ -297,6 +297,9 @@ Findings 27 to 30 did not come in the two later runs. Most causes in the last ta
 **31. A Go consumer that has sought to an ID is closed if it later seeks back to an earlier time** (`no-fatal-error`, in `brokers` and `storm` at `90ecba5`; breaks D24).
 That is the price of [no longer letting it discard those messages](bugs/go-discards-after-a-seek.md).
 
+At `5b9db20`, one run of `slow-all-disks` still kept seven producers of one Java client waiting for 34 to 45 s, as in finding 24. That client closed its connection every three to five seconds,
+and each attach took about as long. Why its connection kept failing was not traced further.
+
 **Two rules of the check changed.** The first form of the check has neither change, nor the later rule for chunks.
 
 - A returning Python producer is now [told a last sequence ID far below zero](bugs/python-ignored-every-receipt.md), which failed `sequence-rule`. D15 is about new producers, and the client ignores that answer once it has a count.
