@@ -1,17 +1,11 @@
-# A reader of pulsar-rs that was made anew was taken for the old one
+# A reader of pulsar-rs that is made anew is taken for the old one
 
-**How it showed.** One seed in 137,000 gave a simulated reader of pulsar-rs a gap. It closed by itself, and that close crossed an eviction. It ignored the four entries that were
-on their way, and subscribed again on the same connection, with the same consumer ID and names. The broker went on after those four.
+**How it shows.** An application sets a reader's ID with `with_consumer_id`, and both of its names. It closes that reader, and within two minutes makes another like it with the same client. The new one does not begin
+at the start that it asks for, but after what the old one has acked, or had queued at an eviction. By default each reader gets the next ID of a counter, and so has a place of its own.
 
-**Cause.** The real client answers an eviction with a close and keeps its queue, so the broker [passes over what it had sent](pulsar-rs-got-its-queue-twice.md).
+**Cause.** The client [also closes a reader in order to reconnect](pulsar-rs-closed-itself-to-reconnect.md), and then repeats its first subscribe. So its place is kept through a close.
 
-**What the real client can do.** In 6.9.1 it subscribes again as the same reader only in its engine's `reconnect`, which keeps the queue. A reader that the application makes anew gets the next ID
-of a counter, and so has a place of its own. So the simulated reader did what the real one does not do by default. It now takes another subscription's name whenever it closes of its own accord.
-No checker has changed.
+**No fix is possible.** In both cases the broker sees a close, a lookup and the same subscribe on the same connection. A reader that reconnects would skip messages if it began anew at the latest, and would read its topic again
+if at the earliest. The new reader also asks for the topic's partitions, but it may ask another broker, and so may any producer of the same client. So the doubt goes to the reader with default settings.
 
-**What remains.** An application can set the ID with `with_consumer_id`. If it also sets both names, closes its reader just as the topic moves, and makes another with the same client, then the new
-one starts behind the old one's queue. No fix is possible: the broker sees an eviction, a close, a lookup and the first subscribe again, just as in a reconnection, which must not get the queue twice. The
-new reader also asks for the topic's partitions, but it may ask another broker, and so may any producer of the same client. To send the queue again to every reader with two chosen names would
-give all of those repeats at every move, in order to spare a race that also needs a fixed ID.
-
-**Test.** `known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start`.
+**Test.** `known_issue_a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start`.

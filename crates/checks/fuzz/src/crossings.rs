@@ -89,6 +89,13 @@ impl Scene {
         });
     }
 
+    /// Does what pulsar-rs does once it has read as far as its eviction. Returns all that it hears.
+    fn answer_eviction(&mut self) -> Vec<Command> {
+        let mut heard = self.ask(Command::Pong);
+        heard.extend(self.ask(CloseConsumer::default()));
+        heard
+    }
+
     /// The entries that the reader is sent once it has attached again.
     fn read_again(&mut self) -> Vec<MessageId> {
         self.ask(reader());
@@ -282,25 +289,41 @@ fn with_a_queue() -> Scene {
 fn what_pulsar_rs_has_queued_at_an_unload_does_not_come_again() {
     let mut scene = with_a_queue();
     scene.unload();
-    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::Success(_)]));
+    assert!(matches!(scene.answer_eviction()[..], [Command::Success(_)]));
     assert_eq!(scene.read_again(), scene.ids[2..]);
 }
 
-/// The application has fixed the consumer's ID and both names, so it sends the very bytes of the test above.
+/// It closes by itself when a request has timed out, and drops what arrives after that.
 #[test]
-#[should_panic(expected = "the new reader misses what the old one had queued")]
-fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start() {
+fn a_close_of_pulsar_rs_that_crosses_its_eviction_says_nothing_of_its_queue() {
     let mut scene = with_a_queue();
     scene.unload();
     scene.ask(CloseConsumer::default());
-    assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one had queued");
+    scene.ask(Command::Pong);
+    assert_eq!(scene.read_again(), scene.ids);
+
+    let mut scene = with_a_queue();
+    scene.lose_shard();
+    scene.ask(CloseConsumer::default());
+    assert_eq!(scene.rig.server.lane.relays().count(), 0);
+}
+
+/// The application has fixed the consumer's ID and both names, so it sends the very bytes of a reader that reconnects.
+#[test]
+#[should_panic(expected = "the new reader misses what the old one has read")]
+fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start() {
+    let mut scene = with_a_queue();
+    let ids = scene.ids[..2].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
+    scene.ask(Ack { ids, ..Ack::default() });
+    scene.ask(CloseConsumer::default());
+    assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one has read");
 }
 
 #[test]
 fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
     let mut scene = with_a_queue();
     scene.lose_shard();
-    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::CloseConsumer(_)]));
+    assert!(matches!(scene.answer_eviction()[..], [Command::CloseConsumer(_)]));
     let (id, request) = scene.rig.server.lane.relays().next().unwrap();
     assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
     scene.tell(lane::Input::Relayed(id, Outcome::NotNow));
@@ -314,7 +337,7 @@ fn the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {
     let ids = scene.ids[..2].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
     scene.ask(Ack { ids, ..Ack::default() });
     scene.lose_shard();
-    assert!(matches!(scene.ask(CloseConsumer::default())[..], [Command::CloseConsumer(_), ..]));
+    assert!(matches!(scene.answer_eviction()[..], [Command::CloseConsumer(_), ..]));
     let (_, request) =
         scene.rig.server.lane.relays().next().expect("the next owner is told what it has read");
     assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
@@ -331,7 +354,7 @@ fn what_pulsar_rs_gives_back_comes_again_although_it_was_queued() {
         give_back(&mut scene, 0);
         scene.unload();
         give_back(&mut scene, 1);
-        scene.ask(CloseConsumer::default());
+        scene.answer_eviction();
         let mut read = scene.read_again();
         read.extend(give_back(&mut scene, 2).into_iter().filter_map(id_of));
         assert!(read.ends_with(&scene.ids), "{moment}: {read:?}");

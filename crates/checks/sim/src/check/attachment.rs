@@ -81,6 +81,8 @@ pub struct Attachment {
     pub is_forgetful: bool,
     goes_on_after_acks: bool,
     pub is_evicted: bool,
+    /// Whether a pong has arrived since then. A close before that has crossed the eviction.
+    pub has_read_all: bool,
     pub last_sent: Option<Position>,
     pub requested_at: Step,
     /// When the same consumer first asked. A reader of the latest keeps the place that it was given then.
@@ -128,6 +130,7 @@ impl Attachment {
             is_forgetful: subscribe.subscription.starts_with(DRAWN_NAME),
             goes_on_after_acks: false,
             is_evicted: false,
+            has_read_all: false,
             last_sent: None,
             requested_at: now,
             first_requested_at: now,

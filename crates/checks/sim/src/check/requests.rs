@@ -31,7 +31,7 @@ impl Checker {
             && let Some(attachment) = self.attachments.get(&(socket, close.consumer_id))
             && let Some(career) = self.careers.get_mut(&(attachment.topic, close.consumer_id))
             && attachment.is_forgetful
-            && attachment.is_evicted
+            && attachment.has_read_all
             && attachment.last_sent.is_some()
         {
             probe::reached("client: answers an eviction, and keeps its queue");
@@ -40,6 +40,10 @@ impl Checker {
         match &frame.command {
             Command::Connect(connect) if connect.client_version.starts_with("pulsar-rs") => {
                 self.repeating.insert(socket);
+            }
+            Command::Pong => {
+                let attachments = self.attachments.range_mut((socket, 0)..=(socket, u64::MAX));
+                attachments.for_each(|(_, attachment)| attachment.has_read_all = attachment.is_evicted);
             }
             Command::Subscribe(subscribe) => self.on_subscribe(socket, subscribe),
             Command::Connect(connect) if connect.client_version.starts_with("Pulsar") => {

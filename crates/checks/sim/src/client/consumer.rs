@@ -63,8 +63,6 @@ pub struct Consumer {
     plan: ConsumerPlan,
     /// The name that a broker has given it.
     name: Option<String>,
-    /// How often its application has closed it and made it anew under another subscription's name.
-    remakes: u32,
     epoch: u64,
     queue: VecDeque<Held>,
     /// Taken from the queue and not acked.
@@ -104,7 +102,6 @@ impl Consumer {
         Self {
             plan,
             name: None,
-            remakes: 0,
             epoch: 0,
             queue: VecDeque::new(),
             neglected: Vec::new(),
@@ -119,11 +116,11 @@ impl Consumer {
         }
     }
 
-    /// Makes a reader [forgetful](ConsumerPlan::is_forgetful). The real one gets another ID when it seeks or is made anew.
+    /// Makes a reader [forgetful](ConsumerPlan::is_forgetful). The real one gets another ID when it seeks.
     pub fn make_forgetful(&mut self) {
         if self.plan.subscription.is_none() {
             self.plan.is_forgetful = true;
-            self.plan.habits = Habits { seek: 0.0, restlessness: 0.0, ..self.plan.habits };
+            self.plan.habits.seek = 0.0;
         }
     }
 
@@ -162,7 +159,7 @@ impl Consumer {
         let is_reader = self.plan.subscription.is_none();
         let reader_name = || match self.plan.is_forgetful {
             true => format!("{DRAWN_NAME}{consumer_id:04}"),
-            false => format!("reader-{consumer_id}-{}", self.remakes),
+            false => format!("reader-{consumer_id}"),
         };
         let request = Subscribe {
             topic,
@@ -295,12 +292,7 @@ impl Consumer {
             session.send(Unsubscribe { consumer_id, request_id, force });
             self.is_seeking = true;
         }
-        if !session.dice.chance(habits.restlessness) {
-            return Wish::Stay;
-        }
-        // A reader of pulsar-rs that closes and returns as the same one has kept its queue, which this one does not.
-        self.remakes += u32::from(session.links.kind == Kind::PulsarRs && self.start != MessageId::LATEST);
-        Wish::Reattach
+        if session.dice.chance(habits.restlessness) { Wish::Reattach } else { Wish::Stay }
     }
 
     /// Takes what is queued, and acks most of it in one command.

@@ -186,7 +186,9 @@ pub fn evict_some(
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
         let mut identity = consumer.identity(&shard.table[key.ledger].name, &name);
-        identity.queued = queued.and_then(|(holder, last)| (holder == address).then_some(last));
+        identity.queued = queued
+            .filter(|&(holder, _)| holder == address)
+            .map(|(_, last)| (last, cx.shared.connections.ping(address.client, cx.events)));
         cx.shared.errands.remember(address, identity, &mut cx.shared.budgets);
         if welcomed {
             cx.shared.announce_eviction(address, None, cx.events);

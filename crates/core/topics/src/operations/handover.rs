@@ -30,8 +30,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             let queued = subscription.queued(&topic.entries.chain, true);
             for consumer in &subscription.consumers {
                 let mut identity = consumer.identity(&topic.name, &subscription.name);
-                identity.queued =
-                    queued.and_then(|(holder, last)| (holder == consumer.address).then_some(last));
+                identity.queued = queued
+                    .filter(|&(holder, _)| holder == consumer.address)
+                    .map(|(holder, last)| (last, shared.connections.ping(holder.client, events)));
                 shared.errands.remember(consumer.address, identity, &mut shared.budgets);
             }
         }

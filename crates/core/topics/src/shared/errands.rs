@@ -20,7 +20,7 @@ use crate::api::{
     Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Mark, MessageId, Refusal, Request,
     SeekTarget, StartAt,
 };
-use crate::connections::Connections;
+use crate::connections::{Connections, PingNumber};
 use crate::settings::RECONNECTION;
 use crate::stored::ReaderKey;
 
@@ -44,8 +44,8 @@ pub struct Identity {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come.
     pub is_forgetful: bool,
-    /// The last entry that it was sent, if it is such a reader and will keep them all.
-    pub queued: Option<MessageId>,
+    /// The last entry that it was sent, if it is such a reader and will keep them all, with the ping that followed it.
+    pub queued: Option<(MessageId, PingNumber)>,
 }
 
 #[derive(Debug)]
@@ -162,15 +162,19 @@ impl Errands {
     }
 
     /// Notes that a consumer closes. One that answers its eviction so has received all that came before that, and is
-    /// answered once its topic's owner knows. Gives back any other close.
+    /// answered once its topic's owner knows. Gives back any other close. One that comes before the pong has crossed the
+    /// eviction, and its client has dropped what arrived after it.
     pub(crate) fn on_close(
         &mut self,
         address: Address,
         close: Request,
+        connections: &Connections,
         budgets: &mut Budgets,
     ) -> Option<Request> {
         match self.absentees.remove(&address) {
-            Some(Absentee { identity, .. }) if identity.queued.is_some() => {
+            Some(Absentee { identity, .. })
+                if identity.queued.is_some_and(|(_, ping)| connections.is_answered(address.client, ping)) =>
+            {
                 self.begin(address, identity, close, budgets)
             }
             _ => Some(close),
@@ -303,7 +307,9 @@ impl Errand {
             Request::Seek(_, SeekTarget::Entry(part)) => {
                 Relayed::SeekId { id: part.id, unacked: part.unacked.clone(), will_name_it: !is_forgetful }
             }
-            _ => queued.filter(|_| self.is_close()).map_or(Relayed::LastId, Relayed::Queued),
+            _ => {
+                queued.filter(|_| self.is_close()).map_or(Relayed::LastId, |(last, _)| Relayed::Queued(last))
+            }
         };
         admin::Request { topic, verb: Verb::Relay { subscription, reader: place.map(|key| key.0), request } }
     }

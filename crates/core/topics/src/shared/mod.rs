@@ -165,7 +165,7 @@ impl Shared {
 
     /// Call it first for every close. It gives the request back, unless that has become an errand.
     pub fn on_close(&mut self, address: Address, close: Request) -> Option<Request> {
-        self.errands.on_close(address, close, &mut self.budgets)
+        self.errands.on_close(address, close, &self.connections, &mut self.budgets)
     }
 
     /// Takes a request whose sender is not attached. It becomes an errand if it can, and is answered at once if not.
