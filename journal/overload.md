@@ -28,6 +28,9 @@ second of 800,000 offered, and 15 s afterwards the publish p99 was still 45 s. W
 19 s of work, whatever the broker does. The drill now gives each broker its core and offers 1,200,000 a second, with the same
 queue. So the 10 s hold only if the clients' queues are shorter than about that many seconds of a broker's capacity.
 
+The first form is kept as `overload-on-one-core`, and is expected to fail. In one of seven runs it also missed its limit on memory: a broker grew by 392 MiB, and its buffers allow 352.
+The plain drill comes to between 341 and 350. We have not traced the rest, or tried a fix. The drill's limit is unchanged. The expected failure takes a growth of under 500 MiB for this bug, and any more fails CI.
+
 ## What is left
 
 Turns are fair between sockets and not between producers. A socket that carries many producers gets no more than one that carries

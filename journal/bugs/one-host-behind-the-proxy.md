@@ -10,6 +10,6 @@
 
 **Go's client** is now given that port too. With three hosts, all its lookups share one rotation, so one of them can meet the dead host again and again, and doubles
 its wait each time. In 75 runs of `proxy/silent-broker` and `proxy/frozen-broker` it stalled for 4.9 to 8.7 s, and one more doubling would have passed their limit of 10 s.
-With the one port it stalled for 4.5 to 5.3 s in 22 runs, as the other clients do.
+With the one port it stalled for 4.5 to 5.3 s in 22 runs, as the other clients do. Those two cases now give Go that port, so only [the promise check](../promise-check.md) still runs it with three hosts behind the proxy.
 
 **Test.** The case `proxy/one-host`.

@@ -79,7 +79,7 @@ impl Endpoints {
         })
     }
 
-    /// Gives every call the time of a long list. That is for a caller that cannot use another member, and will not ask again.
+    /// Gives every call the time of a long list. No node does that, since it would be slow to leave a dead member. Tests of a lone member do.
     pub fn patient(self) -> Self {
         Self { timeout: BULKY_TIMEOUT, ..self }
     }
