@@ -23,7 +23,7 @@ pub(super) struct Pull {
     asked: BTreeMap<ReadId, (NodeName, Want)>,
     timeout_at: Time,
     gathered: Vec<Entry>,
-    awaits_disk: bool,
+    pub awaits_disk: bool,
     /// Sources that have failed to answer. This pull asks them no more.
     unresponsive: BTreeSet<NodeName>,
     rounds: usize,

@@ -145,12 +145,22 @@ impl Scheduler {
 
     /// Takes each pull as far as it can go, the most urgent first. Returns when to call again.
     pub fn advance_pulls(&mut self, cx: &mut Context) -> Time {
-        let mut keys: Vec<_> = self.pulls.keys().copied().collect();
-        keys.sort_by_cached_key(|key| Reverse(copies_missing(*key, cx)));
-        keys.into_iter().map(|key| self.advance_pull(key, cx)).min().unwrap_or(Time::NEVER)
+        let mut keys: Vec<_> =
+            self.pulls.keys().map(|&key| (Reverse(copies_missing(key, cx)), key)).collect();
+        keys.sort();
+        // While a pull waits for this disk, a less urgent one would take its share of the disk and of the rate limit.
+        // One that waits for a source holds up no other, since that source may be slow for good.
+        let (mut most_missing_on_disk, mut deadline) = (0, Time::NEVER);
+        for (Reverse(missing), key) in keys {
+            deadline = deadline.min(self.advance_pull(key, missing >= most_missing_on_disk, cx));
+            if self.pulls.get(&key).is_some_and(|pull| pull.awaits_disk) {
+                most_missing_on_disk = most_missing_on_disk.max(missing);
+            }
+        }
+        deadline
     }
 
-    fn advance_pull(&mut self, key: Key, cx: &mut Context) -> Time {
+    fn advance_pull(&mut self, key: Key, may_ask: bool, cx: &mut Context) -> Time {
         let pull = self.pulls.get_mut(&key).expect("a listed pull");
         loop {
             let has_share = |closed: &&ledger::ClosedGeneration| !closed.share_of(&cx.me.holder()).is_empty();
@@ -160,6 +170,7 @@ impl Scheduler {
                     cx.counts.pulled_bytes += ledger::payload_bytes(&entries);
                     cx.start(Maintenance::Store(key, entries));
                 }
+                Step::Ask(_) if !may_ask => return Time::NEVER,
                 Step::Ask(_) if cx.now < self.pull_at => return self.pull_at,
                 Step::Ask(closed) => {
                     // IDs count on from a random number, so an answer meant for an earlier run matches no read.
