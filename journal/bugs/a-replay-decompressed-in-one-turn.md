@@ -10,4 +10,4 @@ which may decompress to 256 MiB, and a flush took 32 reads. The lane's other top
 
 **Cost.** A takeover waits a millisecond and a turn for each 6 MB in compressed batches that it replays, whether or not it has to open them.
 
-**Test.** `a_tail_of_compressed_batches_is_replayed_over_many_turns`.
+**Tests.** `a_tail_of_compressed_batches_is_replayed_over_many_turns` and `an_owner_that_is_deposed_at_any_step_of_a_replay_leaves_every_resend_recognised`. The simulator's clients do not compress, so its replays never pause.

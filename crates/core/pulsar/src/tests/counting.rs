@@ -72,6 +72,33 @@ fn a_tail_of_compressed_batches_is_replayed_over_many_turns() {
     assert_eq!(rig.produce(B, again("p")).last_sequence_id, 20 * MESSAGES as i64 - 1);
 }
 
+#[test]
+fn an_owner_that_is_deposed_at_any_step_of_a_replay_leaves_every_resend_recognised() {
+    let batches = || (0..12).map(|nth| batch(nth * 100..(nth + 1) * 100, LZ4, 0));
+    for steps in 0.. {
+        let mut rig = attached(GO);
+        batches().for_each(|batch| rig.tell(A, batch));
+        rig.settle();
+        let receipts = rig.receipts(A);
+        let policies = std::mem::take(&mut rig.shared.policies);
+        // A read brings a few batches, and a turn replays two.
+        rig.shared = Rig::tuned(|it| (it.load_steps_per_turn, it.read_bytes) = (1, 2_000)).shared;
+        rig.shared.policies = policies;
+        rig.claim(|_| true);
+        let has_finished = !(0..steps).all(|_| rig.answer_one() || rig.load_some());
+
+        rig.crash();
+        rig.connect(B, GO);
+        assert_eq!(rig.produce(B, again("p")).last_sequence_id, 1_199);
+        batches().for_each(|batch| rig.tell(B, batch));
+        rig.settle();
+        assert_eq!((rig.receipts(B), rig.log.entries(LEDGER).count()), (receipts, 12));
+        if has_finished {
+            return assert!(steps > 8, "the replay took only {steps} steps");
+        }
+    }
+}
+
 /// The client reads its receipts, and answers its pings.
 fn answer_pings(rig: &mut Rig) {
     (0..8).for_each(|_| rig.pong(A));
