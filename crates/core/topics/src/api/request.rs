@@ -41,7 +41,7 @@ pub enum Request {
 }
 
 /// An entry, or some of the messages of the batch in it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct EntryPart {
     /// The entry.
     pub id: MessageId,

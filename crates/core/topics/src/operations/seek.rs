@@ -1,7 +1,8 @@
 //! Moving a subscription to a message id or to a publish time.
 //!
 //! Clients depend on the order: every consumer is sent away, the cursor moves, and only then is the
-//! seek answered.
+//! seek answered. An exclusive consumer hears of its eviction only with that answer, so that a seek which a takeover
+//! interrupts can be passed on. Consumers that share would read on at the next owner, and be moved a second time.
 
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use ledger::log::Log;
 
 use super::{detach, readers, seekers};
 use crate::api::{
-    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
+    Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind, Request, SeekTarget, SubscriptionKind,
 };
 use crate::entries::Offset;
+use crate::log::Action;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -70,7 +72,7 @@ pub fn seek_entry(
     let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.search = None;
-    move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
+    move_cursor(shard, key, offset, unacked, asker, SeekTarget::Entry(part.clone()), cx);
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
@@ -88,8 +90,8 @@ pub fn finish_search(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
-    match subscription.search.take().and_then(|search| search.asker) {
-        Some(asker) => move_cursor(shard, key, offset, &[], asker, cx),
+    match subscription.search.take().and_then(|search| search.asker.zip(Some(search.time))) {
+        Some((asker, time)) => move_cursor(shard, key, offset, &[], asker, SeekTarget::Time(time), cx),
         None => {
             subscription.reset(offset);
             readers::note_start(shard, key, cx);
@@ -98,26 +100,15 @@ pub fn finish_search(
     }
 }
 
-/// `unacked`, unless it is empty, names the messages of the first batch that are wanted.
+/// `unacked`, unless it is empty, names the messages of the first batch that are wanted. `target` is what a client has
+/// asked for, if one has.
 pub fn move_cursor(
     shard: &mut Shard,
     key: SubscriptionKey,
     offset: Offset,
     unacked: &[i64],
     asker: Asker,
-    cx: &mut Context<impl Log, impl Events>,
-) {
-    move_knowingly(shard, key, offset, unacked, asker, None, cx);
-}
-
-/// `known` is the id that the client has sought to, which it will name when it comes back.
-fn move_knowingly(
-    shard: &mut Shard,
-    key: SubscriptionKey,
-    offset: Offset,
-    unacked: &[i64],
-    asker: Asker,
-    known: Option<MessageId>,
+    target: SeekTarget,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
@@ -127,6 +118,8 @@ fn move_knowingly(
         }
         Asker::Operator(_) => subscription.absent_seeker.map(|(seeker, _)| seeker),
     };
+    // The client will name this id when it comes back.
+    let known = if let SeekTarget::Entry(part) = &target { Some(part.id) } else { None };
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
@@ -134,14 +127,20 @@ fn move_knowingly(
         subscription.lone_seeker = Some((*address).into());
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
-    if let Asker::Client(address, _) = asker
-        && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
-        && seeker.may_have_siblings
-        && seeker.habits.drops_during_its_seek
-    {
+    let is_one_of_several =
+        matches!(asker, Asker::Client(address, _) if subscription.seeks_with_siblings(address));
+    if is_one_of_several {
         subscription.quiet_until = subscription.quiet_until.max(cx.now.time + OTHER_SEEKS);
     }
-    detach::evict_consumers(shard, key, cx);
+    // If it is one of several, an answer that is a takeover late would hide what its client has dropped meanwhile.
+    let may_pass_on = subscription.kind == SubscriptionKind::Exclusive && !is_one_of_several;
+    let mut answer = asker.success();
+    match (asker, &detach::dismiss_some(shard, key, |_| true, cx)[..]) {
+        (Asker::Client(address, request_id), &[only]) if may_pass_on && only == address => {
+            answer = Action::Sought(address, request_id, target.into());
+        }
+        (_, untold) => untold.iter().for_each(|&it| cx.shared.announce_eviction(it, None, cx.events)),
+    }
     if !is_durable {
         for (reader, names_ids) in places {
             readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
@@ -162,5 +161,14 @@ fn move_knowingly(
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
         shard.writer.touch(key.ledger, cx.now);
     }
-    shard.writer.when_durable(asker.success());
+    shard.writer.when_durable(answer);
+}
+
+/// Sends an exclusive consumer away, and answers its seek, which is now durable.
+pub fn sought(shard: &Shard, address: Address, request_id: u64, cx: &mut Context<impl Log, impl Events>) {
+    // A client that has given up waiting may have attached again.
+    if shard.roster.get(address).is_none() {
+        cx.shared.announce_eviction(address, None, cx.events);
+    }
+    cx.events.emit(address, Event::Done(request_id));
 }

@@ -38,7 +38,7 @@ impl Asker {
 /// A binary search skips what that allows, and the rest is read in order. No entry of a later time is ever skipped.
 #[derive(Debug)]
 pub struct Search {
-    time: WallTime,
+    pub time: WallTime,
     /// An entry of an earlier publish time than this shows that all before it are earlier than `time`.
     surely_early: WallTime,
     /// What the binary search has left. Once this is empty, its start moves on entry by entry.
