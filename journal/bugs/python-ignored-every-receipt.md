@@ -21,4 +21,7 @@ given a topic epoch of 0 if they have no exclusive one. They repeat it at each l
 **Cost.** No format changes. A producer that has ignored all its receipts reports a negative `last_sequence_id` after its reconnection, and the messages that it numbers by itself have negative IDs. An application that
 derives its next ID from that report gets an error from its client, and must create the producer anew.
 
+That wrong answer is open. The application reads the very number from which its client counts on, so no answer is both true and clear of the IDs that are about to be resent.
+`known_issue_python_learns_its_last_sequence_id_although_it_ignored_every_receipt` shows it.
+
 **Tests.** `python_loses_nothing_although_it_ignored_receipts_that_left_in_time`, the two that follow it, and the cases `producers/python-counts-again-after-timeouts` and `producers/python-batches-count-again-after-timeouts`.

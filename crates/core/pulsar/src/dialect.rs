@@ -18,6 +18,8 @@ const RETURNING: &str = "#ledgerline-returning";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 /// It takes a consumer for connected as soon as it has sent its subscribe.
 const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
+/// A lazy producer of a partition no longer numbers a message before its first attach is answered.
+const FIRST_CPP_THAT_AWAITS_ITS_COUNT: [u32; 3] = [3, 4, 1];
 
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -117,7 +119,12 @@ pub fn habits_of(connect: &Connect) -> Habits {
     // Older releases of the clients for Java and C++ announce nothing but their number.
     let is_old = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
     let may_be_java = dialect == Dialect::Java || is_old;
+    // Java's client has given its name since 3.0, and C++'s since 3.2.
+    let is_old_cpp = is_old && release(&connect.client_version).next() == Some(3);
     Habits {
+        counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
+        numbers_before_attaching: is_old_cpp
+            || (dialect == Dialect::Cpp && cpp_release(connect).lt(FIRST_CPP_THAT_AWAITS_ITS_COUNT)),
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
         hides_its_epoch: may_be_java,

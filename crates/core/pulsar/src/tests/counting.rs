@@ -468,6 +468,63 @@ fn a_new_producer_of_python_s_that_has_to_repeat_its_attach_is_told_where_to_res
     assert_eq!(rig.produce(A, again("p")).last_sequence_id, 2);
 }
 
+#[test]
+#[should_panic(expected = "it is told a number that nobody has used")]
+fn known_issue_python_learns_its_last_sequence_id_although_it_ignored_every_receipt() {
+    let mut rig = by_number();
+    let topic_epoch = answered_promptly(&mut rig);
+    let last = rig.produce(A, Producer { topic_epoch, ..again("p") }).last_sequence_id;
+    assert_eq!(last, 2, "it is told a number that nobody has used");
+}
+
+#[test]
+fn a_release_of_python_s_that_gives_only_its_number_may_count_again_too() {
+    for (version, is_spared) in [("3.1.2", true), ("2.10.6", false)] {
+        let mut rig = attached(version);
+        fail_over(&mut rig, 0);
+        assert_eq!(rig.send_frames(A, [numbered(0, 0), numbered(1, 0)]), [true, is_spared], "{version}");
+    }
+}
+
+/// Sends one message to a partition, and says whether it has become the entry with this number.
+fn is_stored_as(rig: &mut Rig, entry: usize, sequence_id: u64) -> bool {
+    rig.tell(A, numbered(entry, sequence_id));
+    rig.settle();
+    rig.receipts(A)[0].entry == entry as i64
+}
+
+fn of_a_partition() -> Producer {
+    Producer { topic: format!("{TOPIC}-partition-0"), ..producer("p") }
+}
+
+#[test]
+fn a_lazy_producer_of_an_old_python_s_loses_nothing_when_it_counts_again_at_its_first_attach() {
+    for (version, is_spared) in [("3.1.2", true), ("Pulsar-CPP-v3.4.0", true), ("Pulsar-CPP-v3.4.1", false)] {
+        let mut rig = by_number();
+        rig.connect(A, version);
+        rig.produce(A, of_a_partition());
+        assert!(is_stored_as(&mut rig, 0, 0));
+        answer_pings(&mut rig);
+        rig.wait(HOUSEKEEPING);
+        assert_eq!(is_stored_as(&mut rig, 1, 0), is_spared, "{version}");
+        assert!(!is_stored_as(&mut rig, 2, 0), "the recount is over");
+    }
+}
+
+/// An application that repeats its messages after a restart sends the same frames.
+#[test]
+#[should_panic(expected = "its first message is dropped")]
+fn known_issue_a_lazy_producer_of_an_old_python_s_loses_nothing_under_a_name_that_has_published() {
+    let mut rig = by_number();
+    rig.connect(A, "Pulsar-CPP-v3.4.0");
+    rig.produce(A, of_a_partition());
+    assert!(is_stored_as(&mut rig, 0, 0));
+    rig.disconnect(A);
+    rig.connect(A, "Pulsar-CPP-v3.4.0");
+    rig.produce(A, of_a_partition());
+    assert!(is_stored_as(&mut rig, 1, 0), "its first message is dropped");
+}
+
 fn repeat_from_inside_a_batch(packing: u32) -> Vec<bool> {
     let mut rig = attached(GO);
     rig.send_frames(A, [batch(0..10, packing, 1), batch(10..20, packing, 1)]);

@@ -11,6 +11,8 @@ pub struct Habits {
     pub closes_for_good: bool,
     /// How it numbers the messages that its application does not.
     pub counting: Counting,
+    /// A producer of a partition may number messages before its first attach is answered, and then counts again.
+    pub numbers_before_attaching: bool,
     /// A resend has another publish time than its original, but the same version of its schema.
     pub restamps_resends: bool,
     /// A producer never gives two sends one number, so it takes no late receipt for another send's.

@@ -559,9 +559,19 @@ impl Names {
 /// Following a client's own count.
 impl Names {
     /// Call it when a producer takes the name, so that the outcome is saved before the attach is answered.
-    pub fn begin_count(&mut self, id: NameId, counting: Counting, reconnections: u64, rule: Rule) {
+    ///
+    /// A new one that `may_have_begun` to count is taken to reconnect, unless the name has numbers that it might repeat.
+    pub fn begin_count(
+        &mut self,
+        id: NameId,
+        counting: Counting,
+        reconnections: u64,
+        may_have_begun: bool,
+        rule: Rule,
+    ) {
         let counting = if rule == Rule::BytesOrNumber { counting } else { Counting::Rising };
         let name = &self.all[&id];
+        let reconnections = reconnections.max((may_have_begun && name.numbers.complete_end == 0).into());
         if let Some(count) =
             Count::begin(name.count.as_deref(), counting, reconnections, name.numbers.complete_end)
         {

@@ -112,8 +112,10 @@ pub fn admit_producer(
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
-    let counting = cx.shared.connections.habits(client).counting;
-    topic.producers.names.begin_count(name, counting, request.reconnections, topic.producers.rule);
+    let habits = cx.shared.connections.habits(client);
+    let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();
+    let rule = topic.producers.rule;
+    topic.producers.names.begin_count(name, habits.counting, request.reconnections, may_have_begun, rule);
     shard.writer.touch(topic.ledger, cx.now);
     cx.shared.stats.producers += 1;
 
