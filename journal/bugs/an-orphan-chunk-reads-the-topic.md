@@ -10,6 +10,8 @@ start, and the consumer that was to get it gets nothing else meanwhile. The sear
 - A fixed reach, or one by publish time, passes over a message whose producer paused.
 - A topic records which messages cross from one ledger to another, so the search could end at the ledger's start. But it records none that it has given up, or that an older
   build began, although their chunks are still there, and are delivered today.
+- To end the search where the topic began to track its chunks was built. It passed over the orphan at once, and also over a whole message that an older build had stored, as
+  `the_retention_keeps_the_first_chunks_that_an_older_build_stored` showed. No stored record says which build wrote an entry. It also lost one whose owner had crashed before it saved that place.
 - To drop the chunk when it is sent loses those same messages.
 
 A fix needs a durable record of the first chunk that may belong to no known message, and a way to tell that a topic was never written by an older build.

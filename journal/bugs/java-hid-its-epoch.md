@@ -26,6 +26,11 @@ One trace does reach the wire, by the code of release 4.2.4: a message that the 
 send again, and repeat that until it stops. This has not been built. Permits come by the half queue, so a topic with fewer than 250 messages shows nothing, unless the broker forges deliveries that the client discards, to
 every slow consumer. And the topic's own consumer would then let pass what is on its way at a nack, since the epoch would be above its own, which is the loss above.
 
+A run with that release bore the trace out. For 600 messages, a deaf consumer granted 2,000 permits and a healthy one 1,500, and both had subscribed with `force_topic_creation` off, which marks a pattern's consumers. But it is too coarse
+to find the epoch by. Each try needs 250 messages sent again, the epoch may be thousands behind, and permits that are left over from one try count against the next. A try that had succeeded would then be repeated, which doubles
+its messages and leaves the epoch too high. To send a consumer that is known to be deaf one entry for each ack, without an epoch, would be safe. But it too begins only behind 250 messages, and never with a listener, and it would bring
+ten entries a second at the client's default pace of acks. So the stall stays.
+
 **Cost.** A deaf consumer waits up to 15 s. A healthy one that has permits to spare, and is that slow over its first ack after a reconnection or a takeover, gets its unacked messages once more.
 
 **Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`,

@@ -9,4 +9,5 @@ refused. No client repeats such a question.
 
 **Cost.** The question of a consumer that never subscribes is refused 2 s later. A connection may have eight such questions.
 
-**Test.** `a_question_of_python_s_that_overtakes_its_attach_is_answered`. It scripts the order that was recorded, and does not force the client's race.
+**Test.** `a_question_of_python_s_that_overtakes_its_attach_is_answered`. It scripts the order that was recorded, and does not force the client's race. With a proxy that held the subscribe back until the question had passed, Python's release 3.13.0 raised
+the error before this fix, and got the right answer after it.
