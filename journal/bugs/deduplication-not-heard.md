@@ -12,9 +12,13 @@ holds the lease on the limits. Without that it can neither drop the send nor sto
 **Cost.** A producer that repeats an ID reconnects again and again while its owner has the word of neither etcd nor two seats. When etcd was cut off, paused or stopped for 10 to 14 s, such a producer waited for at most 1.9 s. The request is answered with an error while two
 seats of a shard are down. A cluster that has this policy asks etcd once a second for each lane, as one with limits does. No format changes.
 
-**What stays as it was.** To turn the policy on waits for nobody, since a broker that has not heard stores a repeat and loses nothing.
+**A restore.** A restore of etcd brought the policy back as the backup had it, and it then dropped new messages with lower IDs. Nothing says which policy has changed since a backup,
+so it is now suspended everywhere, as the other limits are, until it is turned on again or `retention confirm` is run. To turn it on therefore writes the namespace's retention too, whose revision says
+whether that was after the restore. A suspended rule treats a repeat as one without a lease does. To store the repeat instead would double messages in every namespace that still wants the policy.
 
-**Open.** A restore of etcd brings the policy back as the backup has it (`known_issue_a_restore_does_not_turn_deduplication_back_on`). The restore is now noticed, but nothing says which policy
-had changed. A limit can be suspended at no risk, whereas this one would then store the repeats of every namespace that still wants it, or stall their producers until an operator confirms it. Both were rejected by reasoning.
+That has costs. After a restore, a producer that repeats an ID waits for the operator; new messages and a client's own resends do not. A request that turns the policy on waits for brokers and storage nodes as one that turns it off does.
+The record `live/unconfirmed` of the format `metadata`, which no release has had, gains a field.
 
-**Tests.** `the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off`, `to_turn_deduplication_off_is_a_change_of_the_limits`, and the case `metadata/deduplication-not-heard`.
+**Tests.** `the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off`, `to_turn_deduplication_off_is_a_change_of_the_limits`,
+`a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stored_once`, and the case `metadata/deduplication-not-heard`. For the restore, `a_restore_does_not_let_deduplication_drop_messages_again`,
+`a_restored_rule_by_number_neither_drops_nor_stores_until_it_is_confirmed` and `restored_deduplication_is_confirmed_only_by_turning_it_on_or_by_confirming_all`.

@@ -229,8 +229,7 @@ fn a_restore_from_before_a_lift_that_no_shard_had_saved_suspends_the_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the restored policy has dropped a new message")]
-fn known_issue_a_restore_does_not_turn_deduplication_back_on() {
+fn a_restore_does_not_let_deduplication_drop_messages_again() {
     const SWITCH: &str = "namespaces/public/default/deduplication";
     let mut cluster = Cluster::up(SHAPE);
     call(&cluster, "POST", SWITCH, "true");
@@ -242,14 +241,21 @@ fn known_issue_a_restore_does_not_turn_deduplication_back_on() {
         RawClient::connect(RawClient::connect(cluster.node("broker-0").ports[0]).owner_port("topic"));
     producer.attach_producer("topic");
     producer.publish(5);
-    eventually("the send is answered", || {
+    let mut is_stored = || {
         producer.write(&RawClient::send_frame(4));
         let Some(Command::SendReceipt(receipt)) = producer.next() else {
-            // Its broker has yet to hear that the limits are current.
             producer.attach_producer("topic");
             return false;
         };
         assert!(receipt.message_id.entry >= 0, "the restored policy has dropped a new message");
         true
+    };
+    eventually("the broker says that the policy is suspended", || {
+        assert!(!is_stored(), "a repeat is stored, although the policy may still be wanted");
+        cluster.metric("broker", "ledgerline_broker_limits_unconfirmed") > 0.0
     });
+    assert_mentions(&cluster.operate("retention confirm").1, &["public/default: deduplication", "--yes"]);
+    assert!(!is_stored());
+    eventually("it is turned off again", || cluster.admin(&format!("POST {SWITCH}"), "false").status == 204);
+    eventually("the send is stored", is_stored);
 }

@@ -78,7 +78,10 @@ impl Settings {
     pub fn untouched_by<E>(&self, edit: impl FnOnce(&mut Self) -> Result<(), E>) -> LimitKinds {
         LimitKinds::untouched_by(|retention| {
             let mut probe = Self { retention: *retention, ..self.clone() };
-            *retention = edit(&mut probe).map_or(*retention, |()| probe.retention);
+            probe.policies.deduplication = None;
+            if edit(&mut probe).is_ok() {
+                *retention = Retention { deduplication: probe.policies.deduplication, ..probe.retention };
+            }
         })
     }
 

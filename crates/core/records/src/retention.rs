@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledger::Revision;
 use serde::{Deserialize, Serialize};
 
 /// A broker drops messages only for this long after it has asked the store whether its limits are current. So whoever
@@ -69,10 +70,11 @@ impl Retention {
             size: own.bytes.is_some(),
             backlog: own.backlog_bytes.is_some() && own.backlog_policy == BacklogPolicy::Skip,
             ttl: own.ttl_seconds.is_some(),
+            deduplication: self.deduplication == Some(true),
         }
     }
 
-    /// The record with those of the `kinds` lifted that drop messages.
+    /// The record with those of the `kinds` lifted that drop messages. Deduplication stays, or repeats would be stored.
     pub fn without(self, kinds: LimitKinds) -> Self {
         let kinds = kinds.and(self.dropping());
         let limit = |is_lifted, limit| if is_lifted { Self::LIFTED } else { limit };
@@ -86,7 +88,7 @@ impl Retention {
     }
 }
 
-/// Some of the four limits of a [`Retention`].
+/// Some of the policies that drop messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LimitKinds {
     /// [`Retention::age_seconds`].
@@ -97,15 +99,24 @@ pub struct LimitKinds {
     pub backlog: bool,
     /// [`Retention::ttl_seconds`].
     pub ttl: bool,
+    /// Pulsar's deduplication, which a namespace has among its [`Policies`](crate::Policies).
+    pub deduplication: bool,
 }
 
 impl LimitKinds {
     /// None of them.
-    pub const NONE: Self = Self { age: false, size: false, backlog: false, ttl: false };
-    /// All four.
-    pub const ALL: Self = Self { age: true, size: true, backlog: true, ttl: true };
+    pub const NONE: Self = Self { age: false, size: false, backlog: false, ttl: false, deduplication: false };
+    /// All of them.
+    pub const ALL: Self = Self { age: true, size: true, backlog: true, ttl: true, deduplication: true };
+
+    /// Those that nobody has set since a restore, where the retention has this `revision` and this is `noted` for it.
+    pub fn suspended(revision: Revision, noted: Option<Self>, restored_at: Revision) -> Self {
+        let is_restored = restored_at != Revision::ABSENT && revision <= restored_at;
+        if is_restored { Self::ALL } else { noted.unwrap_or_default() }
+    }
 
     /// Those that an edit leaves alone. One that it sets to the value that it had is not among them.
+    /// Deduplication is touched only by turning it on.
     pub fn untouched_by(edit: impl FnOnce(&mut Retention)) -> Self {
         // No request can give this value.
         let odd = Some(u64::MAX - 1);
@@ -122,6 +133,7 @@ impl LimitKinds {
             size: probe.bytes == odd,
             backlog: probe.backlog_bytes == odd,
             ttl: probe.ttl_seconds == odd,
+            deduplication: probe.deduplication != Some(true),
         }
     }
 
@@ -132,6 +144,7 @@ impl LimitKinds {
             size: self.size && other.size,
             backlog: self.backlog && other.backlog,
             ttl: self.ttl && other.ttl,
+            deduplication: self.deduplication && other.deduplication,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledger::meta::LimitsVersion;
 use ledger::{ClusterSettings, Revision, ShardRecord, Versioned};
-use records::{LimitKinds, Retention};
+use records::{LimitKinds, Policies, Retention};
 
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::starts::{self, Starts};
@@ -25,7 +25,14 @@ pub(crate) async fn replace(
     untouched: LimitKinds,
 ) -> Result<Txn, Error> {
     let own = key::retention(scope);
-    let gets = [key::RESTORED.into(), key::unconfirmed(scope), key::checksum(&own), own.clone()].map(Op::Get);
+    let gets = [
+        key::RESTORED.into(),
+        key::unconfirmed(scope),
+        key::checksum(&own),
+        own.clone(),
+        key::namespace(scope),
+    ]
+    .map(Op::Get);
     let read = store.transact(Txn::of(roll_call::reads().into_iter().chain(gets))).await?;
     // After a cold start, the roll call must first note how recent the limits were.
     roll_call::latest(&read)?;
@@ -34,15 +41,15 @@ pub(crate) async fn replace(
     // What is taken over from a damaged record must not hold by its new checksum.
     let is_damaged = read.reads[5].iter().zip(&read.reads[4]).any(|(it, sum)| checksum::is_damaged(it, sum));
     let noted = if is_damaged { Some(LimitKinds::ALL) } else { noted.map(|noted| noted.value) };
-    let left = before.map_or(LimitKinds::NONE, |before| {
-        unconfirmed_of(before, noted, starts::restored_at(restored)).and(untouched)
-    });
+    let is_by_number = read.record::<Policies>(6)?.is_some_and(|it| it.value.deduplication == Some(true));
+    let before = before.cloned().unwrap_or_else(absent);
+    let left = unconfirmed_of(&before, is_by_number, noted, starts::restored_at(restored)).and(untouched);
     let note = match left {
         LimitKinds::NONE => Op::Delete(key::unconfirmed(scope)),
         _ => Op::put(key::unconfirmed(scope), &left),
     };
     Ok(Txn::of([note].into_iter().chain(checksum::put(own, after)).chain([starts::limits_changed()]))
-        .guarded(key::retention(scope), before.map_or(Revision::ABSENT, |before| before.revision))
+        .guarded(key::retention(scope), before.revision)
         .guarded(key::RESTORED.into(), restored_revision))
 }
 
@@ -52,30 +59,44 @@ pub(crate) fn forget(scope: &str) -> [Op; 3] {
     [Op::Delete(key::unconfirmed(scope)), Op::Delete(checksum), starts::limits_changed()]
 }
 
+fn absent() -> Versioned<Retention> {
+    Versioned { revision: Revision::ABSENT, value: Retention::default() }
+}
+
+/// `is_by_number` says whether the record is that of a namespace with Pulsar's deduplication.
 fn unconfirmed_of(
     record: &Versioned<Retention>,
+    is_by_number: bool,
     noted: Option<LimitKinds>,
     restored_at: Revision,
 ) -> LimitKinds {
-    let kinds = if record.revision <= restored_at { LimitKinds::ALL } else { noted.unwrap_or_default() };
-    kinds.and(record.value.dropping())
+    let mut dropping = record.value.dropping();
+    dropping.deduplication |= is_by_number;
+    LimitKinds::suspended(record.revision, noted, restored_at).and(dropping)
 }
 
 /// The namespaces and topics that have unconfirmed limits, each with its record and those limits.
 pub async fn unconfirmed(
     store: &impl Store,
 ) -> Result<BTreeMap<String, (Versioned<Retention>, LimitKinds)>, Error> {
-    let reads =
-        [Op::Get(key::RESTORED.into()), Op::List(key::RETENTION.into()), Op::List(key::UNCONFIRMED.into())];
-    let read = store.transact(Txn::of(reads)).await?;
+    let lists = [key::RETENTION, key::UNCONFIRMED, key::NAMESPACES].map(|prefix| Op::List(prefix.into()));
+    let read = store.transact(Txn::of([Op::Get(key::RESTORED.into())].into_iter().chain(lists))).await?;
     let restored_at = starts::restored_at(read.record(0)?);
     let notes: BTreeMap<_, _> =
         read.reads[2].iter().map(|item| (&item.key[key::UNCONFIRMED.len()..], item)).collect();
-    let mut found = BTreeMap::new();
+    let mut scopes = BTreeMap::new();
     for item in &read.reads[1] {
-        let (scope, record) = (&item.key[key::RETENTION.len()..], item.versioned()?);
-        let kinds =
-            unconfirmed_of(&record, notes.get(scope).map(|note| note.decode()).transpose()?, restored_at);
+        scopes.insert(&item.key[key::RETENTION.len()..], (item.versioned()?, false));
+    }
+    for item in &read.reads[3] {
+        if item.decode::<Policies>()?.deduplication == Some(true) {
+            scopes.entry(&item.key[key::NAMESPACES.len()..]).or_insert((absent(), true)).1 = true;
+        }
+    }
+    let mut found = BTreeMap::new();
+    for (scope, (record, is_by_number)) in scopes {
+        let noted = notes.get(scope).map(|note| note.decode()).transpose()?;
+        let kinds = unconfirmed_of(&record, is_by_number, noted, restored_at);
         if kinds != LimitKinds::NONE {
             found.insert(scope.to_owned(), (record, kinds));
         }

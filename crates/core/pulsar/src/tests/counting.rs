@@ -119,6 +119,34 @@ fn an_overtaken_send_of_go_s_is_stored_once_wherever_the_broker_fails() {
 }
 
 #[test]
+fn a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stored_once() {
+    const NUMBERS: [u64; 8] = [0, 1, 2, 1, 3, 0, 2, 4];
+    for (version, millis) in
+        [GO, PYTHON, super::deduplication::JAVA].into_iter().flat_map(|it| [(it, 0), (it, 100)])
+    {
+        let mut rig = attached(version);
+        rig.shared.policies.licence.revoke();
+        let sends = |from| (from..NUMBERS.len()).map(|nth| numbered(nth, NUMBERS[nth]));
+        // At worst it has taken no receipt, and resends everything.
+        for round in 0..4 {
+            sends(0).for_each(|frame| drop(rig.ask(A, frame)));
+            assert_eq!(rig.stored(), [0, 1, 2], "{version}");
+            if round == 2 {
+                rig.wait(millis);
+                rig.crash();
+            }
+            rig.disconnect(A);
+            rig.shared.connections.on_closed(A);
+            rig.connect(A, version);
+            rig.produce(A, again("p"));
+        }
+        rig.shared.policies.licence.renew(rig.now, Vec::new());
+        rig.send_frames(A, sends(0));
+        assert_eq!(rig.stored(), [0, 1, 2, 4, 7], "{version}");
+    }
+}
+
+#[test]
 fn go_s_gaps_outlive_snapshots_and_any_number_of_goroutines() {
     let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
     rig.shared.policies.set_deduplication("public/default".into(), true);

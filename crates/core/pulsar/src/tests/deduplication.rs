@@ -428,6 +428,34 @@ fn the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off
 }
 
 #[test]
+fn a_restored_rule_by_number_neither_drops_nor_stores_until_it_is_confirmed() {
+    for (scope, deduplication) in [("public/default", None), ("public/default/freight", Some(true))] {
+        let mut rig = by_number();
+        let write = |rig: &mut Rig, revision, noted| {
+            let value = Retention { deduplication, ..Retention::default() };
+            let record = ledger::Versioned { revision: ledger::Revision(revision), value };
+            rig.shared.policies.hear_retention(scope.into(), Some(record));
+            rig.shared.policies.set_unconfirmed(scope.into(), noted);
+        };
+        if deduplication.is_some() {
+            write(&mut rig, 1, None);
+        }
+        rig.shared.policies.set_restored(ledger::Revision(2));
+        rig.produce(A, producer("p"));
+        assert_eq!(rig.send_all(A, [5]), [true]);
+        // A write of another limit confirms nothing.
+        for noted in [Some(records::LimitKinds::ALL), None] {
+            let heard = rig.ask(A, send("p", 4));
+            assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+            assert_ne!(rig.shared.policies.unconfirmed(), 0);
+            write(&mut rig, 3, noted);
+            rig.produce(A, again("p"));
+        }
+        assert_eq!(rig.send_all(A, [4, 6]), [false, true]);
+    }
+}
+
+#[test]
 fn no_producer_is_told_to_count_on_from_a_number_that_would_overflow() {
     for mut rig in [Rig::new(), by_number()] {
         rig.produce(A, producer("p"));

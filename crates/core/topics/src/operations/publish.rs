@@ -125,7 +125,7 @@ pub fn publish(
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
         Verdict::UsedNumber => {
-            if !retention::may_drop(shard, ledger, cx) {
+            if cx.shared.policies.is_rule_suspended(&topic.name) || !retention::may_drop(shard, ledger, cx) {
                 // The policy may have been turned off, and then this is a new message. Its client will bring it again.
                 return detach::evict(shard, address, cx);
             }

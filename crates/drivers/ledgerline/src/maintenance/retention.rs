@@ -205,6 +205,9 @@ fn confirm(args: &Confirmation) -> Result<()> {
             for (name, limit, _) in describe(record.value, *kinds).into_iter().filter(|&(.., is_among)| is_among) {
                 println!("{scope}: {name} {}", limit.unwrap_or_default());
             }
+            if kinds.deduplication {
+                println!("{scope}: deduplication");
+            }
             ensure!(!args.yes || limits::confirm(&etcd, scope, record).await?, "{scope} has just changed; run this again");
         }
         ensure!(

@@ -42,7 +42,7 @@ pub async fn change<E: From<Failure>>(
         }
         let untouched = before.untouched_by(&edit);
         // To set a limit to the value that it has confirms it.
-        let is_confirmed = untouched != LimitKinds::ALL && record.is_some();
+        let is_confirmed = (untouched != LimitKinds::ALL && record.is_some()) || !untouched.deduplication;
         // Pulsar's deduplication drops messages too, so its end counts as a change of the limits.
         let ends_deduplication =
             before.policies.deduplication == Some(true) && after.policies.deduplication != Some(true);

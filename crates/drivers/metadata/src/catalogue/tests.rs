@@ -3,14 +3,14 @@ use std::cell::Cell;
 use ledger::{ClusterId, ClusterSettings, Replication};
 use records::catalogue::{Admission, Answer, Question, Refusal, SchemaUse, Selection, TopicList};
 use records::quota::Amounts;
-use records::{Compatibility, Schema};
+use records::{Compatibility, LimitKinds, Schema};
 use serde_json::{Value, json};
 
 use super::{
     CatalogueStore, Failure, answer, deletions, growths, listing, namespaces, quota, schemas, settings,
     topics,
 };
-use crate::kv::{Outcome, Store, Txn};
+use crate::kv::{Op, Outcome, Store, Txn};
 use crate::{Error, MemoryStore, limits};
 
 const TOPIC: &str = "harbor/east/freight";
@@ -348,9 +348,42 @@ async fn to_turn_deduplication_off_is_a_change_of_the_limits() {
         (limits::changed(&store).await.unwrap() > before, after.is_deduplication_ended_by(edit))
     };
     for off in [Some(false), None] {
-        assert_eq!(turn(Some(true)).await, (false, false));
+        assert_eq!(turn(Some(true)).await, (true, false));
         assert_eq!(turn(off).await, (true, true));
         // The first request may have failed before the brokers had heard, so its repeat waits too.
         assert_eq!(turn(off).await, (false, true));
+    }
+}
+
+#[tokio::test]
+async fn restored_deduplication_is_confirmed_only_by_turning_it_on_or_by_confirming_all() {
+    const NAMESPACE: &str = "public/default";
+    // An earlier build turns it on without writing the namespace's retention.
+    let store = store();
+    let on = records::Policies { deduplication: Some(true), ..Default::default() };
+    store.transact(Txn::of([Op::put(crate::key::namespace(NAMESPACE), &on)])).await.unwrap();
+    let change = async |edit: fn(&mut records::Settings)| {
+        let edit = |settings: &mut _| {
+            edit(settings);
+            Ok::<_, Failure>(())
+        };
+        settings::change(&store, NAMESPACE, settings::Expect::Existing, edit).await.unwrap();
+    };
+    let waiting = async || limits::unconfirmed(&store).await.unwrap().remove(NAMESPACE);
+    assert_eq!(waiting().await, None);
+    for confirms_all in [true, false] {
+        store.transact(Txn::of(crate::starts::restored(None))).await.unwrap();
+        if !confirms_all {
+            change(|it| it.policies.encryption_required = true).await;
+            change(|it| it.retention.ttl_seconds = Some(60)).await;
+        }
+        let (record, kinds) = waiting().await.unwrap();
+        assert_eq!(kinds, LimitKinds { deduplication: true, ..LimitKinds::NONE });
+        if confirms_all {
+            assert!(limits::confirm(&store, NAMESPACE, &record).await.unwrap());
+        } else {
+            change(|it| it.policies.deduplication = Some(true)).await;
+        }
+        assert_eq!(waiting().await, None);
     }
 }
