@@ -29,6 +29,9 @@ two seats of a shard are down or cut off from etcd. The old limit then goes on d
 `a_change_waits_only_for_a_word_that_may_have_been_given`, `a_change_just_after_a_restart_waits_for_the_last_runs_word` and `an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats`.
 The tests in `pulsar` whose names begin with `without_etcd` show what goes on without anybody's word.
 
-**A lift that fails.** If an owner and two of its seats are cut off from etcd together, a lift is written to etcd and then answered with an error. Whoever reads the limit back sees none, while
-the old one goes on dropping messages there. No fix is possible that keeps subscriptions going without etcd: those three see exactly what they would see if etcd were down and nothing had changed. To undo the
-write would not help, since its author may die first, and a lift that is wanted would be taken back. `known_issue_a_lift_that_has_reached_only_etcd_stops_the_expiry` shows it.
+**A lift that fails.** If an owner and two of its seats are cut off from etcd together, a lift is written to etcd and then answered with an error. Whoever read the limit back saw none, while
+the old one went on dropping messages there. Those three cannot be stopped: they see exactly what they see in `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`, where they must go on.
+So such a lift has not happened yet, and nobody is told otherwise. A read of a namespace's or a topic's limits now waits, as the lift does, until no two seats of a shard can vouch for older ones.
+
+The cost is three more small reads of etcd, and an error instead of the policies of that one namespace or topic for as long as the lift itself would fail. A read does not wait for the brokers' leases too, since every read would then take
+3.3 s while a broker is dead. So only the lift's own answer says that the last three seconds are over. The test is `a_lift_that_has_reached_only_etcd_is_not_read_back_while_the_old_limit_can_act`.

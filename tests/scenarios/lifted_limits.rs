@@ -155,32 +155,30 @@ fn a_broker_that_is_cut_off_from_etcd_drops_nothing_by_a_limit_that_is_lifted_me
 }
 
 #[test]
-#[should_panic(expected = "a limit that etcd no longer has is still dropping messages")]
-fn known_issue_a_lift_that_has_reached_only_etcd_stops_the_expiry() {
+fn a_lift_that_has_reached_only_etcd_is_not_read_back_while_the_old_limit_can_act() {
     let mut cluster = Cluster::init(SHAPE);
     let (wire, port) = Wire::to(cluster.node("meta-0").ports[0]);
-    for role in ["broker", "storage"] {
-        cluster.configure(role, &format!(r#"etcd=["http://127.0.0.1:{port}"]"#));
-    }
+    cluster.configure("storage", &format!(r#"etcd=["http://127.0.0.1:{port}"]"#));
     cluster.start_all();
     call(&cluster, "PUT", &format!("{TOPIC}/subscription/late"), "");
     call(&cluster, "POST", TTL, "1");
     assert_expires(&cluster);
-    let mut consumer =
-        RawClient::connect(RawClient::connect(cluster.node("broker-0").ports[0]).owner_port("topic"));
-    let answer =
-        consumer.ask(Subscribe { topic: "topic".into(), subscription: "late".into(), ..Default::default() });
-    assert!(matches!(answer, Command::Success(_)), "{answer:?}");
+    // The seats would now tell an owner that has lost etcd too that the time to live still holds.
     wire.cut();
     // This is the first step of a lift, which then waits for the storage nodes and fails.
     let lift =
         async |etcd: &_| settings::change_retention(etcd, "public/default", |it| it.ttl_seconds = None).await;
     eventually("etcd has the lift", || cluster.with_etcd(lift).is_ok());
-    produce_old(&cluster, "kept");
-    assert!(
-        first_for(&mut consumer, &cluster).ends_with(b"kept"),
-        "a limit that etcd no longer has is still dropping messages"
-    );
+    let paths = [TTL, "namespaces/public/default", &format!("{TOPIC}/messageTTL?applied=true")];
+    for path in paths {
+        let answer = cluster.admin(&format!("GET {path}"), "");
+        assert_eq!(answer.status, 503, "{path} reads as lifted: {}", answer.body);
+    }
+    eventually("limits that have not changed can be read", || {
+        cluster.admin(&format!("GET {TOPIC}/messageTTL"), "").status == 204
+    });
+    wire.mend();
+    eventually("the lift can be read", || cluster.admin(&format!("GET {TTL}"), "").status == 204);
 }
 
 #[test]

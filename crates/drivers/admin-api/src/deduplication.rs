@@ -21,6 +21,7 @@ async fn read(api: Api, names: Names, Query(View { applied }): Query<View>) -> R
         return Ok(if_set(json!(own)));
     }
     let inherited = settings::read(&api.store, names.namespace()).await?.policies.deduplication;
+    retention::await_in_force(&api, names.namespace()).await?;
     Ok(if_set(json!(own.or(inherited).unwrap_or(false))))
 }
 

@@ -40,6 +40,13 @@ pub async fn await_change(api: &Api, names: &Names) -> Done {
     saved.map_or_else(|_| Err(Failure::unavailable(limits::NOT_SAVED)), |()| DONE)
 }
 
+/// Returns once the limits of a namespace or a topic that have just been read are those that act.
+pub async fn await_in_force(api: &Api, scope: &str) -> Result<(), Failure> {
+    // A change that is under way waits for one lease at most.
+    let in_force = timeout(2 * LIMITS_LEASE, limits::await_in_force(&api.store, scope, api.store.settings()));
+    Ok(in_force.await.map_err(|_| Failure::unavailable(limits::NOT_IN_FORCE))??)
+}
+
 /// Returns once no broker drops a message by the limits as they were before. Each has either heard of the change, or
 /// has gone without a renewal for too long.
 async fn await_brokers(api: &Api, names: &Names) {
@@ -191,6 +198,10 @@ pub async fn read(api: &Api, names: &Names, applied: bool) -> Result<Retention, 
     let whole = api.whole_of(&names.topic).await?;
     let own = cluster::retention(&api.store, &whole.path()).await?.unwrap_or_default();
     let inherited = cluster::retention(&api.store, names.namespace()).await?.unwrap_or_default();
+    await_in_force(api, &whole.path()).await?;
+    if applied {
+        await_in_force(api, names.namespace()).await?;
+    }
     Ok(if applied { own.over(inherited) } else { own })
 }
 

@@ -122,15 +122,42 @@ pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes h
 /// Returns once so many storage nodes have saved the limits' present version that no restore can undo it unnoticed, and
 /// that the others cannot tell any owner that an older one is current.
 pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
-    let (mut wanted, mut pause) = (None, Duration::from_millis(2));
-    while !is_saved(store, &mut wanted, settings.replication.ack_quorum()).await.unwrap_or(false) {
+    let quorum = settings.replication.ack_quorum();
+    await_notes(store, None, quorum, quorum).await;
+}
+
+/// What to tell the caller if [`await_in_force`] takes too long.
+pub const NOT_IN_FORCE: &str = "a change of these policies has not reached enough storage nodes, so the old limits could \
+                                still act; ask again once they run";
+
+/// Returns once no seats can vouch for limits that are older than what a namespace or a topic has now. Call it between
+/// reading those and telling anyone, since the request that wrote them may have failed.
+pub async fn await_in_force(store: &impl Store, scope: &str, settings: ClusterSettings) -> Result<(), Error> {
+    let read =
+        store.transact(Txn::of([key::retention(scope), key::LIMITS_CHANGED.into()].map(Op::Get))).await?;
+    if let Some((record, changed)) = read.reads[0].first().zip(read.reads[1].first()) {
+        // An earlier build writes the record alone.
+        let wanted = record.revision.min(changed.revision).0;
+        await_notes(store, Some(wanted), 0, settings.replication.ack_quorum()).await;
+    }
+    Ok(())
+}
+
+async fn await_notes(store: &impl Store, mut wanted: Option<u64>, copies: usize, quorum: usize) {
+    let mut pause = Duration::from_millis(2);
+    while !is_saved(store, &mut wanted, copies, quorum).await.unwrap_or(false) {
         tokio::time::sleep(pause).await;
         pause = (pause * 3 / 2).min(Duration::from_millis(200));
     }
 }
 
-/// `wanted` is the version that the first look has found, since later changes need not be waited for.
-async fn is_saved(store: &impl Store, wanted: &mut Option<u64>, quorum: usize) -> Result<bool, Error> {
+/// Unless it is given, `wanted` is the version that the first look has found, since later changes need not be waited for.
+async fn is_saved(
+    store: &impl Store,
+    wanted: &mut Option<u64>,
+    copies: usize,
+    quorum: usize,
+) -> Result<bool, Error> {
     let read = store
         .transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]))
         .await?;
@@ -138,7 +165,7 @@ async fn is_saved(store: &impl Store, wanted: &mut Option<u64>, quorum: usize) -
     let wanted = *wanted.get_or_insert(changed.revision.0);
     let saved = read.reads[1].iter().filter(|item| item.decode().is_ok_and(|saved: u64| saved >= wanted));
     let saved: BTreeSet<_> = saved.map(|item| &item.key[key::LIMITS_SAVED.len()..]).collect();
-    if saved.len() < quorum {
+    if saved.len() < copies {
         return Ok(false);
     }
     let nodes = store.list(key::STORAGE.into()).await?;

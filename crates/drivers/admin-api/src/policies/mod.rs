@@ -53,7 +53,7 @@ pub fn routes() -> Routes {
 
 /// Leaves out what is not set, as Pulsar does.
 pub async fn describe(api: Api, names: Names) -> Answer {
-    let settings = settings::read(&api.store, names.namespace()).await?;
+    let settings = policy::in_force(&api, &names).await?;
     let enforced = ENFORCED.iter().map(|policy| (policy.field, (policy.get)(&settings)));
     let set = enforced.chain(unenforced::fields(&settings)).filter(|(_, value)| !value.is_null());
     Ok(Json(set.map(|(field, value)| (field.to_owned(), value)).collect::<Map<_, _>>().into()))

@@ -24,13 +24,19 @@ pub struct Policy {
 
 impl Policy {
     pub async fn read(&self, api: Api, names: Names) -> Reading {
-        Ok(if_set((self.get)(&settings::read(&api.store, names.namespace()).await?)))
+        Ok(if_set((self.get)(&in_force(&api, &names).await?)))
     }
 
     pub async fn write(&self, api: Api, names: Names, value: Value) -> Done {
         let cluster = api.store.settings();
         change(&api, &names, |settings| (self.set)(&value, settings, cluster)).await
     }
+}
+
+/// A namespace's settings. It fails while older limits may still act.
+pub async fn in_force(api: &Api, names: &Names) -> Result<Settings, Failure> {
+    let settings = settings::read(&api.store, names.namespace()).await?;
+    retention::await_in_force(api, names.namespace()).await.and(Ok(settings))
 }
 
 /// Changes the settings of a namespace that exists.

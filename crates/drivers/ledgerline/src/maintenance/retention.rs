@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use metadata::catalogue::{Failure, namespaces, settings};
 use metadata::{cluster, limits};
@@ -166,6 +166,11 @@ pub fn run(command: &Command) -> Result<()> {
             Ok(_) => {}
         }
         let retention = cluster::retention(&etcd, name).await?.unwrap_or_default().in_force();
+        if let Command::Get(_) = command {
+            let in_force =
+                tokio::time::timeout(SAVING_PATIENCE, limits::await_in_force(&etcd, name, etcd.settings()));
+            in_force.await.context(limits::NOT_IN_FORCE)??;
+        }
         let unconfirmed =
             limits::unconfirmed(&etcd).await?.get(name).map(|&(_, kinds)| kinds).unwrap_or_default();
         for (name, limit, is_unconfirmed) in describe(retention, unconfirmed) {
