@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use ledger::meta::{LimitsVersion, MetaReply};
-use ledger::{NodeName, Owner, ShardId};
+use ledger::meta::{LimitsVersion, MetaReply, Swap};
+use ledger::{NodeName, Owner, Revision, ShardId, ShardRecord};
 use records::Change;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -32,8 +32,14 @@ struct Seen {
     version: LimitsVersion,
     /// Each node's HTTP address.
     addresses: BTreeMap<NodeName, String>,
-    /// The seats of this broker's shards.
-    seats: BTreeMap<ShardId, Vec<NodeName>>,
+    /// The revision of each shard's record, and the seats that this broker may be using for it.
+    seats: BTreeMap<ShardId, (Revision, Vec<Vec<NodeName>>)>,
+}
+
+impl Seen {
+    fn sets(&self) -> BTreeSet<Vec<NodeName>> {
+        self.seats.values().flat_map(|(_, sets)| sets).cloned().collect()
+    }
 }
 
 impl Seats {
@@ -53,16 +59,28 @@ impl Seats {
                     let host = node.address.rsplit_once(':').map_or(&*node.address, |(host, _)| host);
                     seen.addresses.insert(name.clone(), format!("{host}:{}", node.http_port));
                 }
-                Change::Shard(shard, record) => {
-                    seen.seats.remove(shard);
-                    if let Some(open) = record.value.open.as_ref().filter(|_| record.value.owner == self.me) {
-                        seen.seats
-                            .insert(*shard, open.seats.iter().flatten().map(|it| it.node.clone()).collect());
-                    }
+                Change::Shard(shard, record)
+                    if seen.seats.get(shard).is_none_or(|it| it.0 < record.revision) =>
+                {
+                    seen.seats.insert(*shard, (record.revision, Vec::from_iter(self.own_in(&record.value))));
                 }
                 _ => {}
             }
         }
+    }
+
+    /// Call it before a swap is sent. The watch may break before it shows the new seats, whose word counts from then on.
+    pub fn foresee(&self, swap: &Swap) {
+        let mut seen = self.seen();
+        if seen.seats.get(&swap.shard).is_none_or(|(revision, _)| *revision <= swap.expected) {
+            let records = swap.replaces.as_deref().into_iter().chain([&swap.record]);
+            seen.seats.insert(swap.shard, (swap.expected, records.flat_map(|it| self.own_in(it)).collect()));
+        }
+    }
+
+    fn own_in(&self, record: &ShardRecord) -> Option<Vec<NodeName>> {
+        let open = record.open.as_ref().filter(|_| record.owner == self.me)?;
+        Some(open.seats.iter().flatten().map(|it| it.node.clone()).collect())
     }
 
     pub fn replace_etcd(&self) -> bool {
@@ -85,7 +103,7 @@ impl Seats {
     async fn confirmed(&self) -> Option<LimitsVersion> {
         let (version, sets, mut answers) = {
             let seen = self.seen();
-            let sets: BTreeSet<_> = seen.seats.values().cloned().collect();
+            let sets = seen.sets();
             let seated = seen.addresses.iter().filter(|(name, _)| sets.iter().any(|set| set.contains(name)));
             let mut answers = JoinSet::new();
             for (name, address) in seated {
@@ -110,5 +128,50 @@ impl Seats {
 
     fn seen(&self) -> MutexGuard<'_, Seen> {
         self.seen.lock().expect("a panic ends the process")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{DiskId, Incarnation, OpenGeneration, Seat, Versioned};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_seats_of_a_roll_are_asked_although_the_watch_has_not_shown_it() {
+        let me = Owner { name: "me".into(), incarnation: Incarnation(1) };
+        let record = |nodes: &str| {
+            let seat =
+                |node: &str| Some(Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) });
+            let seats = nodes.split(' ').map(seat).collect();
+            ShardRecord {
+                epoch: Default::default(),
+                owner: me.clone(),
+                open: Some(OpenGeneration { id: Default::default(), tenure: Default::default(), seats }),
+                written_by: Default::default(),
+                fork: None,
+                given_up_below: Default::default(),
+            }
+        };
+        let seats = Seats::new(me.clone(), 2);
+        let watch = |revision, nodes| {
+            seats.observe(&[Change::Shard(
+                ShardId(0),
+                Versioned { revision: Revision(revision), value: record(nodes) },
+            )]);
+            seats.seen().sets().iter().map(|set| set.join(" ")).collect::<Vec<_>>()
+        };
+        assert_eq!(watch(1, "a b c"), ["a b c"]);
+        seats.foresee(&Swap {
+            shard: ShardId(0),
+            expected: Revision(1),
+            replaces: Some(record("a b c").into()),
+            record: record("c d e"),
+            closed: None,
+            nodes: Vec::new(),
+            roll_call: Default::default(),
+        });
+        assert_eq!(watch(1, "a b c"), ["a b c", "c d e"]);
+        assert_eq!(watch(2, "c d e"), ["c d e"]);
     }
 }

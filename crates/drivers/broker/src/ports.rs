@@ -181,6 +181,9 @@ impl Peers for Ports<'_> {
         let lane = self.wiring.lane.clone();
         let reply = move |reply| lane.send(vec![lane::Input::Meta(id, reply)]);
         let Metadata { membership, seats, .. } = &self.wiring.metadata;
+        if let MetaRequest::Swap(swap) = &request {
+            seats.foresee(swap);
+        }
         match request {
             MetaRequest::CheckLimits(to_judge) if to_judge.is_empty() && seats.replace_etcd() => {
                 seats.ask(reply)
