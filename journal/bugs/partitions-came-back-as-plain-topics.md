@@ -23,3 +23,14 @@ forgotten, so of its namesake's limit and its namespace's it gets whichever keep
 
 **Test.** `a_plain_topic_with_a_partitions_name_keeps_what_its_namesake_drops`, `what_may_not_be_a_partition_keeps_what_its_namesake_or_its_namespace_keeps`,
 `a_name_that_no_partition_can_have_is_created_by_being_used`.
+
+## Such a topic was shut out by its namesake, and lost its schemas with it
+
+**How it showed.** By reading, and then in tests of the catalogue. Once `log` was partitioned, clients were told that the plain topic `log-partition-20270105` did not exist, although it had messages. That topic also
+shared the schemas of `log`. So it refused schemas that did not fit those, and its own went when `log` was deleted.
+
+**Fix.** A name that is not among its namesake's partitions is admitted like any other. A topic whose number no partition can have is created with an index of schemas of its own.
+
+**Cost.** Two more reads of etcd for each request about such a topic's schemas. One that an earlier version made has no index, and still shares its namesake's schemas, since its messages name those versions. So does one whose schemas have all been deleted by force.
+
+**Test.** `a_plain_topic_with_a_partitions_name_is_admitted_although_its_namesake_is_partitioned` and `a_name_that_no_partition_can_have_keeps_its_own_schemas_unless_an_earlier_version_made_it`.

@@ -3,7 +3,7 @@
 
 use ledger::Revision;
 use records::catalogue::{Refusal, SchemaUse};
-use records::partitions::partition_of;
+use records::partitions::{PARTITIONS_MAX, partition_of};
 use records::versions::{Summary, Versions, check_size, unfit};
 use records::{Compatibility, Schema, SchemaVersion, compatibility, namespace_of};
 
@@ -26,7 +26,23 @@ pub(super) struct Index<'a> {
 impl<'a> Index<'a> {
     /// A partitioned topic's partitions share its schemas.
     async fn of_topic(store: &impl Store, topic: &'a str) -> Result<Self, Failure> {
-        Self::read(store, partition_of(topic).map_or(topic, |(parent, _)| parent)).await
+        let Some((parent, _)) = partition_of(topic) else { return Self::read(store, topic).await };
+        if !may_name_partition(topic) {
+            // An earlier version made such a topic without an index, and wrote its messages under its namesake's.
+            let is_listed = store.get::<u32>(key::topic(topic)).await?.is_some();
+            let own = Self::read(store, topic).await?;
+            if own.revision != Revision::ABSENT || !is_listed {
+                return Ok(own);
+            }
+        }
+        Self::read(store, parent).await
+    }
+
+    /// Adds to a topic's creation that it has an index, if only an empty one, and so shares no namesake's.
+    pub fn keep_apart(&self, mut txn: Txn) -> Txn {
+        let key = key::schema_index(self.family);
+        txn.then.push(Op::put(key.clone(), &self.versions.0));
+        txn.guarded(key, self.revision)
     }
 
     pub async fn read(store: &impl Store, family: &'a str) -> Result<Self, Failure> {
@@ -185,6 +201,11 @@ async fn summarize(store: &impl CatalogueStore, topic: &str, schema: &Schema) ->
         store.compute(move || compatibility::digest(&schema)).await
     };
     Ok(Summary { digest, bytes: bytes as u32 })
+}
+
+/// No partition has a number as high as a date or most serial numbers.
+pub(super) fn may_name_partition(topic: &str) -> bool {
+    partition_of(topic).is_some_and(|(_, index)| index < PARTITIONS_MAX)
 }
 
 fn missing(topic: &str) -> Refusal {

@@ -114,6 +114,36 @@ async fn a_name_that_no_partition_can_have_is_created_by_being_used() {
 }
 
 #[tokio::test]
+async fn a_plain_topic_with_a_partitions_name_is_admitted_although_its_namesake_is_partitioned() {
+    for index in [7, 20270105] {
+        let (store, topic) = (store(), format!("{TOPIC}-partition-{index}"));
+        topics::create(&store, &topic, 0).await.unwrap();
+        topics::create(&store, TOPIC, 2).await.unwrap();
+        assert!(admits(&store, &topic, false).await, "{topic}");
+    }
+}
+
+#[tokio::test]
+async fn a_name_that_no_partition_can_have_keeps_its_own_schemas_unless_an_earlier_version_made_it() {
+    let store = store();
+    let [new, uploaded, old] = [1, 2, 3].map(|day| format!("{TOPIC}-partition-2027010{day}"));
+    let of = |kind| schema(json!([{"name": "weight", "type": kind}]));
+    let write = async |topic, kind| {
+        schemas::admit(&store, topic, &of(kind), SchemaUse::Write, Compatibility::Full).await
+    };
+    let first = async |topic| schemas::get(&store, topic, Some(0)).await.map(|(_, schema)| schema);
+    topics::create(&store, TOPIC, 0).await.unwrap();
+    assert_eq!(write(TOPIC, "int").await, Ok(0));
+    assert_eq!(write(&uploaded, "boolean").await, Ok(0));
+    assert!(admits(&store, &new, true).await && admits(&store, &uploaded, true).await);
+    assert_eq!(write(&new, "string").await, Ok(0));
+    store.transact(Txn::of([Op::put(crate::key::topic(&old), &0_u32)])).await.unwrap();
+    assert_eq!(first(&old).await, Ok(of("int")));
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    assert_eq!((first(&new).await, first(&uploaded).await), (Ok(of("string")), Ok(of("boolean"))));
+}
+
+#[tokio::test]
 async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions() {
     let store = store();
     namespaces::create(&store, "harbor/east").await.unwrap();

@@ -5,12 +5,12 @@
 use ledger::{Revision, Versioned};
 use records::catalogue::{Admission, Refusal};
 use records::intents::IntentId;
-use records::partitions::{PARTITIONS_MAX, check_count, partition_of};
+use records::partitions::{check_count, partition_of};
 use records::quota::Amounts;
 use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
 use super::growths::being_deleted;
-use super::schemas::Index;
+use super::schemas::{Index, may_name_partition};
 use super::usage::Change;
 use super::{CatalogueStore, Failure, deletions, growths, quota};
 use crate::kv::{Op, Store, Txn, revision_of};
@@ -72,7 +72,15 @@ fn cost_of(topic: &str, record: &Option<Versioned<u32>>) -> Amounts {
 
 /// Returns false if the caller must look again, since the name may be taken.
 async fn try_create(store: &impl CatalogueStore, topic: &str, partitions: u32) -> Result<bool, Failure> {
-    store.commit(namespace_of(topic), write(topic, None, partitions)).await
+    store.commit(namespace_of(topic), creation(store, topic, partitions).await?).await
+}
+
+async fn creation(store: &impl Store, topic: &str, partitions: u32) -> Result<Change, Failure> {
+    let mut change = write(topic, None, partitions);
+    if partition_of(topic).is_some() && !may_name_partition(topic) {
+        change.txn = Index::read(store, topic).await?.keep_apart(change.txn);
+    }
+    Ok(change)
 }
 
 /// Creates a topic, which with zero partitions is a plain one.
@@ -89,7 +97,7 @@ pub async fn create_with(
 ) -> Result<(), Failure> {
     check_count(partitions)?;
     while Standing::settled(store, topic).await?.record.is_none() {
-        let mut change = write(topic, None, partitions);
+        let mut change = creation(store, topic, partitions).await?;
         if !properties.is_empty() {
             change.txn.then.push(Op::put(key::notes(topic), properties));
             change.charge = change.charge + cost_of_properties(topic, properties);
@@ -139,9 +147,9 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
     let Admission { topic, may_create, .. } = admission;
     if let Some((parent, index)) = partition_of(topic)
         && let Standing { record: Some(count), policies, .. } = Standing::settled(store, parent).await?
-        && count.value > 0
+        && index < count.value
     {
-        return if index < count.value { Ok(policies) } else { Err(missing(topic)) };
+        return Ok(policies);
     }
     loop {
         let standing = Standing::settled(store, topic).await?;
@@ -281,11 +289,6 @@ pub(super) async fn remove_orphan(store: &impl CatalogueStore, name: &str) -> Re
     let Change { txn, charge } = Index::read(store, name).await?.clear(0);
     let txn = txn.guarded(key::topic(name), Revision::ABSENT);
     store.commit(namespace_of(name), Change { txn, charge }).await.map(drop)
-}
-
-/// No partition has a number as high as a date or most serial numbers.
-fn may_name_partition(topic: &str) -> bool {
-    partition_of(topic).is_some_and(|(_, index)| index < PARTITIONS_MAX)
 }
 
 fn missing(topic: &str) -> Failure {
