@@ -20,5 +20,5 @@ That has costs. After a restore, a producer that repeats an ID waits for the ope
 The record `live/unconfirmed` of the format `metadata`, which no release has had, gains a field.
 
 **Tests.** `the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off`, `to_turn_deduplication_off_is_a_change_of_the_limits`,
-`a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stored_once`, and the case `metadata/deduplication-not-heard`. For the restore, `a_restore_does_not_let_deduplication_drop_messages_again`,
+`a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stored_once`, and the cases `metadata/deduplication-not-heard` and `metadata/repeats-without-etcd`. For the restore, the case `metadata/repeats-after-a-restore`, `a_restore_does_not_let_deduplication_drop_messages_again`,
 `a_restored_rule_by_number_neither_drops_nor_stores_until_it_is_confirmed` and `restored_deduplication_is_confirmed_only_by_turning_it_on_or_by_confirming_all`.

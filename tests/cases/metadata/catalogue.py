@@ -198,6 +198,75 @@ def deduplication_not_heard(folder):
         )
 
 
+def send_with_repeats(cluster, fault, seconds, mend):
+    """One client's two producers send through a fault, and one of them repeats every fifth ID. Returns the longest
+    wait of the one that repeats and of the other, and whether the topics have each ID once."""
+    client = stock_client(cluster.url)
+    options = dict(batching_enabled=False, send_timeout_millis=0, block_if_queue_full=True)
+    topics = [f"persistent://t/n/{name}" for name in ("repeats", "plain")]
+    producers = [client.create_producer(topic, producer_name="p", **options) for topic in topics]
+    waits, failures = [[], []], []
+
+    def send(which, number):
+        asked = time.time()
+
+        def answered(result, _):
+            waits[which].append(time.time() - asked)
+            if result != pulsar.Result.Ok:
+                failures.append(result)
+
+        producers[which].send_async(str(number).encode(), answered, sequence_id=number)
+
+    count = seconds * 10
+    for number in range(count):
+        if number == 20:
+            fault()
+        send(0, number)
+        send(1, number)
+        if number % 5 == 4:
+            send(0, number - 2)
+        time.sleep(0.1)
+    mend()
+    require(wait_until(lambda: len(waits[0]) + len(waits[1]) == 2 * count + count // 5, 60), "sends stay unanswered")
+    is_exact = all(cluster.payloads(topic, 60) == [str(number) for number in range(count)] for topic in topics)
+    return max(waits[0]), max(waits[1]), is_exact and not failures
+
+
+def repeats_without_etcd(folder):
+    """A producer goes on repeating IDs under Pulsar's deduplication while etcd is down for a minute and a half."""
+    with small_cluster(folder, shards=1) as cluster:
+        cluster.up()
+        make_namespace(cluster, {"deduplicationEnabled": True})
+        fault = lambda: CONTROL or cluster.kill("meta")
+        longest, _, is_exact = send_with_repeats(cluster, fault, 90, lambda: CONTROL or cluster.up("meta"))
+        return is_exact and longest < 10, f"each ID is stored once: {is_exact}; the longest wait was {longest:.1f} s"
+
+
+def repeats_after_a_restore(folder):
+    """Pulsar's deduplication is suspended by a restore, while a producer that repeats IDs shares its client with another."""
+    with small_cluster(folder, shards=1) as cluster:
+        cluster.up()
+        make_namespace(cluster, {"deduplicationEnabled": True})
+        cluster.kill("meta", "broker", "storage")
+        for member in cluster.names("meta"):
+            cluster.copy_disk(member, folder / f"backup-{member}")
+        cluster.up()
+        is_off = lambda: cluster.admin("POST", "namespaces/t/n/deduplication", False)[0] == 204
+        require(wait_until(is_off, 60), "the policy cannot be turned off")
+        cluster.kill("meta", "broker", "storage")
+        for member in cluster.names("meta"):
+            cluster.replace_disk(member, folder / f"backup-{member}")
+        cluster.up()
+        is_suspended = lambda: cluster.metric("broker_limits_unconfirmed", "broker") > 0
+        if not wait_until(is_suspended, 30):
+            return False, "the restored policy is not suspended"
+        confirm = lambda: cluster.command("retention", "confirm", "--yes")
+        held, other, is_exact = send_with_repeats(cluster, lambda: None, 30, confirm)
+        return is_exact and held > 20 and other < 10, (
+            f"each ID is stored once: {is_exact}; a repeat waited for {held:.1f} s, and the other producer for {other:.1f} s"
+        )
+
+
 def partitions_at_start(folder):
     """Clients ask a broker for the partitions of a topic while it restarts."""
     topic, restarts = "persistent://t/n/orders", 10
@@ -249,6 +318,8 @@ def misspelt_policy(folder):
 CASES = (
     policy_not_heard,
     deduplication_not_heard,
+    repeats_without_etcd,
+    repeats_after_a_restore,
     partitions_return,
     deletion_interrupted,
     deletion_takes_successor,
