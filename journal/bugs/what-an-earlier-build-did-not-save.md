@@ -3,12 +3,13 @@
 **A reader's place.** That build saves nothing of a reader. So at the reader's last move away from it, the new owner sees only the subscribe, and [the old faults](reader-loses-its-place.md)
 show once more: one that began at the latest message and has had none misses what came while it was away, and one of pulsar-rs goes back to its start.
 No fix is possible in the new build. The state and the subscribe are the same as for a new reader, which must begin where it asks.
-`known_issue_a_reader_keeps_its_place_when_it_leaves_a_broker_of_an_earlier_build` shows it.
+`known_issue_a_reader_keeps_its_place_when_it_leaves_a_broker_of_an_earlier_build` shows it, and `a_new_reader_of_the_latest_gets_nothing_from_before_the_upgrade` needs the opposite answer to the same input.
 
 **The end of a batch.** That build saves [a batch's first sequence ID](a-batch-hid-its-numbers.md) as a name's highest, if the client is Go's or Python's. With real processes of both builds, a producer stored
 the IDs 5 to 9 in one batch before the upgrade. Its next run was told 5, and its repeat of 7 to 9 was stored twice. The same holds for a batch that was stored while the policy was off.
 `known_issue_a_repeat_is_dropped_although_its_batch_was_stored_before_the_upgrade` shows it.
 
-The other IDs are only in the entry itself, and the state no longer says where that is once its receipt has been read. A new owner would have to search the topic
-backwards for each such name before it answers an attach, and the retention may have taken the entry by then. That was rejected by reasoning: it would slow the first takeover of every topic
-under the policy, and still not be sure. To guess the end instead would drop new messages.
+The other IDs are only in the entry itself, and the state no longer says where that is once its receipt has been read. So where the retention has taken the entry, no fix is possible:
+a last batch of 5 alone leaves the same state as one of 5 to 9, and after it the IDs 7 to 9 must be stored. `a_batch_is_stored_although_one_from_before_the_upgrade_could_have_held_its_numbers` shows that.
+Where the entry is still there, a new owner could search the topic backwards for each such name before it answers an attach. That has not been tried. It would hold up the producers of every topic under the policy
+at its first takeover, for as long as it takes to read back to the oldest name.

@@ -388,6 +388,22 @@ fn known_issue_a_repeat_is_dropped_although_its_batch_was_stored_before_the_upgr
     assert_eq!(rig.send_frames(A, [batch(7..10, 0, 2)]), [false], "the repeat is stored");
 }
 
+/// The saved numbers are those of the test above, and so is the last send. No rule that has only them can pass both.
+#[test]
+fn a_batch_is_stored_although_one_from_before_the_upgrade_could_have_held_its_numbers() {
+    for last in [5..6, 5..10] {
+        let mut rig = Rig::new();
+        rig.connect(A, GO);
+        rig.produce(A, producer("p"));
+        rig.send_frames(A, [batch(0..5, 0, 1), batch(last.clone(), 0, 1)]);
+        rig.wait(100);
+        rig.shared.policies.set_deduplication("public/default".into(), true);
+        rig.crash();
+        assert_eq!(rig.produce(A, producer("p")).last_sequence_id, 5);
+        assert!(last.contains(&7) || rig.send_frames(A, [batch(7..10, 0, 2)]) == [true]);
+    }
+}
+
 #[test]
 fn a_sparse_last_batch_is_dropped_although_a_takeover_precedes_its_repeat() {
     let mut rig = attached(GO);

@@ -336,6 +336,16 @@ fn known_issue_a_reader_keeps_its_place_when_it_leaves_a_broker_of_an_earlier_bu
     assert_eq!(read(&mut rig, B, nth(2, MessageId::LATEST)), [1], "it misses what came while it was away");
 }
 
+/// The broker sees exactly what it sees in the test above, so none can pass both.
+#[test]
+fn a_new_reader_of_the_latest_gets_nothing_from_before_the_upgrade() {
+    let mut rig = rig_for(JAVA);
+    rig.fill(1);
+    rig.fill(1);
+    rig.crash();
+    assert_eq!(read(&mut rig, B, nth(2, MessageId::LATEST)), [0; 0]);
+}
+
 #[test]
 fn retention_waits_for_a_reader_that_is_away_but_not_for_ever() {
     let mut rig = rig_for(JAVA);
