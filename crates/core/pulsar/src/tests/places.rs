@@ -13,6 +13,7 @@ use super::rig::*;
 
 const JAVA: &str = "Pulsar-Java-v4.2.4";
 const GO: &str = "Pulsar-Go-v0.21.0";
+const PYTHON: &str = "Pulsar-CPP-v4.0.1";
 const PULSAR_RS: &str = "pulsar-rs-v6.9.1";
 
 fn rig_for(version: &str) -> Rig {
@@ -512,6 +513,35 @@ fn a_go_application_whose_names_look_drawn_gets_the_message_at_which_it_restarts
     go_reader(&mut rig, A, request(1, ids[0]));
     rig.disconnect(A);
     assert_eq!(read(&mut rig, B, request(2, ids[1])), [1]);
+}
+
+/// What a reader of the latest gets, if a message came while it was away, and then a subscribe from before its last.
+fn read_after_a_late_subscribe(version: &str, subscription: &str, first_id: u64) -> Vec<u64> {
+    let mut rig = rig_for(version);
+    let first = Subscribe { subscription: subscription.into(), ..nth(first_id + 5, MessageId::LATEST) };
+    let consumer_name = go_reader(&mut rig, A, first.clone());
+    let again =
+        |nth| Subscribe { request_id: first_id + nth, consumer_name: consumer_name.clone(), ..first.clone() };
+    rig.disconnect(A);
+    rig.fill(1);
+    rig.ask(B, again(3));
+    rig.disconnect(B);
+    // Go's is asked twice.
+    rig.ask(C, again(7));
+    read(&mut rig, C, again(8))
+}
+
+#[test]
+fn a_subscribe_that_a_later_one_has_overtaken_costs_no_reader_its_place() {
+    assert_eq!(read_after_a_late_subscribe(GO, "audit", 0), [0]);
+    assert_eq!(read_after_a_late_subscribe(JAVA, "audit", 1 << 60), [0]);
+    assert_eq!(read_after_a_late_subscribe(PYTHON, "reader-3fa85f6457", 0), [0]);
+}
+
+#[test]
+#[should_panic(expected = "it is taken for a restart")]
+fn known_issue_a_late_subscribe_costs_pythons_reader_with_a_chosen_name_nothing() {
+    assert_eq!(read_after_a_late_subscribe(PYTHON, "audit", 0), [0], "it is taken for a restart");
 }
 
 #[test]

@@ -56,6 +56,11 @@ impl<'a> Arrival<'a> {
                 _ if place.client == Some(self.attach.address.client) => true,
                 true => self.request.has_random_name || (place.away < RECONNECTION && !place.was_closed),
                 false if self.needs_mark() => false,
+                // A subscribe that was held up on an earlier connection has a lower id.
+                false if self.surely_owns(place) => true,
+                false if place.request_id > REQUESTS_BETWEEN_MAX => {
+                    self.attach.request_id.abs_diff(place.request_id) < REQUESTS_BETWEEN_MAX
+                }
                 false => (1..REQUESTS_BETWEEN_MAX).contains(&requests),
             }
         })
