@@ -298,7 +298,7 @@ Findings 27 to 30 did not come in the two later runs. Most causes in the last ta
 That is the price of [no longer letting it discard those messages](bugs/go-discards-after-a-seek.md).
 
 At `5b9db20`, one run of `slow-all-disks` still kept seven producers of one Java client waiting for 34 to 45 s, as in finding 24. That client closed its connection every three to five seconds,
-and each attach took about as long. [Java does so when an attach is answered that its application has closed meanwhile](bugs/producers-waited-on-slow-disks.md).
+and each attach took about as long. [Each time, the application had closed a consumer or producer whose attach was waiting](bugs/java-dropped-its-connection-for-a-closed-consumer.md).
 
 **Two rules of the check changed.** The first form of the check has neither change, nor the later rule for chunks.
 

@@ -23,8 +23,6 @@ have asked (`storage-node/src/syncs.rs`). With such settings and 600 kB a second
 - An attach is answered once a commit has made it durable, and that commit waits for the one before it. Each takes up to two syncs, so an attach takes up to four. A client whose operation timeout is shorter gives up
   and begins again, each time. A second commit in flight would halve that, and only move the limit. It was not built, because each commit's header points to the last confirmed snapshot, and trimming relies on that.
   `known_issue_an_attach_waits_for_no_earlier_commit` shows the wait.
-- If an application closes a Java producer or consumer while it reconnects, the client closes the whole connection when that attach is answered, by a success or by an error (`connectionOpened` in `ProducerImpl` and
-  `ConsumerImpl`). All others on that connection then attach again, which takes long enough for the next close. In one record 14 connections ended within 9 ms of such answers. In ten of them the application had closed
-  one of the consumers just answered, and in the other four it had closed producers meanwhile. The client sends nothing at such a close, so the broker cannot know of it. Only a quicker attach would narrow this.
+- Even with a long timeout, that wait lets [Java drop its connection again and again](java-dropped-its-connection-for-a-closed-consumer.md) if the application keeps closing consumers.
 
 **Tests.** `a_roll_for_size_waits_while_it_would_write_much_again`, `those_who_wait_to_sync_the_directory_share_the_next_sync_and_its_outcome`, and the case `storage/slow-disks-and-small-generations`.

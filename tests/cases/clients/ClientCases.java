@@ -184,6 +184,25 @@ public class ClientCases extends TopicCases {
         return verdict(receive.isDone(), "the message " + (receive.isDone() ? "came" : "did not come in 30 s"));
     }
 
+    /** A topic moves while every disk is slow, and the application closes two consumers a second. Control: it closes none. */
+    static String closesWhileReconnecting() throws Exception {
+        var consumers = new ArrayList<Consumer<Integer>>();
+        var producers = new ArrayList<Producer<Integer>>();
+        for (int count = 0; count < 70; count++) consumers.add(consumer(TOPIC, SubscriptionType.Shared).subscribe());
+        for (int count = 0; count < 8; count++) producers.add(producer(TOPIC));
+        cause("slow");
+        cause("unload");
+        await(() -> producers.stream().noneMatch(Producer::isConnected), 30);
+        var sends = producers.stream().map(producer -> producer.sendAsync(1)).toList();
+        for (var consumer : consumers) {
+            if (sends.stream().allMatch(Future::isDone)) break;
+            if (!CONTROL) consumer.closeAsync();
+            Thread.sleep(500);
+        }
+        long waiting = sends.stream().filter(send -> !send.isDone()).count();
+        return verdict(waiting == 0, waiting + " of 8 producers had no receipt after 35 s");
+    }
+
     /** A cumulative ack asks for a receipt while no storage node runs. Control: acks are not grouped. */
     static String cumulativeReceipt() throws Exception {
         var builder = consumer(TOPIC, SubscriptionType.Failover).isAckReceiptEnabled(true);

@@ -617,6 +617,16 @@ def java_zero_queue_async_through_a_crash(site):
 
 
 @case
+def java_closes_while_reconnecting(site):
+    cluster, fault = Cluster(site), site.folder / "disks.fault"
+    shim = ["env", f"LD_PRELOAD={PROGRAMS / 'disk.so'}", f"DISK_FAULT={fault}", f"DISK_HITS={site.folder / 'disks.hits'}"]
+    for name in cluster.named("storage"):
+        cluster.nodes[name]["command"][:0] = shim
+        cluster.restart(name, signal.SIGTERM)
+    return java(cluster, "closesWhileReconnecting", slow=lambda: fault.write_text("1200"), unload=lambda: cluster.begin_unload(cluster.http_port))
+
+
+@case
 def java_cumulative_receipt(site):
     cluster = Cluster(site)
     return java(cluster, "cumulativeReceipt", hold=lambda: cluster.tell(cluster.named("storage"), signal.SIGSTOP))
