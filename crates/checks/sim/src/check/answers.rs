@@ -103,7 +103,11 @@ impl Checker {
                     && let Some(career) =
                         self.careers.get_mut(&(self.attachments[&(socket, consumer_id)].topic, consumer_id))
                 {
-                    career.given_name = Some(stats.consumer_name.clone());
+                    // Only a reader that has not heard the earlier answer gets another name, and it is a new one.
+                    let earlier = career.given_name.replace(stats.consumer_name.clone());
+                    if earlier.is_some_and(|name| name != stats.consumer_name) {
+                        career.attached_since = None;
+                    }
                 }
                 self.on_outcome(line, stats.request_id, true)
             }
