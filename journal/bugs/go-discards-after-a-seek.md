@@ -11,19 +11,34 @@ No broker can undo that. Nothing that it sends lowers a consumer's start ID, and
 may ack much later. Permits can. The client counts each message that it hands over or passes over, and grants the count when that reaches half of its queue. So each entry follows a batch of empty messages, all marked as acked, which is just
 so long that the entry's last message completes a grant. The client passes over them before any interceptor sees them, and they have no ID that could be acked.
 
-A client that cannot read an entry does not count it. Once it has acked that entry or given it back, and still owes permits at two looks of housekeeping, it is sent away, which resets its count.
+A client that cannot read an entry does not count it. Once it has acked that entry, or given back an encrypted one, and still owes permits at two looks of housekeeping, it is sent away, which resets its count.
 
 The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/seekers.rs`). So every later owner knows, and a restarted application
-is not slowed. If the subscription has gone back before that ID, the consumer is refused with an error that says to create it anew. Release 0.21 then closes it. Earlier ones keep trying, and receive nothing.
-An unload no longer needs to spare such a consumer.
+is not slowed. The consumer's own seek to a time before that ID fails with an error, and it goes on where it was. If another consumer or an operator takes the subscription back there, it is refused with an error that says to create it anew.
+Release 0.21 then closes it. Earlier ones keep trying, and receive nothing. An unload spares such a consumer only if it is not paced.
+
+A consumer that is not durable is paced too. It then names the same ID at each attach, and goes on at its first unacked entry, which its place holds. Unpaced, one got 1,237 of 2,096 messages through six faults.
+
+**What the fix broke at first.** Each was shown with the real client, but for the last.
+
+- A client that passes over much of a long batch, as after a seek into it, grants early, and needs more padding while it holds that batch. Releases 0.17 and 0.18 [queue an empty list](old-go-panicked-at-a-second-reconnection.md) for a batch of padding,
+  and so panicked at the next seek. That padding now consists of middle chunks of a message that does not exist, which every release counts and drops, with a warning for each.
+- An application that nacked one message of a batch, and took over ten seconds for the rest, was sent away. It got that batch from its start again and again, and never finished it. A nack now counts only for an encrypted entry.
+- After a seek to a time before its ID, the consumer was refused, and its application's next `Seek` never returned. So that seek to a time is now refused instead, unless it comes while the consumer is not attached.
+- An unload had stopped sparing the consumers that are not paced.
 
 **Cost.** It gets one entry for each round trip: with the default queue, 1,300 single messages a second on a busy machine, or 38,000 in batches of 70 with a short queue. Each entry takes 3 KB more on the wire with the default queue. The client's own count of received messages includes the empty ones,
 and from release 0.19 it logs a warning, "all filtered", for each batch of them.
 An entry that it cannot decrypt holds up the later ones. No other consumer is affected, and one that subscribes anew after its seek is as fast as before. The protocol is stretched by the padding and by a longer mark.
 
 **What failed.** To follow a queue that scales by itself. It grants its growth together with its count, so the consumer was released early, and then stalled at a step that the broker did not know. To send it away at each growth
-would itself cause the loss, since the first doubling looks like a message that was handed over. So the broker stops pacing a queue whose size is a power of two at its first grant that is larger than a step.
+would itself cause the loss, since the first doubling looks like a message that was handed over. So the broker stops pacing a queue whose size is a power of two at its first grant that is larger than a step, unless the acks that it knows of in a batch explain that grant.
 It also does not pace a queue of over 131,072, for the size of the padding. Those consumers still have the bug.
+
+An application that always nacks a message of some batch, and takes longer for the rest of that batch than its nack's delay, still gets that batch alone, again and again. What is given back goes before new entries, and a paced consumer
+takes only one. To put its nacks off until a new entry has been sent might mend that, and was not tried. A dead-letter policy, acks by index or a longer delay avoid it.
+
+The pacing cannot end while the consumer lives. Any reconnection with a queue would move its start ID, however far the subscription has gone on, and what is before the new one would be discarded.
 
 **Tests.** `pulsar/src/tests/seekers.rs`, and the cases `topics/go-consumer-after-seek`, `topics/go-consumer-after-seek-through-a-crash` and `topics/go-consumers-after-seeks`.
 `known_issue_gos_consumer_that_has_sought_to_an_id_gets_every_message_although_its_queue_grows` shows what is left.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lane::{ClientTable, Destination, Peers, Protocol, Referral, Response};
-use message::{Body, Metadata};
+use message::{Body, Chunk, Metadata};
 use pulsar_wire::{
     AckResponse, ActiveConsumerChange, CloseConsumer, CloseProducer, Command, ConsumerStatsResponse,
     GetLastMessageIdResponse, GetOrCreateSchemaResponse, GetSchemaResponse, GetTopicsOfNamespaceResponse,
@@ -61,6 +61,19 @@ impl<C: Clients> Wire<'_, C> {
         }
     }
 
+    /// Sends chunks from the middle of a message that does not exist. Before 0.19, Go's client queues an empty list for a
+    /// batch that it passes over, and panics if it finds that in its queue at a seek or a reconnection.
+    #[inline(never)]
+    fn pad_late(&mut self, client: ClientId, consumer_id: u64, messages: u32) {
+        if messages == 0 {
+            return;
+        }
+        let chunk = Chunk { uuid: b"ledgerline-padding", index: 1, count: 3 };
+        let body = Body::compose(&Metadata { chunk: Some(chunk), ..Metadata::default() }, &[0]);
+        let message = Message { consumer_id, message_id: MessageId::NONE, ..Default::default() }.into();
+        (0..messages).for_each(|_| self.0.send(client, &message, Some(&body)));
+    }
+
     /// The command that refuses a request, after any that the client must have first.
     fn refuse(&mut self, to: Address, request_id: u64, refusal: Refusal) -> Command {
         let uses_tls = self.0.uses_tls();
@@ -110,6 +123,7 @@ impl<C: Clients> Events for Wire<'_, C> {
                 })
             }
             Event::Padding(messages) => return self.pad(to.client, id, messages),
+            Event::LatePadding(messages) => return self.pad_late(to.client, id, messages),
             Event::Acked(request_id, outcome) => {
                 let (error, message) = outcome.err().map(error_fields).unzip();
                 AckResponse { consumer_id: id, error, message, request_id }.into()

@@ -23,8 +23,10 @@ impl Checker {
             && message.message_id == MessageId::NONE
         {
             let is_batch = body.metadata().is_ok_and(|metadata| metadata.batch_size.is_some());
+            let chunk = body.metadata().ok().and_then(|metadata| metadata.chunk);
+            let is_stray_chunk = chunk.is_some_and(|chunk| chunk.index > 0 && !chunk.is_last());
             ensure!(
-                is_batch && message.ack_set == [0],
+                (is_batch && message.ack_set == [0]) || is_stray_chunk,
                 RightAnswer,
                 "a client would not pass over {message:?}"
             );

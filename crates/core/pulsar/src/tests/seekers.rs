@@ -1,9 +1,13 @@
-//! A durable consumer of Go's discards nothing unseen, although it has sought to an id.
+//! A consumer of Go's discards nothing unseen, although it has sought to an id.
 
 use std::collections::VecDeque;
 
+use ledger::WallTime;
 use pulsar_wire::{Ack, AckId, Command, Connect, Flow, MessageId, Seek, ServerError, SubType, Subscribe};
 
+use topics::admin::Verb;
+
+use super::operator::run;
 use super::rig::*;
 
 /// Go's client as far as it matters here, and what its application has had.
@@ -22,11 +26,18 @@ struct Go {
 impl Go {
     /// A consumer of twelve entries, of which every third is a batch of seven.
     fn new(kind: SubType) -> (Self, Vec<MessageId>) {
+        Self::with(subscribe(kind), false)
+    }
+
+    fn with(request: Subscribe, is_encrypted: bool) -> (Self, Vec<MessageId>) {
         let mut rig = Rig::new();
         let client_version = "Pulsar-Go-v0.21.0".into();
         rig.greet(A, &Connect { client_version, protocol_version: 20, ..Connect::default() });
-        let ids = rig.fill_with(12, |number, metadata| metadata.batch_size = (number % 3 == 2).then_some(7));
-        let (request, queue) = (subscribe(kind), VecDeque::new());
+        let ids = rig.fill_with(12, |number, metadata| {
+            metadata.batch_size = (number % 3 == 2).then_some(7);
+            metadata.is_encrypted = is_encrypted;
+        });
+        let queue = VecDeque::new();
         let mut go = Self { rig, request, start: None, queue, queue_size: 10, counted: 0, taken: Vec::new() };
         go.attach();
         (go, ids)
@@ -37,6 +48,10 @@ impl Go {
             self.start = Some(next.entry);
         }
         self.queue.clear();
+        self.request.request_id += 1;
+        if let Some((id, entry)) = self.request.start_message_id.as_mut().zip(self.start) {
+            id.entry = entry;
+        }
         let heard = self.rig.ask(A, self.request.clone());
         assert_eq!(error_in(&heard), None);
         if let Some(Command::Renamed(stats)) = heard.iter().find(|it| matches!(it, Command::Renamed(_))) {
@@ -54,6 +69,7 @@ impl Go {
         self.rig.ask(A, Seek { message_id: Some(AckId::new(id.ledger, id.entry)), ..Seek::default() });
         self.queue.clear();
         self.start = Some(id.entry);
+        self.request.start_message_id = Some(id).filter(|_| !self.request.durable());
     }
 
     fn count(&mut self, messages: u32) {
@@ -68,7 +84,10 @@ impl Go {
         for frame in self.rig.frames(A) {
             let (Command::Message(message), Some(body)) = (frame.command, frame.body) else { continue };
             let (id, messages) = (message.message_id, body.metadata().unwrap().message_count());
-            if message.ack_set == [0] {
+            if body.metadata().unwrap().chunk.is_some() {
+                self.count(1);
+            } else if message.ack_set == [0] {
+                assert!(self.queue.is_empty(), "before 0.19 it would queue an empty list, and panic at that");
                 self.count(messages);
             } else if Some(id.entry) < self.start {
                 self.rig.tell(A, Ack { request_id: None, ..ack(&[id]) });
@@ -167,7 +186,7 @@ fn only_the_consumer_that_has_sought_to_an_id_gets_one_entry_at_a_time() {
 #[test]
 fn a_consumer_that_never_counts_an_entry_that_it_is_done_with_is_sent_away() {
     for is_acked in [false, true] {
-        let (mut go, ids) = Go::new(SubType::Shared);
+        let (mut go, ids) = Go::with(subscribe(SubType::Shared), !is_acked);
         go.seek(ids[0]);
         go.attach();
         (0..20).for_each(|_| go.rig.wait(5000));
@@ -183,11 +202,106 @@ fn a_consumer_that_never_counts_an_entry_that_it_is_done_with_is_sent_away() {
 }
 
 #[test]
-fn gos_consumer_is_ended_rather_than_sent_what_is_before_the_id_that_it_has_sought_to() {
+fn gos_consumer_may_finish_a_batch_slowly_after_its_application_has_given_one_message_back() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[2]);
+    go.attach();
+    go.take(1);
+    go.rig.ask(A, redeliver(&ids[2..3]));
+    (0..20).for_each(|_| go.rig.wait(5000));
+    assert_eq!(go.rig.heard(A), []);
+}
+
+#[test]
+#[should_panic(expected = "it gets nothing but that batch")]
+fn known_issue_gos_consumer_that_has_sought_to_an_id_gets_past_a_batch_that_it_always_gives_back_before_its_end()
+ {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[2]);
+    go.attach();
+    for _ in 0..5 {
+        go.take(1);
+        go.rig.tell(A, redeliver(&ids[2..3]));
+        go.take(6);
+    }
+    assert!(go.taken.contains(&3), "it gets nothing but that batch");
+}
+
+#[test]
+fn gos_consumer_whose_queue_is_a_power_of_two_is_still_paced_after_a_batch_that_was_mostly_acked() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    go.queue_size = 8;
+    go.attach();
+    let most = AckId { ack_set: vec![0b100_0000], ..AckId::new(ids[2].ledger, ids[2].entry) };
+    go.rig.ask(A, Ack { ids: vec![most], ..ack(&[]) });
+    go.attach();
+    go.queue[0].2 -= 6;
+    go.count(6);
+    go.read();
+    assert_eq!(go.queue.len(), 1);
+    go.take(1);
+    assert_eq!((&go.taken[..], go.queue.len()), (&[2][..], 1));
+}
+
+#[test]
+fn gos_consumer_without_durability_gets_each_message_once_through_crashes_after_a_seek_to_an_id() {
+    let (mut go, ids) = Go::with(Subscribe { durable: Some(false), ..subscribe(SubType::Exclusive) }, false);
+    go.seek(ids[1]);
+    for (messages, acked) in [(8, &ids[1..3]), (2, &ids[3..5])] {
+        go.attach();
+        go.take(messages);
+        go.rig.ask(A, ack(acked));
+        go.rig.crash();
+    }
+    go.attach();
+    go.take(100);
+    assert_eq!(go.taken, (1..12).collect::<Vec<_>>());
+}
+
+#[test]
+fn an_unload_spares_gos_consumer_that_has_sought_to_an_id_only_if_it_has_entries_queued() {
+    for (queue_size, is_spared) in [(10, false), (1 << 18, true)] {
+        let (mut go, ids) = Go::new(SubType::Exclusive);
+        go.seek(ids[0]);
+        go.queue_size = queue_size;
+        go.attach();
+        run(&mut go.rig, Verb::Unload);
+        assert_eq!(go.rig.heard(A).is_empty(), is_spared);
+    }
+}
+
+#[test]
+fn gos_seek_to_a_time_before_the_id_that_it_has_sought_to_is_refused_and_its_consumer_goes_on() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[6]);
+    go.attach();
+    let heard = go.rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Error(_)]), "{heard:?}");
+    go.attach();
+    go.take(100);
+    assert_eq!(go.taken, (6..12).collect::<Vec<_>>());
+}
+
+#[test]
+#[should_panic(expected = "it cannot go back")]
+fn known_issue_gos_consumer_can_go_back_before_the_id_that_it_has_sought_to() {
     let (mut go, ids) = Go::new(SubType::Exclusive);
     go.seek(ids[6]);
     go.attach();
     go.rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    go.attach();
+    go.take(100);
+    assert!(go.taken.contains(&0), "it cannot go back");
+}
+
+#[test]
+fn gos_consumer_is_ended_rather_than_sent_what_is_before_the_id_that_it_has_sought_to() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[6]);
+    go.attach();
+    run(&mut go.rig, Verb::SeekTime { name: "billing".into(), time: WallTime(0) });
+    go.rig.heard(A);
     assert_eq!(error_in(&go.rig.ask(A, go.request.clone())), Some(ServerError::NotAllowed));
 
     (go.request, go.start) = (subscribe(SubType::Exclusive), None);

@@ -39,6 +39,8 @@ pub enum Event<'a> {
     Delivery(Delivery<'a>),
     /// So many messages that the consumer's client is to pass over, and to count towards its next grant of permits.
     Padding(u32),
+    /// The same, for a client that still holds an entry, and so must queue nothing for them.
+    LatePadding(u32),
     /// An ack is durable, or was refused.
     Acked(u64, Result<(), Refusal>),
     /// A producer may send.

@@ -39,7 +39,7 @@ pub fn flow(
         consumer.pause(&mut cx.shared.connections, cx.events);
     }
     let is_paced = consumer.pace.is_some();
-    let has_heard_its_mark = is_paced && !consumer.has_begun;
+    let has_heard_its_mark = consumer.start.is_some() && !consumer.has_begun;
     consumer.has_begun = consumer.welcomed;
     consumer.has_queue |= permits > 1;
     let permits = consumer.count_grant(permits, cx.events);

@@ -132,7 +132,8 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         // These events are emitted at once, and never wait for the log.
         Action::Emit(_, Event::Delivery(_) | Event::Active(_) | Event::EndOfTopic | Event::Evicted(_))
         | Action::Emit(_, Event::ProducerAttached(..) | Event::ProducerQueued(_))
-        | Action::Emit(_, Event::LastId(..) | Event::Stats(..) | Event::Marked(..) | Event::Padding(_)) => {}
+        | Action::Emit(_, Event::LastId(..) | Event::Stats(..) | Event::Marked(..))
+        | Action::Emit(_, Event::Padding(_) | Event::LatePadding(_)) => {}
         Action::State
         | Action::DropHeldReceipts(_)
         | Action::Committed { .. }

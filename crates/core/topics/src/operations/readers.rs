@@ -139,6 +139,14 @@ impl<'a> Arrival<'a> {
             && self.place(topic).is_none_or(|place| place.began_at_id)
     }
 
+    /// Whether it is a consumer whose client has a start only because it has sought to an id. Unlike a reader, it does
+    /// not know what its application has taken. So its queue is kept empty, and it then names that id for good.
+    fn has_sought(&self, topic: &Topic) -> bool {
+        self.habits.keeps_start_after_seek
+            && !self.is_forgetful
+            && self.place(topic).is_some_and(|place| !place.began_at_id)
+    }
+
     /// Unless it seeks, a reader changes its start only to a message that its application took. One that opens slowly
     /// must be asked twice for that to hold.
     fn reason(&self, topic: &Topic) -> StartReason {
@@ -181,6 +189,7 @@ impl<'a> Arrival<'a> {
             true if self.surely_owns(place) => place.floor,
             true if self.habits.repeats_first_subscribe => place.floor.min(asked),
             true => place.floor.min(asked.max(place.origin)),
+            false if self.has_sought(topic) => place.floor,
             false => place.origin,
         };
         let chain = &topic.entries.chain;
@@ -211,6 +220,7 @@ impl<'a> Arrival<'a> {
         let reason = self.reason(topic);
         consumer.place = Some(self.key);
         consumer.is_forgetful = self.is_forgetful;
+        consumer.pace = self.has_sought(topic).then(Box::default);
         let serial = cx.shared.connections.serial(self.attach.address.client);
         consumer.new_mark = self.needs_mark().then(|| Mark::Reader(serial).into());
         if let StartAt::Id(id) = start {
@@ -303,7 +313,8 @@ pub fn note_ack(
 ) {
     // One that has taken only the entry at its start will name that start again.
     let may_be_at_start = |consumer: &Consumer| matches!(consumer.opening, Some(Opening::OneAtATime { .. }));
-    let picks = |it: &Consumer| it.handle == handle && (it.is_forgetful || may_be_at_start(it));
+    let picks =
+        |it: &Consumer| it.handle == handle && (it.is_forgetful || it.pace.is_some() || may_be_at_start(it));
     edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
 }
 
@@ -375,7 +386,8 @@ pub fn note_start(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl
 /// The places that a subscription's seek moves, each with whether its client names the ids that it knows.
 pub fn places_of(shard: &mut Shard, key: SubscriptionKey) -> Vec<(ReaderKey, bool)> {
     let subscription = shard.table.subscription(key).0;
-    let attached = subscription.consumers.iter().filter_map(|it| Some((it.place?, !it.is_forgetful)));
+    let names_ids = |it: &Consumer| !it.is_forgetful || it.habits.keeps_start_after_seek;
+    let attached = subscription.consumers.iter().filter_map(|it| Some((it.place?, names_ids(it))));
     attached.chain(subscription.absent_seeker.take()).collect()
 }
 

@@ -89,11 +89,19 @@ pub fn finish_search(
     offset: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let subscription = shard.table.subscription(key).0;
-    match subscription.search.take().and_then(|search| search.asker.zip(Some(search.time))) {
+    let search = shard.table.subscription(key).0.search.take();
+    match search.and_then(|search| search.asker.zip(Some(search.time))) {
+        Some((Asker::Client(address, request_id), _))
+            if let Err(refusal) = seekers::check_search(shard, key, address, offset) =>
+        {
+            // Its client has dropped what the application had not taken, and hands over no more until it has reconnected.
+            detach::evict(shard, address, cx);
+            cx.events.emit(address, Event::Refused(request_id, refusal));
+            shard.agenda.wake(key.ledger);
+        }
         Some((asker, time)) => move_cursor(shard, key, offset, &[], asker, SeekTarget::Time(time), cx),
         None => {
-            subscription.reset(offset);
+            shard.table.subscription(key).0.reset(offset);
             readers::note_start(shard, key, cx);
             shard.agenda.wake(key.ledger);
         }

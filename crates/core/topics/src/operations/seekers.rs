@@ -10,10 +10,10 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{detach, readers};
-use crate::api::{ConsumerOptions, Events, Mark, MessageId, Refusal, RefusalKind, StartAt};
-use crate::entries::Offset;
+use crate::api::{Address, ConsumerOptions, Events, Mark, MessageId, Refusal, RefusalKind, StartAt};
+use crate::entries::{Chain, Offset};
 use crate::shard::Shard;
-use crate::shared::Context;
+use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::Consumer;
 use crate::topic::{Place, Topic};
@@ -57,6 +57,30 @@ pub fn start_of(topic: &Topic, seeker: ReaderKey, request: &ConsumerOptions) -> 
     }
 }
 
+/// Whether the entry at `offset` is one that a client with this start discards.
+fn is_before(offset: Offset, start: MessageId, chain: &Chain) -> bool {
+    chain.find(start.ledger, start.entry).is_ok_and(|start| offset < start)
+}
+
+/// Refuses a consumer's seek to a time, if that has found an `offset` before its start. The seek would end the consumer.
+pub fn check_search(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    seeker: Address,
+    offset: Offset,
+) -> Result<(), Refusal> {
+    let (subscription, chain) = shard.table.subscription(key);
+    let start =
+        subscription.consumers.iter().find(|it| it.address == seeker).and_then(|it| it.start.as_deref());
+    match start {
+        Some(&start) if is_before(offset, start, chain) => Err(RefusalKind::NotAllowed.because(
+            "this consumer has once sought to a message id, and its client would discard the messages before that; \
+             seek to a message id, or create the consumer anew",
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Ends a consumer whose subscription has gone back to `floor`, if that is before its start. An error is all that can tell its application.
 pub fn check_start(
     shard: &mut Shard,
@@ -66,7 +90,7 @@ pub fn check_start(
     floor: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
-    if !shard.table[ledger].entries.chain.find(start.ledger, start.entry).is_ok_and(|start| floor < start) {
+    if !is_before(floor, start, &shard.table[ledger].entries.chain) {
         return Ok(());
     }
     // The consumer that takes its place may have the same names.
@@ -82,6 +106,7 @@ pub fn check_start(
 pub fn settle(consumer: &mut Consumer, start: MessageId, request: &ConsumerOptions) {
     let mark = Mark::Sought(start);
     consumer.new_mark = (request.mark != Some(mark)).then(|| mark.into());
+    consumer.start = Some(start.into());
     consumer.pace = Some(Box::default());
 }
 

@@ -10,7 +10,7 @@ use crate::api::{Address, Events};
 use crate::settings::{QUIET, RIVAL_POLL};
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::subscription::Consumer;
+use crate::subscription::{Consumer, Subscription};
 
 /// Evicts all but the consumers whose clients would not get over it. Those that need quiet, and may have messages on
 /// their way, are first left in that.
@@ -18,7 +18,7 @@ pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, imp
     detach::evict_producers(shard, ledger, cx);
     for key in shard.table[ledger].subscription_keys() {
         let subscription = shard.table.subscription(key).0;
-        let fragile = subscription.consumers.iter().filter(|it| is_fragile(it));
+        let fragile = subscription.consumers.iter().filter(|it| is_fragile(subscription, it));
         let spared: BTreeSet<_> = fragile.map(|it| it.address).collect();
         let leaves = |address| !spared.contains(&address);
         if subscription.needs_quiet()
@@ -31,9 +31,12 @@ pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, imp
     }
 }
 
-/// Whether its client would wait for ever, if it had to attach again now.
-fn is_fragile(consumer: &Consumer) -> bool {
-    consumer.habits.forgets_its_only_permit && !consumer.has_queue && consumer.permits.total() > 0
+/// Whether its client would discard an entry, or wait for ever, if it had to attach again now.
+fn is_fragile(subscription: &Subscription, consumer: &Consumer) -> bool {
+    let is_unpaced = consumer.start.is_some() && consumer.pace.is_none();
+    let waits =
+        consumer.habits.forgets_its_only_permit && !consumer.has_queue && consumer.permits.total() > 0;
+    waits || (is_unpaced && subscription.unacked_by(consumer) > 1)
 }
 
 /// Stops a subscription's deliveries, and has the consumers that `leaves` picks evicted when they have come to rest.

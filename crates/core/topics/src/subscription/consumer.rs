@@ -15,7 +15,7 @@ use super::opening::Opening;
 use super::pace::Pace;
 use super::permits::Permits;
 use super::second_attach::SecondAttach;
-use crate::api::{Address, ConsumerOptions, Event, Events, Habits, Handle, Mark};
+use crate::api::{Address, ConsumerOptions, Event, Events, Habits, Handle, Mark, MessageId};
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
@@ -38,6 +38,8 @@ pub struct Consumer {
     pub second_attach: Option<Box<SecondAttach>>,
     /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
     pub is_sent_back: bool,
+    /// The id to which it has last sought, if it is durable and its client discards what is before that.
+    pub start: Option<Box<MessageId>>,
     /// Present if its client's queue must stay empty.
     pub pace: Option<Box<Pace>>,
     /// It is sent nothing until its client has answered this ping.
@@ -129,6 +131,7 @@ impl Consumer {
             epoch_doubt: None,
             second_attach: None,
             is_sent_back: false,
+            start: None,
             pace: None,
             awaited_pong: None,
             is_permit_in_doubt: false,
@@ -173,7 +176,7 @@ impl Consumer {
             self.pace = None;
             return permits;
         };
-        events.emit(self.address, Event::Padding(padding));
+        events.emit(self.address, Event::LatePadding(padding));
         real
     }
 

@@ -7,8 +7,9 @@
 //! last message completes a grant.
 
 use super::Subscription;
+use super::chunks::piece_of;
 use crate::api::Address;
-use crate::entries::Offset;
+use crate::entries::{CachedEntry, Offset, metadata_of};
 
 /// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
 const QUEUE_MAX: u32 = 1 << 17;
@@ -24,7 +25,11 @@ pub struct Pace {
     padding: u32,
     /// The entry that it may not have handed over yet.
     held: Option<Offset>,
-    /// Whether it has asked for that entry again.
+    /// Whether the part of that entry which was acked already is sure to bring its next grant.
+    is_grant_due: bool,
+    /// Whether that entry is encrypted. A client gives back no other without counting it.
+    is_encrypted: bool,
+    /// Whether it has asked for such an entry again.
     is_given_back: bool,
     /// Whether housekeeping has seen that it is done with that entry, and still owes permits.
     is_overdue: bool,
@@ -45,7 +50,8 @@ impl Pace {
         };
         // The client has passed over many messages at once, or has doubled a queue that began with one.
         let is_irregular = permits > self.step();
-        if is_irregular && queue.is_power_of_two() {
+        let is_explained = std::mem::take(&mut self.is_grant_due);
+        if is_irregular && !is_explained && queue.is_power_of_two() {
             return None;
         }
         let padding = self.padding.min(permits);
@@ -57,15 +63,18 @@ impl Pace {
         Some((permits - padding, if is_irregular && self.is_holding() { self.pad() } else { 0 }))
     }
 
-    /// Notes an entry that is about to be sent, and returns how many messages of padding must go before it. A client
-    /// queues nothing for a chunk that is not its message's last.
-    pub(super) fn on_send(&mut self, offset: Offset, messages: u32, is_queued: bool) -> u32 {
-        self.owed = self.owed.saturating_add(messages);
-        if !is_queued {
+    /// Notes an entry that is about to be sent, of which so many messages are `acked`, and returns how much padding must
+    /// go before it. A client queues nothing for a chunk that is not its message's last.
+    pub(super) fn on_send(&mut self, offset: Offset, entry: &CachedEntry, acked: u32) -> u32 {
+        self.owed = self.owed.saturating_add(entry.summary.messages());
+        if piece_of(entry).is_some_and(|piece| !piece.is_last()) {
             return 0;
         }
+        self.is_encrypted = metadata_of(&entry.body).is_encrypted;
         self.held = Some(offset);
-        self.pad()
+        let padding = self.pad();
+        self.is_grant_due = padding.saturating_add(acked) >= self.step();
+        padding
     }
 
     /// The count at which the client grants permits.
@@ -81,9 +90,9 @@ impl Pace {
         padding
     }
 
-    /// Notes the entries that it asks for again.
+    /// Notes the entries that it asks for again. Its application may do that in the middle of a batch.
     pub fn on_redeliver(&mut self, mut offsets: impl Iterator<Item = Offset>) {
-        self.is_given_back |= offsets.any(|offset| self.held == Some(offset));
+        self.is_given_back |= self.is_encrypted && offsets.any(|offset| self.held == Some(offset));
     }
 }
 
