@@ -9,7 +9,7 @@ A consumer that is new has no place, and moves nothing. Java's client also disca
 
 **Rejected.** To begin always at the oldest unacked entry would be simpler. But a lone consumer discards the entry that it names without acking it, so each reconnection would repeat all since the one before.
 
-**What is left.** An unacked message before every place that is named does not come again, as with Pulsar. It may have been nacked, or have been redelivered to the back of a queue.
+**What is left.** An unacked message before every place that is named does not come again, as with Pulsar. It may have been redelivered to the back of a queue. [One that is nacked later](a-nack-outlived-its-subscription.md) does.
 `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
 
 **Cost.** When the subscription goes back, what the quicker consumers had acked since that place comes again, and they reconnect once more.

@@ -1,6 +1,6 @@
-# Two faults inside Python's and C++'s client, which no broker can avoid
+# Three faults inside Python's and C++'s client, which no broker can avoid
 
-Both showed when ordinary applications were run through moves, crashes and broken connections.
+Two showed when ordinary applications were run through moves, crashes and broken connections, and one in the client's own tests.
 
 ## A dead letter was garbled
 
@@ -15,6 +15,17 @@ stored there is nothing to compare it with, and the ack of the message is like a
 **What to do.** Publish dead letters from the application, with the message's `redelivery_count`. The message is still in its topic unless retention has deleted it, and the letter's property `ORIGIN_MESSAGE_ID` names it.
 
 **Test.** `clients/python-dead-letter-through-a-crash` is expected to fail.
+
+## A batch's dead letters were published twice
+
+**How it showed.** On a busy machine, C++'s `testSendDLQTriggerByAckTimeOutAndNeAck` now and then found one dead letter too many.
+
+**Cause.** The client publishes a dead letter for every message of a batch whenever it gives that batch up, and stops doing so only when a letter has been acknowledged. That test nacks some messages of a batch
+and lets others time out about 100 ms later. If the first letter takes longer than that, with the creation of its producer and its topic, all are published again. Two nacks do the same.
+
+**Why no broker can mend it.** The second letters have sequence IDs of their own, so they are new messages. Only a receipt before the letter is durable would come in time.
+
+**Test.** `clients/python-dead-letters-of-a-batch` is expected to fail.
 
 ## A reader of several partitions ended its process
 

@@ -5,16 +5,14 @@
 **Cause.** The client seeks on every partition at once, and throws away what reaches it before the last has answered. A partition that has answered is subscribed again 100 ms later, and was served at once.
 So messages were lost whenever one partition's seek took 100 ms longer than another's, as a search by time can.
 
-**Fix.** After the seek of a Java consumer that may be one of several, its subscription is sent nothing for 750 ms. That is a consumer of a partition, unless it is named as a lone reader is, or one that is named as a reader of several topics is.
+**Fix.** After the seek of a Java consumer that may be one of several, its subscription is sent nothing for 750 ms. That is a consumer of a partition, unless it is named as a lone reader is, under any prefix, or one that is named as a reader of several topics is.
 
-**What is left.** The loss remains if one seek takes longer than that, or if a consumer that is not a reader lists several topics without partitions. No broker can mend it wholly. The partitions have other owners, and the client
+**What is left.** The loss remains if one seek takes longer than that, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or if a consumer that is not a reader lists several topics without partitions. No broker can mend it wholly. The partitions have other owners, and the client
 says nothing when its last seek ends: it grants more permits then, but only on the partitions that are connected at that moment. So a client that still waits sends the same bytes as one that had finished before it
 reconnected. To hold every Java consumer would slow all seeks, and a longer hold would outlast the second for which applications often wait for a message.
 
-A second race showed once, in a reader that sought again and again beside a producer. A message arrived just as it sought, and the client noted it as its last one after the seek had been answered. It then
-discarded that one entry when the replay came to it. To answer a seek only after some quiet, as an unload does, would narrow this. That has not been tried.
-
-**Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms.
+**Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms. That includes a consumer of one partition that is alone, and a reader of one whose subscription's name is chosen.
+The seek itself is answered no later, so the holds of consumers that seek in turn overlap.
 
 **Tests.** `javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_unanswered` and the case `topics/java-seeks-partitions`.
 `known_issue_javas_reader_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` is expected to fail.

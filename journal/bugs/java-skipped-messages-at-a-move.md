@@ -27,6 +27,8 @@ cumulative ack. To delay the close after the shard is lost would refuse acks and
 the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
 what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
+A reader gets those messages twice instead, since it names the last one that had been sorted (`topics/java-reader-sorts-too-slowly`). A broker cannot pass over them, because a reader that had never received them says the same.
+
 At a planned move the same goes for a client that is over 4 s behind, or whose broker is too starved to put the move off in time.
 
 **Why no broker can close it.** Call the queue of the sorting thread S, and the consumer's queue Q. This is argued from release 4.2.4.

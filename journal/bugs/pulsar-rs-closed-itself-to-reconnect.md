@@ -8,6 +8,10 @@ its consumer, and subscribed again. The new owner took that close for the reader
 **Fix.** After a close by pulsar-rs the place is kept for two minutes. It is given only to a reader on the same connection, or with a name that its client has drawn. An application that closes
 a reader with chosen names and restarts therefore begins where it asks to, as before.
 
-**Cost.** Retention waits two minutes for such a reader that has closed. What it had queued comes again, [as after a crash](pulsar-rs-got-its-queue-twice.md).
+At first the reader was always put at that place. So an application that set `with_consumer_id` and both names, closed its reader and made another, went on behind the first one's acks without any fault.
+Now a reader with chosen names is never put beyond the start that it asks for once it has closed. To forget the place of one that has never reconnected was tried, and loses messages:
+the client also closes and subscribes again when a request times out.
 
-**Tests.** `pulsar_rs_keeps_its_place_when_it_closes_and_subscribes_again`, and the case `clients/rust-reader-at-latest-through-a-stop`.
+**Cost.** Retention waits two minutes for such a reader that has closed. If it is made anew at the latest, with the same ID and names, it also gets what the old one had left. What it had queued comes again, [as after a crash](pulsar-rs-got-its-queue-twice.md).
+
+**Tests.** `pulsar_rs_keeps_its_place_when_it_closes_and_subscribes_again`, `a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start`, and the case `clients/rust-reader-at-latest-through-a-stop`.

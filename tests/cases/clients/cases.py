@@ -198,8 +198,8 @@ def rust_reader_at_latest_through_a_stop(site):
     cluster = Cluster(site)
     stop = lambda: cluster.restart(cluster.owner(), signal.SIGTERM)
     _, seen = rust(cluster, "reader-at-latest", publish=lambda: cluster.publish(numbers(3000)), unload=stop)
-    # What it had queued comes again, as `rust_reader_with_a_queue_through_a_crash` shows.
-    return "3000 of 3000" in seen, seen
+    # Its acks wait behind its full queue, so all that it was sent comes once more, as in `rust_reader_with_a_queue_through_a_crash`.
+    return bool(re.search("3000 of 3000 messages, and the first [12] times", seen)), seen
 
 
 @case
@@ -602,6 +602,33 @@ def python_dead_letter_through_a_crash(site):
     read = [message.data() for message in received(cluster.python_client().subscribe(dead, "audit", **EARLIEST), 5)]
     garbled = [data for data in read if data not in map(str.encode, letters)]
     return not garbled, f"{len(garbled)} of {len(read)} dead letters are garbled; the backlog was {backlog(cluster)}"
+
+
+@case
+def python_dead_letters_of_a_batch(site):
+    """Two messages of a batch are nacked one after the other, while their dead letters are unanswered. Control: those are answered at once."""
+    cluster = Cluster(site)
+    dead = next((name for name in (f"{TOPIC}-dead-{n}" for n in range(99)) if cluster.owner(name) != cluster.owner()), None)
+    require(dead, "one broker has all the topics")
+    client, paused = cluster.python_client(), [] if CONTROL else [cluster.owner(dead)]
+    audit, policy = client.subscribe(dead, "audit"), pulsar.ConsumerDeadLetterPolicy(1, dead)
+    consumer = client.subscribe(TOPIC, "billing", pulsar.ConsumerType.Shared, negative_ack_redelivery_delay_ms=100, dead_letter_policy=policy)
+    producer = client.create_producer(TOPIC, batching_enabled=True, batching_max_messages=2, batching_max_publish_delay_ms=600_000)
+    for text in (b"a", b"b"):
+        producer.send_async(text, lambda *_: None)
+    try:
+        consumer.negative_acknowledge([consumer.receive(20_000), consumer.receive(20_000)][0])
+        last = [consumer.receive(20_000), consumer.receive(20_000)]
+    except pulsar.Timeout:
+        require(False, "the batch did not come twice")
+    cluster.tell(paused, signal.SIGSTOP)
+    for message in last:
+        consumer.negative_acknowledge(message)
+        time.sleep(0.6)
+    cluster.tell(paused, signal.SIGCONT)
+    count = len(list(received(audit, 5)))
+    require(count >= 2, "the dead letters are late")
+    return count == 2, f"2 messages became {count} dead letters"
 
 
 @case

@@ -62,6 +62,14 @@ def java_sorts_too_slowly(site):
 
 
 @case
+def java_reader_sorts_too_slowly(site):
+    """A reader's broker is killed while its client has two messages yet to sort. Control: it is not killed."""
+    cluster = Cluster(site)
+    return java(cluster, "reader-sorts-too-slowly", first=lambda: cluster.publish(["scan"]), more=lambda: cluster.publish(["scan"] * 2),
+                kill=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def java_sorts_slowly_at_a_stop(site):
     """The same, but the broker is stopped cleanly, and the client is held up for 2.5 s. Control: it is not stopped."""
     cluster = Cluster(site)
@@ -497,6 +505,40 @@ def java_seeks_partitions(site):
     return java(cluster, "seeks-partitions", pause=pause)
 
 
+@case
+def java_seeks_a_backlog(site):
+    """Java's consumer of two partitions seeks as soon as it has subscribed, while their backlog arrives. Control: it waits first."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 2)
+    return java(cluster, "seeks-a-backlog")
+
+
+@case
+def java_shares_keys_without_durability(site):
+    """Key_Shared consumers that are not durable go through unloads, and others join. Control: they are durable."""
+    cluster = Cluster(site)
+    return java(cluster, "shares-keys-without-durability", unload=cluster.unload)
+
+
+@case
+def java_shares_batches_without_durability(site):
+    cluster = Cluster(site)
+    return java(cluster, "shares-batches-without-durability", unload=cluster.unload)
+
+
+@case
+def java_nacks_without_durability(site):
+    """A Shared consumer that is not durable goes through an unload before its nack falls due. Control: there is no unload."""
+    cluster = Cluster(site)
+    return java(cluster, "nacks-without-durability", unload=cluster.unload)
+
+
+@case
+def java_acks_part_of_a_batch(site):
+    """A consumer acks a list that holds half a batch, and waits for the receipt. Control: it acks by index, as newer releases do by default."""
+    return java(Cluster(site), "acks-part-of-a-batch")
+
+
 ASKER = """
 import sys, time, pulsar
 reader = pulsar.Client(sys.argv[1], logger=pulsar.ConsoleLogger(pulsar.LoggerLevel.Error)).create_reader(sys.argv[2], pulsar.MessageId.earliest)
@@ -592,6 +634,25 @@ class Relay:
         for client in self.clients:
             with contextlib.suppress(OSError):
                 client.shutdown(socket.SHUT_RDWR)
+
+
+@case
+def java_table_view_on_a_broken_connection(site):
+    """The connection breaks under the second question of a table view that is being created. Control: it does not."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays, questions = [Relay(port) for port in cluster.ports], []
+    cluster.publish(["scan"])
+
+    def cut(command):
+        if command == wire.GET_LAST_MESSAGE_ID:
+            questions.append(command)
+            if len(questions) == 2 and not CONTROL:
+                [relay.cut() for relay in relays]
+                raise OSError
+
+    for relay in relays:
+        relay.before = cut
+    return java(cluster, "table-view")
 
 
 def subscribes_twice(site, name, backlog=1):

@@ -295,6 +295,17 @@ fn a_seek_that_javas_reader_of_several_topics_has_begun_fails_rather_than_succee
 }
 
 #[test]
+fn a_seek_that_waits_for_java_to_come_to_rest_goes_to_the_next_owner_as_it_was_asked() {
+    let mut scene = Scene::new("Pulsar-Java-v4.2.4");
+    scene.ask(Flow { consumer_id: 0, permits: 2 });
+    assert_eq!(scene.ask(seek_to(scene.ids[1])), []);
+    scene.lose_shard();
+    assert_eq!(scene.heard(), []);
+    let (_, request) = scene.rig.server.lane.relays().next().unwrap();
+    assert!(matches!(request.verb, Verb::Relay { request: Relayed::SeekId { id, .. }, .. } if id.entry == 1));
+}
+
+#[test]
 fn a_seek_of_gos_that_crosses_its_eviction_goes_to_the_next_owner() {
     let mut scene = Scene::new("Pulsar-Go-v0.21.0");
     scene.lose_shard();
@@ -376,13 +387,22 @@ fn a_close_of_pulsar_rs_that_crosses_its_eviction_says_nothing_of_its_queue() {
 
 /// The application has fixed the consumer's ID and both names, so it sends the very bytes of a reader that reconnects.
 #[test]
-#[should_panic(expected = "the new reader misses what the old one has read")]
-fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start() {
+fn a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start() {
     let mut scene = with_a_queue();
     let ids = scene.ids[..2].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
     scene.ask(Ack { ids, ..Ack::default() });
     scene.ask(CloseConsumer::default());
     assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one has read");
+}
+
+/// The same, but its application closes it just after its client has read the eviction.
+#[test]
+#[should_panic(expected = "the new reader misses what the old one had queued")]
+fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start() {
+    let mut scene = with_a_queue();
+    scene.unload();
+    scene.answer_eviction();
+    assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one had queued");
 }
 
 #[test]

@@ -198,8 +198,14 @@ pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
 
 /// Whether a consumer may be one of several that its application takes for one. Java's readers tell by their names.
 pub fn may_have_siblings(topic: &TopicName, subscription: &str) -> bool {
+    // An application can put a prefix before the drawn name.
+    let is_drawn = |(prefix, drawn): (&str, &str)| {
+        (prefix.is_empty() || prefix.ends_with('-'))
+            && drawn.len() == 10
+            && drawn.bytes().all(|it| it.is_ascii_hexdigit())
+    };
     subscription.contains("multiTopicsReader-")
-        || (topic.partition_index().is_some() && !subscription.starts_with("reader-"))
+        || (topic.partition_index().is_some() && !subscription.rsplit_once("reader-").is_some_and(is_drawn))
 }
 
 /// It draws eight letters or digits. Any that look like a word or two, perhaps with a number, are more likely somebody's choice.
@@ -226,6 +232,17 @@ fn release(version: &str) -> impl Iterator<Item = u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lone_reader_of_a_partition_is_known_by_its_name_under_any_prefix() {
+        let topic = TopicName::parse("scans-partition-1").unwrap();
+        for name in ["reader-5af3ecd012", "spark-reader-5af3ecd012"] {
+            assert!(!may_have_siblings(&topic, name), "{name}");
+        }
+        for name in ["billing", "reader-of-bills", "reader-multiTopicsReader-5af3ecd012"] {
+            assert!(may_have_siblings(&topic, name), "{name}");
+        }
+    }
 
     #[test]
     fn clients_are_known_by_their_names_and_releases() {

@@ -116,6 +116,43 @@ fn a_slow_sharer_misses_nothing_although_the_quick_one_has_returned_twice() {
 }
 
 #[test]
+fn what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else() {
+    // With permits, the subscription has read on before the nack.
+    for (kind, permits) in [(SubType::Shared, 0), (SubType::Shared, 9), (SubType::KeyShared, 9)] {
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(300);
+        rig.consume(A, sharer(kind, "billing", 1, None), 300);
+        rig.crash();
+        rig.received(A);
+        rig.consume(A, sharer(kind, "billing", 2, Some(ids[299])), permits);
+        rig.received(A);
+        rig.tell(A, redeliver(&[ids[1], ids[150], ids[298]]));
+        rig.flow(A, 9);
+        let again: Vec<_> = rig.received(A).into_iter().filter(|&number| number < 299).collect();
+        assert_eq!(again, [1, 150, 298]);
+    }
+}
+
+#[test]
+fn the_entry_that_a_sharer_discards_keeps_its_key_from_no_other() {
+    // One of the two is given the key once both are attached.
+    let names = [("billing", "audit"), ("audit", "billing")];
+    for (version, (first, second)) in
+        [JAVA, "2.10.6"].into_iter().flat_map(|it| names.map(|names| (it, names)))
+    {
+        let mut rig = rig_for(version);
+        let ids = rig.fill(1);
+        read(&mut rig, A, sharer(SubType::KeyShared, first, 1 << 50, None));
+        take(&mut rig, A, &ids);
+        rig.crash();
+        read(&mut rig, A, sharer(SubType::KeyShared, first, (1 << 50) + 1, Some(ids[0])));
+        read(&mut rig, B, sharer(SubType::KeyShared, second, 1, None));
+        rig.fill(1);
+        assert_eq!([rig.received(A), rig.received(B)].concat(), [1]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the unacked message")]
 fn known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again() {
     let mut rig = rig_for(JAVA);
@@ -155,10 +192,29 @@ fn sent_after_a_seek(version: &str, subscription: &str, millis: u64) -> Vec<u64>
     let mut rig = rig_for(version);
     rig.fill(2);
     read(&mut rig, A, request(1));
+    rig.wait(1_000);
     rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
     rig.consume(A, request(3), 100);
     rig.wait(millis);
     rig.received(A)
+}
+
+#[test]
+fn javas_seek_waits_until_it_can_have_sorted_what_it_was_sent() {
+    for is_by_time in [false, true] {
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(2);
+        read(&mut rig, A, nth(1, MessageId::EARLIEST));
+        let (publish_time, message_id) =
+            (is_by_time.then_some(0), (!is_by_time).then(|| AckId::new(ids[0].ledger, ids[0].entry)));
+        assert_eq!(rig.ask(A, Seek { publish_time, message_id, ..Seek::default() }), []);
+        rig.fill(1);
+        rig.wait(150);
+        assert_eq!(rig.heard(A), []);
+        rig.wait(60);
+        assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_), Command::Success(_)]));
+        assert_eq!(read(&mut rig, A, nth(3, MessageId::EARLIEST)), [0, 1, 2]);
+    }
 }
 
 #[test]
@@ -190,8 +246,8 @@ fn a_reader_keeps_the_place_of_a_seek_by_time() {
         };
         let mut rig = rig_for(JAVA);
         rig.fill(1);
-        rig.wait(1_000);
         read(&mut rig, A, nth(1, MessageId::EARLIEST));
+        rig.wait(1_000);
         rig.ask(A, Seek { publish_time: Some(rig.now.wall.0), ..Seek::default() });
         rig.fill(1);
         for (client, request_id) in [(B, 3), (C, 5)] {
@@ -221,6 +277,7 @@ fn a_new_reader_with_old_names_starts_where_it_asks() {
         let mut rig = rig_for(JAVA);
         rig.fill(2);
         read(&mut rig, A, nth(5, MessageId::EARLIEST));
+        rig.wait(1_000);
         rig.ask(A, Seek { publish_time: Some(u64::MAX), ..Seek::default() });
         let consumer_id = stranger.consumer_id;
         rig.ask(B, stranger);

@@ -3,7 +3,7 @@
 use ledger::Time;
 
 use crate::api::admin::Outcome;
-use crate::api::{Event, Events, Refusal, RefusalKind, Request, SeekTarget};
+use crate::api::{Event, Events, Refusal, RefusalKind, Request};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
@@ -63,11 +63,11 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 fetcher.release(&mut shared.stats.read_bytes);
             }
             subscription.drop_delays(&mut shared.stats);
-            match subscription.search.take().and_then(|search| search.asker.zip(Some(search.time))) {
-                Some((Asker::Client(address, request_id), time))
+            match subscription.search.take().and_then(|search| search.into_request()) {
+                Some((Asker::Client(address, request_id), target))
                     if !subscription.seeks_with_siblings(address) =>
                 {
-                    shared.on_stray(address, Request::Seek(request_id, SeekTarget::Time(time)), events)
+                    shared.on_stray(address, Request::Seek(request_id, target), events)
                 }
                 Some((asker, _)) => give_up(asker.success(), None, events, shared),
                 None => {}

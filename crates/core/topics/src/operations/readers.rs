@@ -128,7 +128,7 @@ impl<'a> Arrival<'a> {
     }
 
     fn surely_owns(&self, place: &Place) -> bool {
-        place.client == Some(self.attach.address.client)
+        (place.client == Some(self.attach.address.client) && !place.was_closed)
             || self.request.has_random_name
             || self.request.mark.is_some()
     }
@@ -152,8 +152,10 @@ impl<'a> Arrival<'a> {
     fn reason(&self, topic: &Topic) -> StartReason {
         // Request ids that are so high began at a random number.
         let is_own = |place: &Place| self.surely_owns(place) || place.request_id > REQUESTS_BETWEEN_MAX;
-        let names_taken =
-            |place: &&Place| self.opens_slowly(topic) || (self.habits.keeps_permit_of_start && is_own(place));
+        // What a consumer discards would hold its key, whichever release of Java's it is.
+        let shares_keys = self.request.kind == SubscriptionKind::KeyShared && !self.habits.misplaces_readers;
+        let must_know = self.habits.keeps_permit_of_start || shares_keys;
+        let names_taken = |place: &&Place| self.opens_slowly(topic) || (must_know && is_own(place));
         match self.place(topic).filter(names_taken) {
             Some(place) if self.request.mark.is_some() && self.has_acked_start(place, topic) => {
                 StartReason::Taken

@@ -24,6 +24,9 @@ use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search};
 /// How much longer than this one the seeks of a consumer's other partitions may take. Nothing tells when they end. It is
 /// short of a second, which applications often wait for a message before they conclude that there is none.
 const OTHER_SEEKS: Duration = Duration::from_millis(750);
+/// A client that still sorts a message when its seek is answered takes that for one from after the seek. So it is given this
+/// long after a delivery. That is kept short, since it counts against [`OTHER_SEEKS`].
+const QUIET_BEFORE: Duration = Duration::from_millis(200);
 
 /// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
@@ -40,6 +43,13 @@ pub fn seek(
     };
     let subscription = shard.table.subscription(key).0;
     let asker = Asker::Client(address, request_id);
+    let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);
+    let rests_at = rests_at.filter(|&time| cx.now.time < time);
+    let begin = |mut search: Box<Search>, shard: &mut Shard| {
+        search.not_before = rests_at.unwrap_or_default();
+        shard.table.subscription(key).0.search = Some(search);
+        shard.agenda.wake(key.ledger);
+    };
     let mut refuse = |refusal| cx.events.emit(address, Event::Refused(request_id, refusal));
     match &target {
         _ if subscription.search.as_ref().is_some_and(|search| search.asker.is_some()) => {
@@ -49,10 +59,13 @@ pub fn seek(
             let reason = "the namespace has no memory left for a place inside a batch; seek to the batch";
             refuse(Refusal { kind: RefusalKind::ConsumerBusy, ..cx.shared.budgets.out_of_memory(reason) });
         }
-        SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => {
-            seek_entry(shard, key, part, asker, cx);
+        SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => match rests_at {
+            Some(_) => begin(Search::for_entry(part.clone(), asker), shard),
+            None => seek_entry(shard, key, part, asker, cx),
+        },
+        SeekTarget::Time(time) => {
+            begin(Search::for_seek(*time, &shard.table[key.ledger].entries, asker), shard)
         }
-        SeekTarget::Time(time) => search_for(shard, key, *time, asker),
         SeekTarget::Entry(_) | SeekTarget::Missing => {
             refuse(RefusalKind::NotAllowed.because("a seek needs a message id or a publish time"));
         }
@@ -90,7 +103,8 @@ pub fn finish_search(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let search = shard.table.subscription(key).0.search.take();
-    match search.and_then(|search| search.asker.zip(Some(search.time))) {
+    match search.and_then(|search| search.into_request()) {
+        Some((asker, SeekTarget::Entry(part))) => seek_entry(shard, key, &part, asker, cx),
         Some((Asker::Client(address, request_id), _))
             if let Err(refusal) = seekers::check_search(shard, key, address, offset) =>
         {
@@ -99,7 +113,7 @@ pub fn finish_search(
             cx.events.emit(address, Event::Refused(request_id, refusal));
             shard.agenda.wake(key.ledger);
         }
-        Some((asker, time)) => move_cursor(shard, key, offset, &[], asker, SeekTarget::Time(time), cx),
+        Some((asker, target)) => move_cursor(shard, key, offset, &[], asker, target, cx),
         None => {
             shard.table.subscription(key).0.reset(offset);
             readers::note_start(shard, key, cx);

@@ -109,6 +109,21 @@ impl Acked {
         }
     }
 
+    /// Drops one offset.
+    pub fn remove(&mut self, offset: Offset) {
+        let word = offset / WORD;
+        let run = self.runs.range(..=word).next_back().filter(|(_, end)| **end > word);
+        let bits = if let Some((&start, &end)) = run {
+            self.runs.remove(&start);
+            self.runs.extend([(start, word), (word + 1, end)].into_iter().filter(|(start, end)| start < end));
+            u64::MAX
+        } else {
+            self.words.remove(&word).unwrap_or(0)
+        };
+        self.len -= u64::from(bits.count_ones());
+        self.insert_word(word, bits & !(1 << (offset % WORD)));
+    }
+
     /// Drops the offsets before `end`, which it must not hold.
     pub fn remove_before(&mut self, end: Offset) {
         while let Some(run) = self.runs.first_entry().filter(|run| run.key() * WORD < end) {
@@ -187,6 +202,8 @@ mod tests {
                 if rng.random_ratio(1, 10) { rng.random_range(0..300) } else { rng.random_range(0..9) };
             acked.insert(&(start..start + length));
             set.extend(start..start + length);
+            acked.remove(start + length / 2);
+            set.remove(&(start + length / 2));
             let probe = step * 20 + rng.random_range(0..1_000);
             let absent = (probe..).find(|offset| !set.contains(offset)).unwrap();
             assert_eq!(acked.next_absent(probe), absent);

@@ -161,6 +161,16 @@ impl Cursor {
         self.partial.remove_range(0..self.floor);
     }
 
+    /// Makes an entry that is wholly acked wanted again. The state ledger cannot say that, so the cursor must not be saved.
+    pub fn unack(&mut self, offset: Offset) {
+        if offset < self.floor {
+            self.above.insert(&(offset + 1..self.floor));
+            self.floor = offset;
+        } else {
+            self.above.remove(offset);
+        }
+    }
+
     fn ack_part(&mut self, offset: Offset, unacked: &[i64]) -> bool {
         let mut left = unacked.to_vec();
         if let Some(before) = self.partial.remove(offset) {

@@ -128,6 +128,13 @@ impl Subscription {
                 self.fetcher.request(self.id, offset..last + 1, round);
                 return false;
             };
+            if slot.is_none() && self.kind == SubscriptionKind::KeyShared {
+                // It was parked before its key was known.
+                self.sharing.unpark(offset);
+                self.sharing.park(offset, self.slot_of(&entry));
+                from = offset;
+                continue;
+            }
             if !self.make_room(taker, &entry, round) {
                 from = offset;
                 continue;
@@ -184,7 +191,7 @@ impl Subscription {
             self.next = offset + 1;
             round.steps += self.steps_for(&entry);
             if self.pass_over(offset, &entry, round)
-                || self.pass_taken(anyone, offset, &entry)
+                || (!self.is_shared() && self.pass_taken(anyone, offset, &entry))
                 || self.is_filtered_out(&entry)
             {
                 continue;

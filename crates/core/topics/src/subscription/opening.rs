@@ -82,12 +82,12 @@ impl Subscription {
         false
     }
 
-    /// Acks what the reader that is served has had of an entry, and returns whether that is all. Its client would hand
+    /// Acks what a reader has had of an entry, and returns whether that is all. Its client would hand
     /// its last message over again if that is chunked, or if the reader is inclusive.
     #[inline]
     pub(super) fn pass_taken(&mut self, taker: usize, offset: Offset, entry: &CachedEntry) -> bool {
         let (taken, habits) = (self.consumers[taker].taken, &self.consumers[taker].habits);
-        let Some((_, index)) = taken.filter(|&(start, _)| start == offset && !self.is_shared()) else {
+        let Some((_, index)) = taken.filter(|&(start, _)| start == offset) else {
             return false;
         };
         match (entry.summary.batch_size, index) {

@@ -1,14 +1,14 @@
-//! Finding the entry at which a seek by time ends.
+//! A seek that is under way: it looks for the entry of a time, or waits for its client to come to rest.
 
 use std::ops::Range;
 
-use ledger::WallTime;
 use ledger::log::Log;
+use ledger::{Time, WallTime};
 
 use super::fetch::Fetcher;
 use super::round::Round;
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, Event, Events};
+use crate::api::{Address, EntryPart, Event, Events, SeekTarget};
 use crate::entries::{CachedEntry, Candidates, Chain, Entries, Offset};
 use crate::log::Action;
 use crate::stored::SubscriptionId;
@@ -38,7 +38,7 @@ impl Asker {
 /// A binary search skips what that allows, and the rest is read in order. No entry of a later time is ever skipped.
 #[derive(Debug)]
 pub struct Search {
-    pub time: WallTime,
+    time: WallTime,
     /// An entry of an earlier publish time than this shows that all before it are earlier than `time`.
     surely_early: WallTime,
     /// What the binary search has left. Once this is empty, its start moves on entry by entry.
@@ -48,6 +48,10 @@ pub struct Search {
     scan_left: u64,
     /// A reader that starts in the past has none.
     pub asker: Option<Asker>,
+    /// It ends no sooner.
+    pub not_before: Time,
+    /// Where it ends, if there is nothing to look for.
+    entry: Option<EntryPart>,
 }
 
 impl Search {
@@ -59,9 +63,21 @@ impl Search {
         search
     }
 
+    /// A seek to an entry, which only has to wait.
+    pub fn for_entry(entry: EntryPart, asker: Asker) -> Box<Self> {
+        let mut search = Self::among(Candidates { offsets: 0..0, disorder: 0 }, WallTime(0), Some(asker));
+        search.entry = Some(entry);
+        search
+    }
+
     /// A reader's start at a time of the broker's own clock. Publish times decide only within one span of the timeline.
     pub fn for_rollback(time: WallTime, entries: &Entries) -> Box<Self> {
         Self::among(entries.timeline.first_stored(time), time, None)
+    }
+
+    /// Who has asked for it, if anybody has, and for what.
+    pub fn into_request(self) -> Option<(Asker, SeekTarget)> {
+        Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), SeekTarget::Entry)))
     }
 
     /// It will end no earlier than this.
@@ -106,6 +122,10 @@ impl Search {
                 return None;
             }
         }
+        if round.cx.now.time < self.not_before {
+            round.alarm = round.alarm.min(self.not_before);
+            return None;
+        }
         Some(*start)
     }
 
@@ -122,6 +142,8 @@ impl Search {
             candidates: offsets,
             scan_left: SCAN_ENTRIES_MAX,
             asker,
+            not_before: Time::default(),
+            entry: None,
         })
     }
 }

@@ -1,0 +1,18 @@
+# Java's client took a message from before its seek for one from after it
+
+**How it showed.** A consumer of two partitions with a backlog sought back as soon as it had subscribed, and 17 of 20 replays missed or repeated a message. With release 2.10, a lone reader
+that sought to an ID got another message first in 3 of 182 seeks. It needed no fault.
+
+**Cause.** The client reads on one thread and [sorts on another](java-skipped-messages-at-a-move.md). It empties its queue when the seek is answered, but not what the second thread has yet to sort.
+Such a message then reaches the application. A consumer that is not durable also names it as its start when it subscribes again, and so discards it in the replay.
+A lone consumer of a later release empties its queue again 100 ms later, and so has that much grace.
+
+**Fix.** If a Java consumer that seeks has anything unacked, its subscription sends nothing more, and the seek waits until 200 ms after the last delivery. The eviction waits too. If only the answer did, the client
+would reconnect first, and the answer would empty a queue of the right messages.
+
+**What is left.** A client that is more than 200 ms behind still meets the race. Its application waits for the seek and so acks nothing, and nothing else that it sends has passed through that thread.
+A longer wait would use up [the time that the other partitions allow](java-dropped-messages-during-its-seek.md).
+
+**Cost.** Such a seek takes up to 200 ms longer. A reader that does nothing but seek and read one message manages three seeks a second, and not nine.
+
+**Tests.** `javas_seek_waits_until_it_can_have_sorted_what_it_was_sent`, and the case `topics/java-seeks-a-backlog`.
