@@ -669,6 +669,23 @@ fn go_gets_no_early_receipt_when_it_is_paused_in_mid_message() {
     }
 }
 
+#[test]
+fn twins_that_a_paused_producer_sends_after_a_repeated_attach_double_no_chunk() {
+    let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = 2);
+    greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+    let attach = |epoch| pulsar_wire::Producer { epoch, ..producer("camera") };
+    rig.produce(CAMERA, attach(1));
+    rig.produce(CAMERA, attach(2));
+    // The last chunk finds no room, so it and the twins are ignored.
+    (10..13).for_each(|number| rig.tell(CAMERA, piece(number)));
+    (0..3).for_each(|_| rig.tell(CAMERA, send("camera", 7)));
+    rig.settle();
+    let heard = rig.heard(CAMERA);
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+    rig.ask(CAMERA, attach(3));
+    assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, vec![10, 11, 12]));
+}
+
 fn last_id(rig: &mut Rig) -> (i64, i64) {
     match &rig.ask(A, GetLastMessageId::default())[..] {
         [.., Command::GetLastMessageIdResponse(it)] => (it.last_message_id.ledger, it.last_message_id.entry),

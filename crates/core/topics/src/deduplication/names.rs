@@ -276,7 +276,8 @@ impl Names {
         }
         let mut stamp = Stamp::of(metadata, body, key, (!is_forwarded).then(|| name.fingerprinting()));
         stamp.sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
-        let name = if name.has_stragglers() {
+        // A paused producer's sends are not stored, so none is the original of a copy or the first of two twins.
+        let name = if name.has_stragglers() && !self.is_paused(id) {
             if let Some(verdict) = self.watch(id, stamp, metadata) {
                 return verdict;
             }
