@@ -12,17 +12,11 @@ the answer still follows a barrier of the true owner. A seek that comes when a m
 away only once the next owner has carried it out. Any other seek first passes a barrier, so one that reaches a deposed owner has evicted nobody yet, and is passed on in the same way.
 Go's client does not reconnect while it waits for a seek, so its seek is passed on even if it has crossed the eviction.
 
-A seek that a takeover interrupted after its barrier still failed. One that is still searching for its time has done nothing, and is now passed on too. So is an exclusive consumer's, or a reader's, that has moved the
-cursor and is not yet durable: that consumer now hears of its eviction only with the answer. The next owner may find the seek done already, and does it again before the consumer can attach there.
-Neither is done for a Java consumer that may be one of several. Its client [drops what the others bring until every seek is answered](java-dropped-messages-during-its-seek.md), and only an error has its application seek again.
-
 **Cost.** A new question and answer between brokers. A broker that stops may wait 3 s more for them. A seek takes one more round trip to storage, and before a planned move it waits for up to 5 s.
-An exclusive consumer begins to reconnect one write to the state ledger later.
 
-**What is left.** When a connection breaks, the client fails its own pending requests, and no broker can reach it. A seek of a subscription that is not exclusive also still fails if a takeover
-interrupts its write, since other consumers may have read on at the next owner, and would be moved back a second time. And any seek fails if a consumer other than Go's has already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
-the old connection after the first deliveries on the new one would make them skip those. An error is safer. To hold the eviction
-until the seek is durable was tried, and mends only the seeks that the old owner has begun. No wait closes the other gap, since a seek can leave its client
+**What is left.** When a connection breaks, the client fails its own pending requests, and no broker can reach it. A seek also still fails if a takeover
+interrupts it after its barrier, or if a consumer other than Go's has already been sent to another broker. Passing that on was rejected: the Java and C++ clients empty their queues when a seek succeeds, so an answer that came on
+the old connection after the first deliveries on the new one would make them skip those. An error is safer. No wait closes that gap, since a seek can leave its client
 just before any eviction arrives there. To pass it on safely, the next owner would have to send nothing until the old one has answered, pinged the client and heard
 its pong. That takes a second exchange between the brokers, and has not been built.
 
@@ -30,6 +24,8 @@ Nor would it be safe. The old broker may die or pause before that exchange, with
 send neither a subscribe nor a permit for it. So the next owner cannot tell a client that has heard the answer from one that has yet to. It must either wait for ever, or go on after some time and risk that the
 late answer wipes out its first deliveries, which a cumulative ack then loses. An error that the application can repeat is the lesser fault.
 
-**Tests.** `fuzz/src/crossings.rs`, where `an_exclusive_consumers_seek_succeeds_wherever_a_takeover_interrupts_it` takes the shard away after each round trip to storage.
-Java's `checkLog` is strict again. The case `security/relayed-question` passes one on under TLS and tokens.
+**An attempt that was undone.** We held an exclusive consumer's eviction until its seek was durable, and passed the seek on if a takeover came first, as we did any seek that was still searching. But the old owner's
+write may have taken effect, so the cursor could move twice, with an operator's reset or another consumer's acks in between. An owner that had been paused also passed such a seek on ten minutes later. An error is the lesser fault.
+
+**Tests.** `fuzz/src/crossings.rs`. Java's `checkLog` is strict again. The case `security/relayed-question` passes one on under TLS and tokens.
 `topics/question-on-a-broken-connection` is expected to fail.

@@ -6,7 +6,7 @@ use message::{Body, Metadata};
 use pulsar::Input;
 use pulsar_wire::{
     Ack, AckId, CloseConsumer, Command, Flow, Frame, GetLastMessageId, InitialPosition, MessageId, Producer,
-    Redeliver, Seek, SendMessage, ServerError, SubType, Subscribe,
+    Redeliver, Seek, SendMessage, ServerError, Subscribe,
 };
 use records::{Change, TopicName};
 use topics::LastId;
@@ -226,72 +226,6 @@ fn a_seek_at_an_owner_that_has_not_heard_of_its_successor_goes_to_that() {
     let (id, _) = scene.rig.server.lane.relays().next().unwrap();
     scene.tell(lane::Input::Relayed(id, Outcome::Done));
     assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
-}
-
-/// What a consumer of this kind hears if its seek is interrupted by a takeover after so many round trips to storage.
-fn seek_through_a_takeover(kind: SubType, is_by_time: bool, round_trips: usize) -> Vec<Command> {
-    let request =
-        Subscribe { subscription: "billing".into(), durable: None, sub_type: kind.into(), ..reader() };
-    seek_through_a_takeover_as("", request, is_by_time, round_trips)
-}
-
-fn seek_through_a_takeover_as(
-    version: &str,
-    request: Subscribe,
-    is_by_time: bool,
-    round_trips: usize,
-) -> Vec<Command> {
-    let mut scene = Scene::new("");
-    // A search must then read its entries from storage.
-    scene.rig.tick(None);
-    scene.rig.restart_broker();
-    scene.rig.tick(None);
-    scene.client = scene.rig.connect_as(version, 21);
-    scene.rig.port.listener = Some(scene.client);
-    scene.ask(request);
-    let by_time = Seek { publish_time: Some(0), ..Seek::default() };
-    scene.rig.send(scene.client, if is_by_time { by_time } else { seek_to(scene.ids[1]) });
-    (0..round_trips).for_each(|_| scene.rig.answer_storage());
-    scene.lose_shard();
-    let mut heard = scene.heard();
-    let relay = scene.rig.server.lane.relays().next();
-    if let Some((id, request)) = relay {
-        assert_eq!(heard, [], "it stays until the next owner has answered");
-        let Verb::Relay { request, .. } = request.verb else { panic!("{request:?}") };
-        assert_eq!(matches!(request, Relayed::SeekTime(_)), is_by_time);
-        scene.tell(lane::Input::Relayed(id, Outcome::Done));
-        heard = scene.heard();
-    }
-    heard
-}
-
-#[test]
-fn an_exclusive_consumers_seek_succeeds_wherever_a_takeover_interrupts_it() {
-    for (is_by_time, round_trips) in (0..8).flat_map(|it| [(false, it), (true, it)]) {
-        let heard = seek_through_a_takeover(SubType::Exclusive, is_by_time, round_trips);
-        assert!(
-            matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_)]),
-            "{is_by_time}, {round_trips}: {heard:?}"
-        );
-    }
-}
-
-/// Others may have read on at the next owner by then, and would get what they have acked again.
-#[test]
-fn a_shared_consumers_seek_is_passed_on_only_until_it_has_moved_the_cursor() {
-    let searching = seek_through_a_takeover(SubType::Shared, true, 1);
-    assert!(matches!(searching[..], [Command::CloseConsumer(_), Command::Success(_)]), "{searching:?}");
-    let moved = seek_through_a_takeover(SubType::Shared, false, 1);
-    assert!(matches!(moved[..], [Command::CloseConsumer(_), Command::Error(_)]), "{moved:?}");
-}
-
-#[test]
-fn a_seek_that_javas_reader_of_several_topics_has_begun_fails_rather_than_succeed_late() {
-    for is_by_time in [false, true] {
-        let request = Subscribe { subscription: "multiTopicsReader-0123456789".into(), ..reader() };
-        let heard = seek_through_a_takeover_as("Pulsar-Java-v4.2.4", request, is_by_time, 1);
-        assert!(heard.iter().any(|command| matches!(command, Command::Error(_))), "{heard:?}");
-    }
 }
 
 #[test]

@@ -146,18 +146,6 @@ impl Rig {
         }
     }
 
-    /// Has the storage node answer what it has been asked so far, and nothing that follows from that.
-    #[cfg(test)]
-    pub fn answer_storage(&mut self) {
-        self.flush();
-        while let Some((link, request)) = self.port.requests.pop_front() {
-            self.storage.node.handle(self.now.time, ConnectionId(link.0), request);
-        }
-        for (to, reply) in self.storage.settle() {
-            self.input(Input::Cluster(lane::Input::Storage(LinkId(to.0), reply)));
-        }
-    }
-
     /// Has the catalogue answer what it has been asked, for the caller to deliver when it likes.
     #[cfg(test)]
     pub fn take_answers(&mut self) -> Vec<Input> {

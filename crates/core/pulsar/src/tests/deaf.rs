@@ -126,9 +126,8 @@ fn a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python
         [Seek { publish_time: Some(0), ..Seek::default() }.into(), Unsubscribe::default().into()];
     for command in requests {
         let mut rig = Rig::new();
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
         let is_seek = matches!(command, Command::Seek(_));
-        // An exclusive consumer's seek is passed on instead.
-        rig.consume(A, subscribe(if is_seek { SubType::Shared } else { SubType::Exclusive }), 0);
         rig.tell(A, Frame { command, body: None });
         // A seek begins after a barrier.
         while is_seek && rig.heard(A).is_empty() {

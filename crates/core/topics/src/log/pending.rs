@@ -65,8 +65,6 @@ pub enum Action {
     Redeliver(Handle, Redeliver),
     /// Begins the seek with this request id. Until then nobody has been evicted, so the next owner can be asked instead.
     Seek(Address, Handle, u64, Box<SeekTarget>),
-    /// Evicts an exclusive consumer, and answers its seek. Until then the next owner can still be asked instead.
-    Sought(Address, u64, Box<SeekTarget>),
     /// Deletes a topic's old ledgers, now that the state ledger durably says that they are not needed.
     Trim {
         ledger: LedgerId,
@@ -100,7 +98,6 @@ impl Action {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
             | Self::Unsubscribed(address, _)
-            | Self::Sought(address, ..)
             | Self::Dated(address, _)
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),

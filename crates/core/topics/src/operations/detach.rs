@@ -175,19 +175,6 @@ pub fn evict_some(
     leaves: impl Fn(Address) -> bool,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    for address in dismiss_some(shard, key, leaves, cx) {
-        cx.shared.announce_eviction(address, None, cx.events);
-    }
-}
-
-/// The same, but it tells none of them. Returns those that must be told.
-pub fn dismiss_some(
-    shard: &mut Shard,
-    key: SubscriptionKey,
-    leaves: impl Fn(Address) -> bool,
-    cx: &mut Context<impl Log, impl Events>,
-) -> Vec<Address> {
-    let mut untold = Vec::new();
     let name = shard.table.subscription(key).0.name.clone();
     if shard.table.subscription(key).0.addresses().any(&leaves) {
         let attendance = shard.table[key.ledger].attendance_of(Party::Consumer(key.id));
@@ -203,9 +190,10 @@ pub fn dismiss_some(
             .filter(|&(holder, _)| holder == address)
             .map(|(_, last)| (last, cx.shared.connections.ping(address.client, cx.events)));
         cx.shared.errands.remember(address, identity, &mut cx.shared.budgets);
-        untold.extend(welcomed.then_some(address));
+        if welcomed {
+            cx.shared.announce_eviction(address, None, cx.events);
+        }
     }
-    untold
 }
 
 /// Removes those of a subscription's consumers that `leaves` picks, and returns them.

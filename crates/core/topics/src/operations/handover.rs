@@ -7,7 +7,6 @@ use crate::api::{Event, Events, Refusal, RefusalKind, Request};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
-use crate::subscription::Asker;
 
 /// Stops the deliveries that must not come just before an eviction, or lets them go on if the move is off.
 pub fn set_moving(shard: &mut Shard, is_moving: bool) {
@@ -63,14 +62,8 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 fetcher.release(&mut shared.stats.read_bytes);
             }
             subscription.drop_delays(&mut shared.stats);
-            match subscription.search.take().and_then(|search| search.into_request()) {
-                Some((Asker::Client(address, request_id), target))
-                    if !subscription.seeks_with_siblings(address) =>
-                {
-                    shared.on_stray(address, Request::Seek(request_id, target), events)
-                }
-                Some((asker, _)) => give_up(asker.success(), None, events, shared),
-                None => {}
+            if let Some(asker) = subscription.search.take().and_then(|search| search.asker) {
+                give_up(asker.success(), None, events, shared);
             }
             // Without the next owner's address a client backs off first, which adds to the quiet.
             let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
@@ -103,12 +96,6 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         }
         Action::Seek(address, _, request_id, target) => {
             shared.on_stray(address, Request::Seek(request_id, *target), events)
-        }
-        Action::Sought(address, request_id, target) => {
-            shared.on_stray(address, Request::Seek(request_id, *target), events);
-            if !shared.errands.withhold_eviction(address) {
-                shared.announce_eviction(address, None, events);
-            }
         }
         Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))

@@ -51,7 +51,6 @@ pub fn on_confirmed(
             Action::Seek(address, handle, request_id, target) => {
                 seek::seek(shard, address, handle, request_id, *target, cx)
             }
-            Action::Sought(address, request_id, _) => seek::sought(shard, address, request_id, cx),
             Action::Redeliver(handle, request) => acknowledge::redeliver(shard, handle, &request, cx),
             Action::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),
             Action::Outcome(id, outcome) => cx.shared.outcomes.push((id, outcome)),

@@ -8,7 +8,7 @@ use records::TopicName;
 
 use super::{bookmarks, create, detach, errands, holds, peek, report, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
-use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal, SeekTarget};
+use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
@@ -121,7 +121,6 @@ fn apply_verb(
                 offset,
                 if is_there { &unacked } else { &[] },
                 Asker::Operator(id),
-                SeekTarget::Missing,
                 cx,
             );
             return Ok(None);

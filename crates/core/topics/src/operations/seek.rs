@@ -1,8 +1,7 @@
 //! Moving a subscription to a message id or to a publish time.
 //!
 //! Clients depend on the order: every consumer is sent away, the cursor moves, and only then is the
-//! seek answered. An exclusive consumer hears of its eviction only with that answer, so that a seek which a takeover
-//! interrupts can be passed on. Consumers that share would read on at the next owner, and be moved a second time.
+//! seek answered.
 
 use std::time::Duration;
 
@@ -11,10 +10,9 @@ use ledger::log::Log;
 
 use super::{detach, readers, seekers};
 use crate::api::{
-    Address, EntryPart, Event, Events, Handle, Refusal, RefusalKind, Request, SeekTarget, SubscriptionKind,
+    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
 };
 use crate::entries::Offset;
-use crate::log::Action;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -85,7 +83,7 @@ pub fn seek_entry(
     let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.search = None;
-    move_cursor(shard, key, offset, unacked, asker, SeekTarget::Entry(part.clone()), cx);
+    move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
@@ -113,7 +111,7 @@ pub fn finish_search(
             cx.events.emit(address, Event::Refused(request_id, refusal));
             shard.agenda.wake(key.ledger);
         }
-        Some((asker, target)) => move_cursor(shard, key, offset, &[], asker, target, cx),
+        Some((asker, _)) => move_cursor(shard, key, offset, &[], asker, cx),
         None => {
             shard.table.subscription(key).0.reset(offset);
             readers::note_start(shard, key, cx);
@@ -122,15 +120,26 @@ pub fn finish_search(
     }
 }
 
-/// `unacked`, unless it is empty, names the messages of the first batch that are wanted. `target` is what a client has
-/// asked for, if one has.
+/// `unacked`, unless it is empty, names the messages of the first batch that are wanted.
 pub fn move_cursor(
     shard: &mut Shard,
     key: SubscriptionKey,
     offset: Offset,
     unacked: &[i64],
     asker: Asker,
-    target: SeekTarget,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    move_knowingly(shard, key, offset, unacked, asker, None, cx);
+}
+
+/// `known` is the id that the client has sought to, which it will name when it comes back.
+fn move_knowingly(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    offset: Offset,
+    unacked: &[i64],
+    asker: Asker,
+    known: Option<MessageId>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
@@ -140,8 +149,6 @@ pub fn move_cursor(
         }
         Asker::Operator(_) => subscription.absent_seeker.map(|(seeker, _)| seeker),
     };
-    // The client will name this id when it comes back.
-    let known = if let SeekTarget::Entry(part) = &target { Some(part.id) } else { None };
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
@@ -149,20 +156,14 @@ pub fn move_cursor(
         subscription.lone_seeker = Some((*address).into());
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
-    let is_one_of_several =
-        matches!(asker, Asker::Client(address, _) if subscription.seeks_with_siblings(address));
-    if is_one_of_several {
+    if let Asker::Client(address, _) = asker
+        && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
+        && seeker.may_have_siblings
+        && seeker.habits.drops_during_its_seek
+    {
         subscription.quiet_until = subscription.quiet_until.max(cx.now.time + OTHER_SEEKS);
     }
-    // If it is one of several, an answer that is a takeover late would hide what its client has dropped meanwhile.
-    let may_pass_on = subscription.kind == SubscriptionKind::Exclusive && !is_one_of_several;
-    let mut answer = asker.success();
-    match (asker, &detach::dismiss_some(shard, key, |_| true, cx)[..]) {
-        (Asker::Client(address, request_id), &[only]) if may_pass_on && only == address => {
-            answer = Action::Sought(address, request_id, target.into());
-        }
-        (_, untold) => untold.iter().for_each(|&it| cx.shared.announce_eviction(it, None, cx.events)),
-    }
+    detach::evict_consumers(shard, key, cx);
     if !is_durable {
         for (reader, names_ids) in places {
             readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
@@ -183,14 +184,5 @@ pub fn move_cursor(
         shard.writer.record(key.ledger, &Record::Rewound(key.id), cx.now);
         shard.writer.touch(key.ledger, cx.now);
     }
-    shard.writer.when_durable(answer);
-}
-
-/// Sends an exclusive consumer away, and answers its seek, which is now durable.
-pub fn sought(shard: &Shard, address: Address, request_id: u64, cx: &mut Context<impl Log, impl Events>) {
-    // A client that has given up waiting may have attached again.
-    if shard.roster.get(address).is_none() {
-        cx.shared.announce_eviction(address, None, cx.events);
-    }
-    cx.events.emit(address, Event::Done(request_id));
+    shard.writer.when_durable(asker.success());
 }
