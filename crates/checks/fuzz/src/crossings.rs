@@ -228,6 +228,43 @@ fn a_seek_at_an_owner_that_has_not_heard_of_its_successor_goes_to_that() {
     assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_), Command::Success(_)]));
 }
 
+/// Its client has given up by then, and the subscription may have gone on elsewhere.
+#[test]
+fn an_owner_that_was_paused_does_not_pass_an_old_seek_on() {
+    let mut scene = Scene::new("");
+    scene.rig.send(scene.client, seek_to(scene.ids[1]));
+    scene.rig.flush();
+    scene.rig.now.time.0 += 30_000_000;
+    scene.rig.now.wall.0 += 30_000;
+    scene.lose_shard();
+    let heard = scene.heard();
+    assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Error(_)]), "{heard:?}");
+    assert_eq!(scene.rig.server.lane.relays().count(), 0);
+}
+
+/// Its client drops what the other topics bring until this one has answered, and only an error has it seek again.
+#[test]
+fn a_seek_of_javas_reader_of_several_topics_never_waits_for_a_move() {
+    for is_planned in [true, false] {
+        let mut scene = Scene::new("Pulsar-Java-v4.2.4");
+        scene.ask(CloseConsumer::default());
+        scene.ask(Subscribe { subscription: "multiTopicsReader-0123456789".into(), ..reader() });
+        if is_planned {
+            scene.rewrite(|change| {
+                let Change::Broker(name, Some(record)) = change else { return None };
+                Some(Change::Broker(name, Some(BrokerRecord { leaving: true, ..record })))
+            });
+            let heard = scene.ask(seek_to(scene.ids[1]));
+            assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_)]), "{heard:?}");
+        } else {
+            scene.rig.send(scene.client, seek_to(scene.ids[1]));
+            scene.lose_shard();
+            let heard = scene.heard();
+            assert!(matches!(heard[..], [Command::Error(_), Command::CloseConsumer(_)]), "{heard:?}");
+        }
+    }
+}
+
 #[test]
 fn a_seek_that_waits_for_java_to_come_to_rest_goes_to_the_next_owner_as_it_was_asked() {
     let mut scene = Scene::new("Pulsar-Java-v4.2.4");

@@ -26,7 +26,8 @@ pub fn run(
     for id in shards.shared.errands.ids() {
         let Some(errand) = shards.shared.errands.get_mut(id) else { continue };
         let (address, waited) = (errand.address, now.time - errand.since);
-        if waited > PATIENCE {
+        let age = errand.read_at.map_or(0, |read_at| now.wall.0.saturating_sub(read_at.0));
+        if waited > PATIENCE || (!errand.is_under_way && Duration::from_millis(age) > PATIENCE) {
             shards.shared.errands.finish(id, Outcome::NotNow, out);
             continue;
         }

@@ -63,8 +63,9 @@ pub enum Action {
         request_id: u64,
     },
     Redeliver(Handle, Redeliver),
-    /// Begins the seek with this request id. Until then nobody has been evicted, so the next owner can be asked instead.
-    Seek(Address, Handle, u64, Box<SeekTarget>),
+    /// Begins the seek with this request id, which came at this time. Until then nobody has been evicted, so the next
+    /// owner can be asked instead.
+    Seek(Address, Handle, u64, Box<(SeekTarget, WallTime)>),
     /// Deletes a topic's old ledgers, now that the state ledger durably says that they are not needed.
     Trim {
         ledger: LedgerId,

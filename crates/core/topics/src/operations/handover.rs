@@ -1,12 +1,13 @@
 //! Sending clients to the next owner when the shard is lost.
 
-use ledger::Time;
+use ledger::{Time, WallTime};
 
 use crate::api::admin::Outcome;
-use crate::api::{Event, Events, Refusal, RefusalKind, Request};
+use crate::api::{Address, Event, Events, Refusal, RefusalKind, Request, SeekTarget};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
+use crate::subscription::Asker;
 
 /// Stops the deliveries that must not come just before an eviction, or lets them go on if the move is off.
 pub fn set_moving(shard: &mut Shard, is_moving: bool) {
@@ -62,8 +63,13 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 fetcher.release(&mut shared.stats.read_bytes);
             }
             subscription.drop_delays(&mut shared.stats);
-            if let Some(asker) = subscription.search.take().and_then(|search| search.asker) {
-                give_up(asker.success(), None, events, shared);
+            let read_at = subscription.search.as_ref().map(|search| search.read_at).unwrap_or_default();
+            match subscription.search.take().and_then(|search| search.into_request()) {
+                Some((Asker::Client(address, request_id), target)) => {
+                    pass_on(address, request_id, (target, read_at), events, shared)
+                }
+                Some((asker, _)) => give_up(asker.success(), None, events, shared),
+                None => {}
             }
             // Without the next owner's address a client backs off first, which adds to the quiet.
             let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
@@ -94,9 +100,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::LastMessageId { address, request_id } => {
             shared.on_stray(address, Request::LastId(request_id), events)
         }
-        Action::Seek(address, _, request_id, target) => {
-            shared.on_stray(address, Request::Seek(request_id, *target), events)
-        }
+        Action::Seek(address, _, request_id, asked) => pass_on(address, request_id, *asked, events, shared),
         Action::Emit(address, Event::Acked(request_id, _)) => {
             events.emit(address, Event::Acked(request_id, Err(moved())))
         }
@@ -130,6 +134,21 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Deleted(_)
         | Action::Terminated(_) => {}
     }
+}
+
+/// Has the next owner asked for a seek that has done nothing yet, unless a late success would hide a loss.
+fn pass_on(
+    address: Address,
+    request_id: u64,
+    (target, read_at): (SeekTarget, WallTime),
+    events: &mut impl Events,
+    shared: &mut Shared,
+) {
+    if shared.errands.identity(address).is_some_and(|it| it.seeks_with_siblings) {
+        return events.emit(address, Event::Refused(request_id, interrupted()));
+    }
+    shared.on_stray(address, Request::Seek(request_id, target), events);
+    shared.errands.date_seek(address, read_at);
 }
 
 fn moved() -> Refusal {

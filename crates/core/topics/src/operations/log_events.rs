@@ -48,8 +48,8 @@ pub fn on_confirmed(
             Action::LastMessageId { address, request_id } => {
                 acknowledge::last_message_id(shard, address, request_id, cx)
             }
-            Action::Seek(address, handle, request_id, target) => {
-                seek::seek(shard, address, handle, request_id, *target, cx)
+            Action::Seek(address, handle, request_id, asked) => {
+                seek::seek(shard, address, handle, request_id, asked.0, cx)
             }
             Action::Redeliver(handle, request) => acknowledge::redeliver(shard, handle, &request, cx),
             Action::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),

@@ -43,7 +43,9 @@ pub fn seek(
     let asker = Asker::Client(address, request_id);
     let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);
     let rests_at = rests_at.filter(|&time| cx.now.time < time);
+    let now = cx.now.wall;
     let begin = |mut search: Box<Search>, shard: &mut Shard| {
+        search.read_at = now;
         search.not_before = rests_at.unwrap_or_default();
         shard.table.subscription(key).0.search = Some(search);
         shard.agenda.wake(key.ledger);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use budget::Charge;
-use ledger::Time;
+use ledger::{Time, WallTime};
 use records::TopicName;
 use siphasher::sip::SipHasher13;
 use smol_str::SmolStr;
@@ -44,6 +44,8 @@ pub struct Identity {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come.
     pub is_forgetful: bool,
+    /// Whether its client may seek on other topics at once, and drop what they bring until this one has answered.
+    pub seeks_with_siblings: bool,
     /// The last entry that it was sent, if it is such a reader and will keep them all, with the ping that followed it.
     pub queued: Option<(MessageId, PingNumber)>,
 }
@@ -64,6 +66,8 @@ pub struct Errand {
     pub request: Request,
     /// When it asked.
     pub since: Time,
+    /// When it was read, if it is a seek that has waited for a barrier or a move. Only this clock counts a pause.
+    pub read_at: Option<WallTime>,
     /// Whether an owner has been asked, and has yet to answer.
     pub is_under_way: bool,
     /// Whether its consumer has yet to hear that it is evicted, and so stays where it is.
@@ -111,6 +115,8 @@ impl Identity {
             subscription,
             place,
             is_forgetful: place.is_some() && !options.durable && !names_ids,
+            seeks_with_siblings: options.may_have_siblings
+                && connections.habits(client).drops_during_its_seek,
             queued: None,
         }
     }
@@ -231,6 +237,7 @@ impl Errands {
             address,
             request,
             since,
+            read_at: None,
             is_under_way: false,
             withholds_eviction: false,
             identity,
@@ -239,6 +246,15 @@ impl Errands {
         self.open.insert(RequestId(FIRST_ID + self.begun), errand);
         self.begun += 1;
         None
+    }
+
+    /// Notes when the seek was read that has just become an errand, if one has.
+    pub(crate) fn date_seek(&mut self, address: Address, read_at: WallTime) {
+        if let Some(errand) =
+            self.open.values_mut().next_back().filter(|it| it.address == address && it.is_seek())
+        {
+            errand.read_at.get_or_insert(read_at);
+        }
     }
 
     /// Whether the consumer has a seek that waits here. If so, it hears of its eviction only with the answer: a
@@ -301,7 +317,7 @@ impl Errand {
 
     /// What its topic's owner is to be asked.
     pub fn to_request(&self) -> admin::Request {
-        let Identity { topic, subscription, place, is_forgetful, queued } = self.identity.clone();
+        let Identity { topic, subscription, place, is_forgetful, queued, .. } = self.identity.clone();
         let request = match &self.request {
             Request::Seek(_, SeekTarget::Time(time)) => Relayed::SeekTime(*time),
             Request::Seek(_, SeekTarget::Entry(part)) => {

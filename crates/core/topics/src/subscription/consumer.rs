@@ -195,6 +195,7 @@ impl Consumer {
             subscription: subscription.clone(),
             place,
             is_forgetful,
+            seeks_with_siblings: self.may_have_siblings && self.habits.drops_during_its_seek,
             queued: None,
         }
     }

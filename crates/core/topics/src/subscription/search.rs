@@ -48,6 +48,8 @@ pub struct Search {
     scan_left: u64,
     /// A reader that starts in the past has none.
     pub asker: Option<Asker>,
+    /// When it began, if a client has asked for it.
+    pub read_at: WallTime,
     /// It ends no sooner.
     pub not_before: Time,
     /// Where it ends, if there is nothing to look for.
@@ -143,6 +145,7 @@ impl Search {
             scan_left: SCAN_ENTRIES_MAX,
             asker,
             not_before: Time::default(),
+            read_at: WallTime::default(),
             entry: None,
         })
     }
