@@ -134,6 +134,21 @@ fn what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else() {
 }
 
 #[test]
+fn a_delayed_entry_that_is_acked_and_given_back_is_lent_only_once() {
+    let mut rig = rig_for(JAVA);
+    let due = rig.now.wall.0 + 1_000;
+    let ids = rig.fill_with(2, |number, metadata| metadata.deliver_at = (number == 0).then_some(due as _));
+    rig.consume(A, sharer(SubType::Shared, "billing", 1, Some(ids[1])), 0);
+    rig.tell(A, redeliver(&ids[..1]));
+    rig.flow(A, 9);
+    rig.ask(A, ack(&ids[..1]));
+    rig.tell(A, redeliver(&ids[..1]));
+    rig.settle();
+    rig.wait(2_000);
+    assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
 fn the_entry_that_a_sharer_discards_keeps_its_key_from_no_other() {
     // One of the two is given the key once both are attached.
     let names = [("billing", "audit"), ("audit", "billing")];
@@ -214,6 +229,23 @@ fn javas_seek_waits_until_it_can_have_sorted_what_it_was_sent() {
         rig.wait(60);
         assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_), Command::Success(_)]));
         assert_eq!(read(&mut rig, A, nth(3, MessageId::EARLIEST)), [0, 1, 2]);
+    }
+}
+
+#[test]
+fn a_busy_topic_does_not_put_javas_seek_off() {
+    for kind in [SubType::Exclusive, SubType::Shared, SubType::KeyShared, SubType::Failover] {
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(2);
+        read(&mut rig, A, subscribe(kind));
+        let message_id = Some(AckId::new(ids[1].ledger, ids[1].entry));
+        assert_eq!(rig.ask(A, Seek { message_id, ..Seek::default() }), []);
+        for _ in 0..21 {
+            rig.fill(1);
+            rig.wait(10);
+        }
+        assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_), Command::Success(_)]));
+        assert!(read(&mut rig, A, subscribe(kind)).into_iter().eq(1..23));
     }
 }
 

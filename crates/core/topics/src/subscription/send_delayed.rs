@@ -145,7 +145,8 @@ impl Subscription {
             let has_room = delays.due.len() < (delays.allowance(&shared.tuning, &shared.stats) / 4).max(1);
             if has_room && let Some(entry) = delays.index.pop_due(horizon) {
                 round.steps += 1;
-                if !self.cursor.is_acked(entry.offset) {
+                // The index keeps an entry that is acked, and such a one may have been taken up again.
+                if !self.cursor.is_acked(entry.offset) && !self.sharing.is_pending(entry.offset) {
                     delays.due.insert(entry.offset, entry.slot);
                 }
                 continue;
