@@ -305,3 +305,29 @@ and each attach took about as long. [Each time, the application had closed a con
 - A returning Python producer is now [told a last sequence ID far below zero](bugs/python-ignored-every-receipt.md), which failed `sequence-rule`. D15 is about new producers, and the client ignores that answer once it has a count.
   The rule now excuses it only then. It also judges what Java's and Python's applications are told, and none saw such a number. Go's client reports -1 until its first receipt, whatever a broker says.
 - The padding that Go's consumer is sent after a seek is left out of the wire's record. No application was given any of it.
+
+## The check at 954f103
+
+All eleven scenarios ran at once with the seed 180584, on an overloaded machine. **No acknowledged message was lost, and no node crashed. One message was stored twice, and one consumer passed a message over.**
+Three findings were new, each seen once, and all are open.
+
+**32. A Java producer's second message was stored before its first, and again after it** (`stored-once`, `producer-order`, `receipt-id`, `seen-stays` and `subscription-order`, in `moves`; breaks B3, B6, B10, D4 and D12).
+[The client sent it ahead of its resends](bugs/java-sent-ahead-of-its-resends.md).
+
+**33. A Go consumer skipped one message at a planned move** (`subscription-order`, in `storage`; breaks B4 and D18). The check puts it down to the client, but [the broker's forced second subscribe provokes it](bugs/go-acted-late-on-its-first-answer.md).
+
+**34. A send of Go's never completed** (`recovers`, in `moves`; breaks B12, D36 and D90). An exclusive producer was fenced as it reconnected. One pending send failed, as it should. Another had been made 17 ms earlier,
+never reached the wire, and had no callback in three minutes. The cause seems to lie in the client. It has not been reproduced.
+
+The other findings match [known issues](../README.md#known-issues). Most were sorted by their errors and faults, and not traced one by one.
+
+| Finding | Promises |
+|---|---|
+| A late receipt gave Go's messages the IDs of others, as in finding 1. | B1, B2 |
+| Topics stalled after a power cut that lost a node, and clients with default settings waited for a broker that they could not reach. | B11 |
+| Python made answers up when it had no connection. One such seek left a reader where it was, and once the tap saw an answer that a firewall then dropped. | D16, D17 |
+| Seeks failed as their topics changed owner, and Python's questions when their broker was cut off or their shard was stuck. Go's seeks back to a time failed, or closed their readers. | D24 |
+| Pattern consumers gave up a new topic whose subscribe had timed out. | D1, D22, D35 |
+| Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
+
+Three repeats by readers of pulsar-rs in `storm`, each after an attach that had lasted under three seconds, were not traced. One of them began again at its start, and one followed a broker's close.

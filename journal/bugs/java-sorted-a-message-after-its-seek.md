@@ -12,6 +12,7 @@ would reconnect first, and the answer would empty a queue of the right messages.
 
 **What is left.** A client that is more than 200 ms behind still meets the race. Its application waits for the seek and so acks nothing, and nothing else that it sends has passed through that thread.
 A longer wait would use up [the time that the other partitions allow](java-dropped-messages-during-its-seek.md).
+On an overloaded machine the case below has failed once since, in 1 of its 20 replays. The build before the fix failed 16 of 20 there.
 
 **Cost.** Such a seek takes up to 200 ms longer. A reader that does nothing but seek and read one message manages three seeks a second, and not nine.
 

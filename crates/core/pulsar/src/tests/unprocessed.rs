@@ -223,6 +223,29 @@ fn gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced() {
 }
 
 #[test]
+#[should_panic(expected = "its client drops this entry")]
+fn known_issue_gos_consumer_is_sent_nothing_until_it_has_acted_on_both_answers() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    let mut request = subscribe(SubType::Failover);
+    if let [Command::Renamed(stats), ..] = &rig.ask(A, request.clone())[..] {
+        request.consumer_name = stats.consumer_name.clone();
+    }
+    rig.crash();
+    let heard = rig.ask(A, request.clone());
+    assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_), ..]), "{heard:?}");
+
+    // For each answer, the client drops the entry in its hand and grants permits. These are for the first.
+    rig.consume(A, request, 10);
+    rig.wait(150);
+    assert!(rig.received(A).is_empty(), "its client drops this entry");
+    rig.flow(A, 10);
+    rig.wait(150);
+    assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
 fn no_consumer_is_marked_whose_client_would_not_hear_an_early_close_or_that_has_no_order() {
     for (version, kind) in [
         ("Pulsar-Go-v0.19.0", SubType::Exclusive),
