@@ -330,4 +330,4 @@ The other findings match [known issues](../README.md#known-issues). Most were so
 | Pattern consumers gave up a new topic whose subscribe had timed out. | D1, D22, D35 |
 | Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
 
-Three repeats by readers of pulsar-rs in `storm`, each after an attach that had lasted under three seconds, were not traced. One of them began again at its start, and one followed a broker's close.
+In `storm`, one reader of pulsar-rs also got its last two entries again after a broker's close. Its last ack had followed that close, and its next attach came 5 s later, after brokers were killed. That was not traced further.
