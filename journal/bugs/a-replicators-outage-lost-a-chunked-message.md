@@ -14,5 +14,11 @@ Time in which that replicator is silent counts only against a week, whatever oth
 **What remains.** A replicator that has been removed in mid-message looks like one that is away. To wait for ever would let the topic fill the disks, so some outage
 must be too long. For the same reason a topic keeps 1,024 unfinished messages at most, and 32 in an overdrawn namespace.
 
+**An attempt that was undone.** We let a replicated message wait without a limit. It then survived a pause of eight days. But a ledger can go only after all earlier ones, so one first chunk whose replicator had been removed
+kept everything that its topic took afterwards, acked or not, and no limit or skip could free it. Any token that may publish can send such a chunk. Full disks stop every tenant, which is worse than the loss of one message after
+a week's outage. `a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retention_for_ever` failed under the attempt, and guards against it.
+
+To keep the chunks apart from their topic would only put that off. Abandoned messages never end, so whatever holds them fills up, and must then drop one that may yet be finished, or refuse the replicator for good.
+
 **Tests.** `a_replicator_may_pause_for_days_between_two_chunks`, `a_message_that_its_replicator_has_passed_over_for_hours_holds_up_the_retention_no_longer`, and for what
 remains `known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks`.

@@ -22,11 +22,11 @@ a refused chunk until it times out, and their later sends wait behind it.
   has overdrawn its memory now keeps 32 for each topic (`a_namespace_without_memory_keeps_few_unfinished_messages`).
 - A receipt that was held, or waited for its entry's time to be saved, named no message if both the entry and its fingerprint had gone
   meanwhile. The ids of deleted ledgers are now kept while receipts wait (`a_receipt_that_has_waited_names_its_entry_although_that_is_gone`).
-- A replicator's last chunk is stored even after its message has been given up, and that message is lost
-  (`known_issue_a_replicator_may_pause_for_long_between_two_chunks`). The simulator excuses just that. Waiting longer for replicators would narrow it, and has not been tried.
+- A replicator's last chunk is stored even after its message has been given up, and that message is lost.
+  The simulator excuses just that. [A replicator is now awaited for a week](a-replicators-outage-lost-a-chunked-message.md).
 - On any client, a chunk that is older than the one before it is now taken for a namesake's (`a_chunk_that_is_older_than_the_one_before_it_is_a_namesakes`).
   A newer one cannot be told from the next chunk of a client that dates each anew, since all else in the two is alike. So on unknown clients
-  namesakes can still mix (`known_issue_namesakes_on_an_unknown_client_do_not_mix_their_chunks`).
+  namesakes could still mix, [until such a message counted as contested](unknown-namesakes-mixed-their-chunks.md).
 
 **Tests.** `a_last_chunk_is_refused_unless_all_the_others_are_stored`, `a_namesakes_chunks_complete_no_message`. The simulator's chunks now
 share their message's key, times and size, as real ones do. It fails on a last chunk that is stored without the others, and on a refusal that

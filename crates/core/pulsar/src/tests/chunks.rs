@@ -811,6 +811,23 @@ fn known_issue_a_replicator_may_pause_for_over_a_week_between_two_chunks() {
     );
 }
 
+/// For eight days the broker sees what it sees in the test above.
+#[test]
+fn a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retention_for_ever() {
+    let mut rig = keeping_nothing();
+    rig.produce(CAMERA, producer("replicator"));
+    let chunk = Some(Chunk { uuid: b"u", index: 0, count: 2 });
+    let first = Metadata { is_replicated: true, origin: b"east", chunk, ..metadata("far", 0) };
+    rig.ask(CAMERA, send_with(&first, 0));
+    let later = rig.fill(3);
+    rig.ask(A, cumulative(later[2]));
+    rig.roll();
+    (0..6 * 24).for_each(|_| rig.wait(3_600_000));
+    assert_eq!(rig.stored().len(), 4);
+    (0..2 * 24).for_each(|_| rig.wait(3_600_000));
+    assert_eq!(rig.stored(), [0; 0]);
+}
+
 #[test]
 #[should_panic(expected = "the whole topic is read")]
 fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once() {
