@@ -633,6 +633,18 @@ fn known_issue_a_late_subscribe_costs_pythons_reader_with_a_chosen_name_nothing(
     assert_eq!(read_after_a_late_subscribe(PYTHON, "audit", 0), [0], "it is taken for a restart");
 }
 
+/// The standby's connection is the older one, as that of a late subscribe is.
+#[test]
+fn a_standby_of_pythons_that_reads_the_latest_gets_nothing_that_its_predecessor_has_read() {
+    let mut rig = rig_for(PYTHON);
+    let request = |id| Subscribe { subscription: "audit".into(), ..nth(id, MessageId::LATEST) };
+    read(&mut rig, B, request(5));
+    rig.fill(2);
+    assert_eq!(rig.received(B), [0, 1]);
+    rig.disconnect(B);
+    assert_eq!(read(&mut rig, A, request(3)), [0; 0]);
+}
+
 #[test]
 fn gos_reader_with_chosen_names_keeps_its_place_before_its_first_message() {
     let mut rig = rig_for(GO);
