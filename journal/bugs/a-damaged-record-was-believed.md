@@ -25,7 +25,8 @@ checksum, which names the record's revision. The record itself is not written ag
 The pass reads every closed generation, and rests for eight times as long as it works. It writes once for each sixteen old records.
 
 **Not covered.** Damage that is older than a record's first checksum cannot be found in a store of one member, since the damaged record is one that the earlier build could have
-written. Other kinds of record have no checksum.
+written. To compare it with the storage nodes would find some damage, but not all. A ledger whose end is one too low looks like one whose last entry was stored but not yet confirmed when its owner
+rolled and died, and that entry rightly counts for nothing. Other kinds of record have no checksum.
 
 **Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_record_from_an_earlier_build_is_not_believed`, and
 `two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it.

@@ -16,8 +16,10 @@ their attaches, and so on. To store the match doubles ordinary messages.
 **Cost.** A copy that is held up for over five seconds costs the connection.
 
 **What remains.** The first pair of twins in those seconds, followed by a higher ID, is frame for frame a straggler and its copy. So are twins with other sends between them.
-That is no proof that nothing can be done, since what follows differs: only a twin is resent after its client has read the first one's receipt. A ping behind that receipt
-could show it, and the twin could then be stored out of turn. That has not been built. It would double an ordinary message whenever the client
+No fix can close that. Let the broker get X, X and Y, and let the connection then break before anything else arrives. In one run the second X is a twin, and the client has read the first one's receipt. In the other it is
+a copy, and the client has read nothing. Both clients resend X and Y, so a broker loses the twin or doubles an ordinary message.
+
+Without a break, a ping behind that receipt could show that it was read, and the twin could then be stored out of turn. That would only narrow the case, and has not been built. It would double an ordinary message whenever the client
 [throws its receipts away and still answers pings](attach-overtook-its-own-sends.md), which it does in just these seconds.
 
 **An attempt that failed.** If all stragglers had their receipts before the repeated attach was answered, the client would write no copies, and every match could be saved as a twin. So the answer was held back until a

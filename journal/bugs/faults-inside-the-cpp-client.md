@@ -6,11 +6,15 @@ Two showed when ordinary applications were run through moves, crashes and broken
 
 **How it showed.** A Python consumer with a dead-letter policy went through a move. One of its dead letters then held other bytes than its message, and the message itself was acked.
 
-**Cause.** The client's dead letter does not own its payload, but points into the message. The consumer lets go of that message when it reconnects. If the letter has yet to be written then, or must be resent, it is read
+**Cause.** The client's dead letter does not own its payload, but points into the message. The consumer lets go of that message when a subscribe is answered, as at each reconnection. If the letter has yet to be written then, or must be resent, it is read
 from memory that has been freed. The process may also crash.
 
-**Why no broker can mend it.** A crash makes the consumer and its producer reconnect, whatever a broker does. The client computes the checksum as it writes, so the letter is well formed. If its first copy was never
-stored there is nothing to compare it with, and the ack of the message is like any other.
+**Why no broker can mend it.** A crash makes the consumer subscribe again, so all that a broker can do beforehand is to put off its answer. Take two runs. In one the consumer has no letter under way. In the other it
+has, and the letter's producer cannot reach its own broker for a while. The subscribe names no dead-letter policy, and the consumer gives a message up without a word, so every broker sees the same in both. A wait that ends is too short
+for some run of the second kind, and one that does not end stops the first consumer for good.
+
+Nor can the letter be caught afterwards. The client computes the checksum as it writes, so the letter is well formed, and the ack of the message is like any other. A broker could fetch the message that the letter's properties
+name, and refuse a letter that differs. But an application may pass a letter on with those properties and other contents, which looks the same and must be stored, and an encrypted message cannot be compared at all.
 
 **What to do.** Publish dead letters from the application, with the message's `redelivery_count`. The message is still in its topic unless retention has deleted it, and the letter's property `ORIGIN_MESSAGE_ID` names it.
 
@@ -24,6 +28,8 @@ stored there is nothing to compare it with, and the ack of the message is like a
 and lets others time out about 100 ms later. If the first letter takes longer than that, with the creation of its producer and its topic, all are published again. Two nacks do the same.
 
 **Why no broker can mend it.** The second letters have sequence IDs of their own, so they are new messages. Only a receipt before the letter is durable would come in time.
+They do name the same message in `ORIGIN_MESSAGE_ID`. But so does the letter for a message that fails again after a seek, and so do two letters that an application passes on with their properties. Those are meant, and differ
+from the first in nothing else either, so a broker that dropped the one kind would lose the other.
 
 **Test.** `clients/python-dead-letters-of-a-batch` is expected to fail.
 

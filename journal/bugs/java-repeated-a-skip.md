@@ -12,7 +12,7 @@ refused with 409 and removes it, so the application gets an error that tells it 
 One form remains, and has no fix. The answer is written to a connection that seems sound, and is lost on the way. The server then sees exactly what it
 sees when the answer arrives and the caller skips again: a connection that closes, and the same request on a new one. The library adds no number to
 its requests and confirms no answer, so any server that serves the second caller skips twice for the first. A redirect does not help. Whichever
-answer is the last can be lost, and the library then begins again with its first request.
+answer is the last can be lost, and the library then begins again with its first request. Nor do the acks of TCP help, since a proxy acks an answer and can then fail before it has passed it on.
 
 A note outlives its subscription, so a caller that kept hanging up could fill etcd with them. A namespace may now have 1,024, and a further skip by a count is
 refused until the brokers have cleared them away, which takes up to twenty minutes. To charge them to its quota would keep a full namespace from skipping.
