@@ -252,4 +252,4 @@ The next round overwrote the record. The same pattern was then reproduced at wil
 
 The restore test was then made stricter, on a second reviewer's advice. One seed failed with a reader that was never created, and a shorter schedule repeated that in 5 of 30 runs, and in 1 of
 15 at `7f87cef`. The broker refuses a subscribe with a retryable error, because the shard has just moved. The C++ client, which Python wraps, has already noted the connection, and logs "Ignoring
-reconnection request since we're already connected" until its timeout. It forgets the connection on `CloseConsumer`, so sending that after the refusal may mend it. That has not been tried.
+reconnection request since we're already connected" until its timeout. It forgets the connection on `CloseConsumer`, so sending that after the refusal may mend it. [It later did](bugs/python-3-10-ignored-try-again.md).

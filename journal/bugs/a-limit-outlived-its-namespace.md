@@ -7,4 +7,6 @@ messages expired.
 
 **Fix.** A deletion removes whatever is kept under the namespace's name, whether or not the namespace still exists.
 
+**Cost.** None.
+
 **Test.** `two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too`.

@@ -7,4 +7,6 @@ topic of a producer that was refused for not encrypting.
 
 **Fix.** All that does not depend on the topic's state is checked before the catalogue is asked.
 
+**Cost.** None.
+
 **Test.** `a_refused_subscription_creates_no_topic`.

@@ -8,4 +8,6 @@ that sought to an ID which it had saved before its topic was deleted and made an
 **Fix.** An operator's seek, or a new subscription's start, is refused if the ID has another topic's tag. A client's seek places an ID that may be a
 deleted namesake's before all of the topic's messages, as a reader's start already did.
 
+**Cost.** None.
+
 **Test.** `another_topics_id_moves_no_subscription`, `a_seek_to_a_deleted_namesakes_id_skips_nothing`.

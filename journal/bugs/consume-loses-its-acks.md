@@ -6,4 +6,6 @@
 
 **Fix.** Before it ends, it sends again every ack that has had no receipt, and fails if five attempts do not save them.
 
+**Cost.** After a broker's failure, `consume` ends only once it has attached again and saved its acks, or has given up.
+
 **Test.** `consume_saves_its_acks_although_its_broker_restarts`.

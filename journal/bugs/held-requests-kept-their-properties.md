@@ -11,5 +11,5 @@ number, for all tenants together.
 **Fix.** A command's items are counted before it is decoded. A held request keeps 4 KiB of properties, and its namespace pays for
 it.
 
-**Test.** `long_lists_are_refused_at_any_depth`, `standbys_keep_little_of_their_requests_and_are_limited_in_number`,
+**Test.** `long_lists_are_refused_at_any_depth`, `standbys_keep_little_of_their_requests_and_are_limited_by_memory`,
 `one_namespaces_held_requests_leave_room_for_anothers`, `while_storage_is_silent_only_the_connection_that_floods_is_closed`.

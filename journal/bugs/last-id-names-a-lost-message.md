@@ -6,4 +6,6 @@
 
 **Fix.** The answer steps back over the ranges that the generations' records list as lost. It then names no index within a batch, since that size is not kept.
 
+**Cost.** None.
+
 **Test.** `the_last_id_is_not_that_of_a_lost_message`.

@@ -33,4 +33,4 @@ is a first repeat that is still on its way when the late receipt leaves, or a re
 
 **Test.** `a_late_receipt_is_withheld_only_from_a_producer_whose_numbers_repeat`,
 `twins_whose_receipts_were_withheld_are_stored_once_however_slow_the_disks_stay`,
-`no_receipt_is_withheld_from_pulsar_rs_although_its_next_run_counts_from_zero`, and for what remains the case `producers/late_receipt`.
+`no_receipt_is_withheld_from_pulsar_rs_although_its_next_run_counts_from_zero`, and for what remains the case `producers/late-receipt`.

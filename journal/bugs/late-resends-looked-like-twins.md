@@ -11,4 +11,6 @@ this seed was understood. Later commits draw other runs from the seed, so the te
 
 If the sixth is the only one without a receipt, it is still stored twice. That takes a resend that is six hours late, after which the promise lets all of a producer's resends be stored twice.
 
+**Cost.** None.
+
 **Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`.

@@ -10,4 +10,6 @@ just after an eviction, the new one begins behind its queue. After any other clo
 **No fix is possible for the rest.** In both cases the broker sees a close, a lookup and the same subscribe on the same connection. A reader that reconnects would skip messages if it began anew at the latest, and would read its topic again
 if at the earliest. The new reader also asks for the topic's partitions, but it may ask another broker, and so may any producer of the same client. So the doubt goes to the reader with default settings.
 
+**Cost.** Such a reader that closes by itself in order to reconnect may get messages again.
+
 **Tests.** `a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start`. `known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start` is expected to fail.
