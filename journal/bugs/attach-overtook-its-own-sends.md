@@ -61,6 +61,7 @@ An early reproduction showed 1,256 repeated attaches and no duplicate. Its looku
 With `-stall 1s -producers 1 -pending 100 -size 400000`, attaches time out. At `5465ea3`, 522 of 1,262 messages were stored twice. Now none of 463 is, through nine timeouts.
 The first three rows above still give none.
 
-**What remains.** The simulator's clients still write in order.
+**What remains.** A copy still costs the connection if the next sequence ID is no higher, since it may be a twin, which would take the next receipt for its own. So the cycle of closes above can still
+hold up thousands of producers whose IDs do not rise (`known_issue_a_copy_costs_go_no_connection_although_its_sequence_ids_do_not_rise`). The simulator's clients still write in order.
 
 **Tests.** `crates/core/pulsar/src/tests/stragglers.rs`.

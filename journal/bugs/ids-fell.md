@@ -36,6 +36,13 @@ starts below the lost numbers, and climbs into them. So a guarantee that rests o
 
 Without a clock nothing can help: the resumed store and the seats that it names say to a new broker exactly what they would if the lost generation had never been opened. A random leap would only make a collision rare, and to ask all storage nodes at each takeover would let any two absent ones stop every failover.
 
+A restore from disks ends in that same state if it lands on the very Raft term that was last vouched for, or if a frozen leader wakes after `--recover trust-disk`. Until its supervisor has begun the roll call, such a store
+answers in a term that counts, and has made no leap. `known_issue_a_store_that_is_resumed_without_a_cold_start_reuses_no_number` shows what a broker does with that, though no test forces those two races.
+
+Two copies of a store that run at once can meet in their numbers too, since each leaps by the same clock (`known_issue_two_copies_of_a_store_that_run_at_once_share_no_number`). The roll call stops the shard, unless the nodes that
+knew the other history have stayed with it or have lost their disks. Each store then sees exactly what it would see if the other did not exist, so neither can keep clear of the other's numbers. To add a random leap would only make a
+collision rare. It would also put a store ahead of its clock, so that an ordinary restore could land below the lost numbers.
+
 **Cost.** With 1,024 shards, a shard's topics are late after the first 98,272. It can make 2^40 of those, and have 16,384 at a time; with 65,536 shards the
 numbers are 1,535, 2^34 and 256. They need the record `LateOrdinal`. Their IDs, once packed by Java's helper, repeat every four million generation numbers. A
 namesake of a topic to which an earlier build gave a tag in the top quarter gets lower IDs, once. There is room for 240 skips, where there was room for 32 without harm. Java's helper that packs an ID into 64 bits drops the skips, so such an ID is looked up among the topic's

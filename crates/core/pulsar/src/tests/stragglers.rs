@@ -146,6 +146,16 @@ fn a_new_message_with_the_bytes_of_its_predecessor_is_stored_after_a_repeated_at
     }
 }
 
+/// The frames are those of the test above, but the second is the client's own copy of the first.
+#[test]
+#[should_panic(expected = "the producer is sent away")]
+fn known_issue_a_copy_costs_go_no_connection_although_its_sequence_ids_do_not_rise() {
+    let mut rig = reconnected(Rig::new());
+    rig.produce(A, attach(2));
+    [0, 0, 1].into_iter().for_each(|number| rig.tell(A, send_with(&metadata("p", 7), number)));
+    assert!(rig.detached.is_empty(), "the producer is sent away");
+}
+
 /// The producer repeats its attach by itself, and writes so many sends after a pause. It reads all that it is told,
 /// comes back, and resends from its second twin on. Returns what is stored.
 fn twins_after_a_repeated_attach(housekeepings: usize, before: &[u64], from_twins: &[u64]) -> Vec<u64> {
