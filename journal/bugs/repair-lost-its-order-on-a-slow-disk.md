@@ -11,5 +11,6 @@ This is the cause that reading found, and a directed test shows the same order.
 **Test.** `a_slow_disk_does_not_give_an_urgent_pulls_turns_to_another`. The test that failed is unchanged.
 
 **Cost.** Pulls of different urgency overlap less, so a mixed repair can take longer as a whole. That was not measured. Pulls of the same urgency overlap as before.
-A pull that is held keeps its place among the four that may run. So if many generations become urgent in the middle of a repair, they may pass through one place, and a disk that
-could overlap their syncs then takes longer over them.
+
+**What that fix got wrong.** A pull that was held kept its place among the four that may run. So generations that became urgent in the middle of a repair passed through one place, or waited until a lesser pull had ended.
+Now a pull counts only against those that are no more urgent than it is, and at most eight run. `pulls_that_are_under_way_keep_no_more_urgent_one_from_starting` shows it.

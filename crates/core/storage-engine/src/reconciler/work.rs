@@ -19,7 +19,7 @@ use super::tuning::time_for;
 use crate::{Maintenance, MaintenanceResult};
 
 const TASKS_MAX: usize = 4;
-/// Enough that one pull's reads overlap another's sync.
+/// Enough that one pull's reads overlap another's sync. As many again may start if they are more urgent than those.
 const PULLS_MAX: usize = 4;
 /// A repair target that reaches no source in so many tries leaves the repair to another node.
 const RESIGN_AFTER: u32 = 4;
@@ -70,13 +70,21 @@ impl Scheduler {
                 begin(key, work, cx);
             }
         }
-        while self.pulls.len() < PULLS_MAX
-            && let Some((_, key)) = self.queues.pulls.pop_first()
+        while self.pulls.len() < 2 * PULLS_MAX
+            && let Some(&(_, key)) = self.queues.pulls.first()
         {
             if next_work(key, cx) == Some(Work::Pull) {
+                // The less urgent ones will wait for it, so they must not take its room.
+                let missing = copies_missing(key, cx);
+                if self.pulls.keys().filter(|&&other| copies_missing(other, cx) >= missing).count()
+                    >= PULLS_MAX
+                {
+                    break;
+                }
                 self.pulls.insert(key, Pull::new(key));
                 begin(key, Work::Pull, cx);
             }
+            self.queues.pulls.pop_first();
         }
         self.queues.resting.first().map_or(Time::NEVER, |&(until, _)| until)
     }
