@@ -5,7 +5,7 @@ restart. A second, simpler broker would behave differently from the one in produ
 
 **Chosen.** The real broker and the real storage node run as threads and talk over loopback, with one seat (E = Qw = Qa = 1)
 and 8 shards. Only the metadata store differs. It is the simulator's store in memory, which already passes etcd's contract
-tests, with each commit synced to a [redb](https://www.redb.org) file before it is answered or watched. Leased records are
+tests, with each commit synced to a [redb](https://www.redb.org) file, and [to its copy](bugs/standalones-metadata-had-one-copy.md), before it is answered or watched. Leased records are
 not saved, so a restart waits for no lease. It was ready after 119 ms on a new directory and 117 ms on an old one (one run
 each, debug build, busy machine).
 

@@ -13,7 +13,6 @@ would need room on the disk, and would trip programs that copy the directory.
 
 **Cost.** A thread. The command must run in standalone's network namespace, as with `docker exec`.
 
-**What is left.** In a trial, one flipped bit in any of the storage node's files was survived every time. But three of 14 in the file `metadata` were not: the database then refuses to open, and nothing rebuilds the metadata
-from the messages. A second copy of that file would mend it, and would double the syncs of each change. `known_issue_standalone_starts_although_a_byte_of_its_metadata_is_damaged` shows this.
+**What was left.** In a trial, one flipped bit in any of the storage node's files was survived every time. But three of 14 in the file `metadata` were not, so that file [now has a second copy](standalones-metadata-had-one-copy.md).
 
 **Tests.** `after_a_damaged_byte_it_goes_on_once_an_operator_accepts_the_loss` in `tests/scenarios/standalone.rs`, and `operator/standalone-damage`.

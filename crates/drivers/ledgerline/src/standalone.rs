@@ -59,8 +59,9 @@ pub fn run(args: &Args) -> Result<()> {
     let replication = Replication::new(1, 1, 1)?;
     let settings = ClusterSettings { id: ClusterId(rand::random()), shards: SHARDS, replication };
     let metadata_file = args.dir.join(METADATA_FILE);
-    storage_node::drop_cached_pages(&metadata_file)
-        .with_context(|| format!("cannot sync {}", metadata_file.display()))?;
+    for file in Embedded::files(&metadata_file) {
+        storage_node::drop_cached_pages(&file).with_context(|| format!("cannot sync {}", file.display()))?;
+    }
     let metadata = Location::Embedded(Embedded::open(&metadata_file, settings)?);
     storage_node::sync_names(&args.dir).with_context(|| format!("cannot sync {}", args.dir.display()))?;
     if let Err(error) = accept_loss::serve_standalone(&args.dir, metadata.clone()) {

@@ -14,6 +14,11 @@ const STAMP_BYTES: u64 = 4096;
 /// Version 1 was a bare database, which begins with this.
 const REDB_MAGIC: &[u8] = b"redb";
 
+/// No copy of the stamp can be read.
+#[derive(Debug, thiserror::Error)]
+#[error("it is damaged, or it is not Ledgerline's")]
+pub(crate) struct Damaged;
+
 /// The part of the file that follows the stamp.
 #[derive(Debug)]
 pub(crate) struct StampedFile(FileBackend);
@@ -38,7 +43,7 @@ impl StampedFile {
             None if page.starts_with(REDB_MAGIC) => METADATA_FILE.check(1u8)?,
             // A crash may have left a new file with a length and no contents.
             None if length <= STAMP_BYTES && page.iter().all(|&byte| byte == 0) => {}
-            None => return Err("it is damaged, or it is not Ledgerline's; it has been left as it is".into()),
+            None => return Err(Damaged.into()),
         }
         if length <= STAMP_BYTES {
             file.write(0, &first_page())?;
