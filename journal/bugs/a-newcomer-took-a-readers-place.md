@@ -3,14 +3,19 @@
 **How it showed.** In simulations with four readers on each topic and brokers that are short of memory, a reader of the latest skipped acknowledged messages after it had been away for four seconds.
 
 **Cause.** When a namespace had no room for another [place](reader-loses-its-place.md), a new reader or bookmark took that of the topic's reader with the longest absence, however short that was.
-After a takeover all readers are absent, and that is also when memory is short. Besides, such a namespace keeps a place for only two minutes, and a reader that was refused for want of memory counted as absent.
+After a takeover all readers are absent, and that is also when memory is short. Besides, such a namespace kept a place for only two minutes, and a reader that was refused for want of memory counted as absent.
 
-**Fix.** The lack of memory no longer costs a place that has been empty for under two minutes (`Places::make_room`). The places are still bounded, because readers and bookmarks are refused once the namespace is
-overdrawn. A reader's attempt to attach ends its absence, even if it is refused.
+**The first fix** spared only the places that had been empty for under two minutes. A reader that stayed away for longer while its namespace was out of memory still skipped messages, as did one
+whose topic 10,000 others had left without closing.
 
-**Cost.** While a namespace is overdrawn, a new subscription at the latest of a topic that has grown waits for its bookmarks. Readers that keep asking keep their places' memory.
+**Fix.** No place is given up for want of room, just as no producer's name is. Only a close, or six hours without an attempt to attach, ends one. No broker can tell a reader that is away from one that has died, so
+with finite memory somebody must wait instead. That is a reader that has no place yet. Places may take only half of the memory for topics and their clients (`Budgets::admit_place`), so dead readers alone shut out
+no producer and no durable consumer. A bookmark, or a seek that needs a place, is refused only once that half is overdrawn, which takes a takeover or ill will.
 
-**What remains.** A reader that does not ask for two minutes still loses its place in such a namespace. No broker can tell it from one that has died. Memory is finite, so the only other way is to
-refuse every producer and consumer of the namespace for six hours on behalf of dead readers, which an application that restarts in a loop would bring about. A topic also keeps at most 10,000 places.
+**Rejected, by reasoning.** A summary of constant size could stand for the places that are pushed out. But once it is full, every new reader of the latest is taken for one of them, and gets hours of old messages.
+To refuse newcomers at 10,000 places for each topic would shut out an application that leaves one reader unclosed every two seconds.
 
-**Tests.** `a_namespace_without_memory_gives_no_newcomer_the_place_of_a_reader_that_reconnects` and the three after it, in `pulsar/src/tests/places.rs`.
+**Cost.** By default a namespace has room for about a quarter of a million places on each thread. If it leaves over ten readers a second unclosed there, for six hours, its new readers wait until the oldest places end.
+All of them may now be on one topic, whose housekeeping and snapshot each visit them in one turn. A namespace that is out of memory no longer regains any from its places after two minutes. While it is overdrawn, a new subscription at the latest of a topic that has grown waits for its bookmarks. No format changes.
+
+**Tests.** `a_namespace_without_memory_gives_no_newcomer_the_place_of_a_reader_that_reconnects` and the four after it, in `pulsar/src/tests/places.rs`.

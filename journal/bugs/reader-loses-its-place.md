@@ -18,8 +18,7 @@ counts requests by connection, so it is put forward only if the client has drawn
 Names such as `sub_myReader` passed for ones that pulsar-rs had drawn, so a restart skipped what the last run had read. They now count as chosen, as do 1.5% of
 the drawn ones. The consumer's name is drawn too and now counts, so a reader that has chosen only its subscription's name no longer begins again after a takeover.
 
-A place ends when its reader closes, or after six hours. It is charged to the namespace. A topic has no more places than it may have
-subscriptions, unless all are attached, and the longest absence makes room. A namespace that is out of memory keeps them for two minutes.
+A place ends when its reader closes, or after six hours. It is charged to the namespace, and [is never given up for another](a-newcomer-took-a-readers-place.md).
 
 **Cost.** A new record in the state ledger, of about 30 bytes. A reader's attach waits for a commit instead of a barrier. A reader that moves on
 writes its place every five seconds, and pulsar-rs's as often as a durable consumer.

@@ -455,7 +455,7 @@ fn retention_waits_for_a_reader_that_is_away_but_not_for_ever() {
 
 #[test]
 fn the_places_of_readers_that_have_gone_are_charged_and_bounded() {
-    let mut rig = Rig::tuned(|tuning| tuning.budgets.subscriptions_per_topic = 10);
+    let mut rig = Rig::tuned(|tuning| tuning.budgets.fixed_bytes = 16 << 10);
     rig.produce(B, producer("p"));
     let mut held = vec![rig.shared.budgets.stats().fixed_bytes];
     for consumer_id in 0..30 {
@@ -527,9 +527,32 @@ fn a_reader_keeps_its_place_for_as_long_as_it_is_refused_for_want_of_memory() {
 }
 
 #[test]
-#[should_panic(expected = "its place has gone")]
-fn known_issue_a_reader_may_be_away_for_minutes_while_its_namespace_has_no_memory() {
+fn a_reader_may_be_away_for_minutes_while_its_namespace_has_no_memory() {
     assert_eq!(read_after_an_overdraft(false), [0], "its place has gone");
+}
+
+#[test]
+fn a_reader_keeps_its_place_however_many_others_leave_and_they_shut_out_only_new_readers() {
+    let mut rig = crowded_out();
+    rig.crash_to(|tuning| {
+        tuning.budgets.fixed_bytes = 64 << 10;
+        tuning.budgets.subscriptions_per_topic = 10;
+    });
+    let admits = |rig: &mut Rig, id| {
+        let error = error_in(&rig.ask(C, stranger(id)));
+        assert!(matches!(error, None | Some(ServerError::ServiceNotReady)), "{error:?}");
+        rig.disconnect(C);
+        error.is_none()
+    };
+    let admitted = (0..200).filter(|&id| admits(&mut rig, id)).count();
+    (0..60).for_each(|_| rig.wait(10_000));
+    assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [0], "its place has gone");
+    assert!((11..200).contains(&admitted), "{admitted}");
+    rig.produce(A, producer("new"));
+    assert_eq!(error_in(&rig.ask(A, Subscribe { durable: Some(true), ..stranger(200) })), None);
+    assert!(!admits(&mut rig, 201));
+    rig.wait(7 * 3_600_000);
+    assert!(admits(&mut rig, 201));
 }
 
 #[test]

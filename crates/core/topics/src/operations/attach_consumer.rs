@@ -46,6 +46,7 @@ pub fn admit_consumer(
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     let reader = Arrival::of(attach, request, cx.shared);
     if let Some(reader) = &reader {
+        reader.check_room(&shard.table[ledger], cx.shared)?;
         reader.check_start(&shard.table[ledger], cx.now.time)?;
         reader.check_drained(shard, ledger, cx.now)?;
         let topic = &shard.table[ledger];

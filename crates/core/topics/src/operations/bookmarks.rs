@@ -53,11 +53,10 @@ pub fn set(
         return Ok(());
     }
     let (key, floor) = (key_of(name), latest(topic, name));
-    let account = cx.shared.budgets.fixed.account(topic.name.namespace());
     if topic.places.get(key).is_none() {
         cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
+        cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
-    topic.places.make_room(key, cx.shared.tuning.budgets.subscriptions_per_topic, &account);
     let place = Place {
         asked: None,
         request_id: 0,
@@ -73,7 +72,7 @@ pub fn set(
         is_drained: false,
         was_refused: false,
         discards_since: None,
-        charge: Some(account.charge(PLACE_BYTES)),
+        charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
     };
     topic.places.insert(key, place, true);
     shard.writer.touch(ledger, cx.now);

@@ -3,7 +3,7 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{acknowledge, create, detach, readers, seek};
+use super::{acknowledge, create, detach, readers, seek, seekers};
 use crate::api::admin::{Outcome, Relayed, RequestId};
 use crate::api::{Ack, Address, EntryPart, Events, Request, SubscriptionKind};
 use crate::settings::RECONNECTION;
@@ -34,6 +34,7 @@ pub fn carry_out(
         let floor = floor.unwrap_or(topic.entries.chain.end());
         return Ok(Some(Outcome::LastId(acknowledge::last_id_of(topic, floor, cx.log))));
     }
+    seekers::check_room(topic, reader, cx.shared)?;
     let key = match (subscription, floor) {
         (Some(it), _)
             if it.search.is_some()

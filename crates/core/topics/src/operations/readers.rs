@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use budget::Charge;
 use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
 
@@ -18,7 +17,7 @@ use crate::api::{
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Identity, Shared, SubscriptionKey};
+use crate::shared::{Context, Demand, Identity, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::{Consumer, Opening};
 use crate::topic::{PLACE_BYTES, Place, Topic};
@@ -72,6 +71,12 @@ impl<'a> Arrival<'a> {
         if self.place(topic).is_some() && topic.places.renew(self.key) {
             shard.writer.touch(ledger, now);
         }
+    }
+
+    /// Refuses a reader that would need one more place than its namespace has room for.
+    pub fn check_room(&self, topic: &Topic, shared: &mut Shared) -> Result<(), Refusal> {
+        let demand = if topic.places.get(self.key).is_some() { Demand::Owed } else { Demand::New };
+        shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, demand)
     }
 
     /// Whether it would have a mark, if it had been attached before.
@@ -259,7 +264,7 @@ impl<'a> Arrival<'a> {
             is_drained: discards_since.is_some() || consumer.is_sent_back,
             was_refused: false,
             discards_since,
-            charge: Some(charge_for_place(topic, self.key, cx.shared)),
+            charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
         let is_news = |old: &Place| {
@@ -273,13 +278,6 @@ impl<'a> Arrival<'a> {
         }
         topic.places.insert(self.key, place, is_news);
     }
-}
-
-/// Pays for a place that is about to be saved. Another may have to make room for it.
-pub fn charge_for_place(topic: &mut Topic, key: ReaderKey, shared: &mut Shared) -> Charge {
-    let account = shared.budgets.fixed.account(topic.name.namespace());
-    topic.places.make_room(key, shared.tuning.budgets.subscriptions_per_topic, &account);
-    account.charge(PLACE_BYTES)
 }
 
 /// Changes the places of those of a subscription's consumers that `picks` chooses.
@@ -448,12 +446,11 @@ pub fn review(
     elapsed: Duration,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let Topic { name, subscriptions, places, .. } = &mut shard.table[ledger];
+    let Topic { subscriptions, places, .. } = &mut shard.table[ledger];
     if places.len() == 0 {
         return;
     }
-    let has_room = cx.shared.budgets.fixed.account(name.namespace()).admits(PLACE_BYTES);
-    let memory = Duration::from_secs(if has_room { cx.shared.tuning.producer_memory_seconds } else { 0 });
+    let memory = Duration::from_secs(cx.shared.tuning.producer_memory_seconds);
     places.review(elapsed, memory.max(RECONNECTION), |id| {
         subscriptions.with_id(id).expect("an attached reader has a subscription").cursor.floor()
     });

@@ -39,6 +39,11 @@ pub fn seek(
     let Some(key) = cx.shared.attachments.subscription_of(handle).filter(|_| is_attached) else {
         return cx.shared.on_stray(address, Request::Seek(request_id, target), cx.events);
     };
+    let seeker = shard.table.subscription(key).0.consumer(handle).place;
+    if let Err(refusal) = seekers::check_room(&shard.table[key.ledger], seeker, cx.shared) {
+        let refusal = Refusal { kind: RefusalKind::ConsumerBusy, ..refusal };
+        return cx.events.emit(address, Event::Refused(request_id, refusal));
+    }
     let subscription = shard.table.subscription(key).0;
     let asker = Asker::Client(address, request_id);
     let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);

@@ -9,14 +9,21 @@ use std::time::Duration;
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{detach, readers};
+use super::detach;
 use crate::api::{Address, ConsumerOptions, Events, Mark, MessageId, Refusal, RefusalKind, StartAt};
 use crate::entries::{Chain, Offset};
 use crate::shard::Shard;
-use crate::shared::{Context, SubscriptionKey};
+use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::Consumer;
-use crate::topic::{Place, Topic};
+use crate::topic::{PLACE_BYTES, Place, Topic};
+
+/// Refuses a seek that could add a place to those of a namespace that has overdrawn their share.
+pub fn check_room(topic: &Topic, seeker: Option<ReaderKey>, shared: &mut Shared) -> Result<(), Refusal> {
+    let is_new = seeker.is_some_and(|seeker| topic.places.get(seeker).is_none());
+    let demand = if is_new { Demand::Claimed } else { Demand::Owed };
+    shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, demand)
+}
 
 /// Saves the id to which a consumer has sought, which is at `offset`.
 pub fn note_seek(
@@ -43,7 +50,7 @@ pub fn note_seek(
         was_refused: false,
         was_closed: false,
         discards_since: None,
-        charge: Some(readers::charge_for_place(topic, seeker, cx.shared)),
+        charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
     };
     topic.places.insert(seeker, place, true);
     shard.writer.touch(ledger, cx.now);

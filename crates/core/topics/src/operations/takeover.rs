@@ -17,7 +17,7 @@ use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::state::{Loader, LostTopicNamer, StateError, Writer};
-use crate::topic::{Life, Table};
+use crate::topic::{Life, PLACE_BYTES, Table};
 
 /// Decompressing this many bytes takes about as long as a step of loading.
 const DECOMPRESSED_BYTES_PER_STEP: usize = 64;
@@ -170,9 +170,7 @@ impl Phase {
             for subscription in topic.subscriptions.iter_mut() {
                 subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
             }
-            if topic.places.len() > 0 {
-                topic.places.charge_to(&cx.shared.budgets.fixed.account(topic.name.namespace()));
-            }
+            topic.places.charge_with(|| cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES));
             if topic.entries.restore_lost_times() {
                 shard.writer.touch(topic.ledger, cx.now);
             }

@@ -3,7 +3,7 @@
 //! What grows because somebody is slow is in one budget, and what new demand is measured against is in the other. So
 //! no backlog, however long, can be the reason for a refusal.
 
-use budget::{Budget, Charge, Limit, LimitCounts, LogRate};
+use budget::{Account, Budget, Charge, Limit, LimitCounts, LogRate};
 use ledger::Time;
 use records::TopicName;
 
@@ -34,10 +34,22 @@ pub enum Demand {
     Owed,
 }
 
+impl Demand {
+    fn is_granted(self, account: &Account, bytes: usize) -> bool {
+        match self {
+            Self::New => account.admits(bytes),
+            Self::Claimed => !account.is_overdrawn(),
+            Self::Owed => true,
+        }
+    }
+}
+
 /// A lane's budgets, each with an account for every namespace.
 #[derive(Debug)]
 pub struct Budgets {
     pub(crate) fixed: Budget,
+    /// Counts again what readers' places take of `fixed`. They outlast their clients by hours, and may have only half.
+    places: Budget,
     /// These four are one budget, the elastic one. A namespace has a share for each, so that its consumers'
     /// prefetch, which takes all that it is given, leaves room for their acks and their attaches.
     pub(crate) loans: Budget,
@@ -56,6 +68,7 @@ impl Budgets {
         let elastic = Budget::new(tuning.elastic_bytes);
         Self {
             fixed: Budget::new(tuning.fixed_bytes),
+            places: Budget::new(tuning.fixed_bytes / 2),
             loans: elastic.with_new_accounts(),
             gaps: elastic.with_new_accounts(),
             errands: elastic.with_new_accounts(),
@@ -88,19 +101,34 @@ impl Budgets {
 
     /// Whether a namespace may keep `bytes` more.
     pub(crate) fn admit(&mut self, namespace: &str, bytes: usize, demand: Demand) -> Result<(), Refusal> {
-        let account = self.fixed.account(namespace);
-        let is_admitted = match demand {
-            Demand::New => account.admits(bytes),
-            Demand::Claimed => !account.is_overdrawn(),
-            Demand::Owed => true,
-        };
-        if is_admitted {
+        if demand.is_granted(&self.fixed.account(namespace), bytes) {
             return Ok(());
         }
         Err(self.out_of_memory(&format!(
             "the topics, subscriptions, producers and consumers of {namespace} have used up its share of this \
              broker's memory; remove some, add brokers"
         )))
+    }
+
+    /// Whether a namespace may have one more place, of `bytes`. None is ever given up for another.
+    pub(crate) fn admit_place(
+        &mut self,
+        namespace: &str,
+        bytes: usize,
+        demand: Demand,
+    ) -> Result<(), Refusal> {
+        if demand.is_granted(&self.places.account(namespace), bytes) {
+            return Ok(());
+        }
+        Err(self.out_of_memory(&format!(
+            "the readers of {namespace}, with those that have left without closing, have used up their share of this \
+             broker's memory; close readers before their programs end, add brokers"
+        )))
+    }
+
+    /// Charges for a place, whether or not there is room.
+    pub(crate) fn charge_place(&mut self, namespace: &str, bytes: usize) -> [Charge; 2] {
+        [&mut self.fixed, &mut self.places].map(|budget| budget.account(namespace).charge(bytes))
     }
 
     /// Others may leave at any moment, so it is worth trying again.

@@ -3,11 +3,14 @@
 //! A reader's subscription ends with its connection, and the reader says again where it wants to start. But one that has
 //! had no message can only repeat "the latest", and some clients never say anything else. So the state ledger has a
 //! place for each reader. It also keeps retention off what a reader that is away has yet to read.
+//!
+//! No broker can tell a reader that is away from one that has died. So no place is given up for want of room, and new
+//! readers wait instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use budget::{Account, Charge};
+use budget::Charge;
 use ledger::Time;
 
 use crate::api::{ClientId, MessageId, StartAt};
@@ -50,7 +53,7 @@ pub struct Place {
     /// Since when it has named a start that would make it discard what it has sought to.
     pub discards_since: Option<Time>,
     /// What its namespace pays. It has none while the state ledger is being loaded.
-    pub charge: Option<Charge>,
+    pub charge: Option<[Charge; 2]>,
 }
 
 /// One topic's places.
@@ -94,20 +97,6 @@ impl Places {
     pub fn forget(&mut self, key: ReaderKey) {
         if self.by_key.remove(&key).is_some() {
             self.unsaved.insert(key);
-        }
-    }
-
-    /// Makes room for the place of `key`, at the expense of the reader that has been away for longest. Only a topic that
-    /// has its `most` places takes that of one which may be on its way back. The lack of memory turns newcomers away instead.
-    pub fn make_room(&mut self, key: ReaderKey, most: usize, account: &Account) {
-        let is_full = self.len() >= most;
-        if self.by_key.contains_key(&key) || (!is_full && account.admits(PLACE_BYTES)) {
-            return;
-        }
-        let may_go = |place: &Place| place.subscription.is_none() && (is_full || place.away >= RECONNECTION);
-        let absent = self.by_key.iter().filter(|(_, place)| may_go(place));
-        if let Some((&key, _)) = absent.max_by_key(|(_, place)| place.away) {
-            self.forget(key);
         }
     }
 
@@ -156,8 +145,8 @@ impl Places {
     }
 
     /// Charges for those that were loaded, whether or not there is room.
-    pub fn charge_to(&mut self, account: &Account) {
-        self.by_key.values_mut().for_each(|place| place.charge = Some(account.charge(PLACE_BYTES)));
+    pub fn charge_with(&mut self, mut charge: impl FnMut() -> [Charge; 2]) {
+        self.by_key.values_mut().for_each(|place| place.charge = Some(charge()));
     }
 
     pub fn has_changes(&self) -> bool {
