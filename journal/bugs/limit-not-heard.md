@@ -37,5 +37,7 @@ The cost is three more small reads of etcd, and an error instead of the policies
 3.3 s while a broker is dead. So only the lift's own answer says that the last three seconds are over. The test is `a_lift_that_has_reached_only_etcd_is_not_read_back_while_the_old_limit_can_act`.
 
 **Seats that a roll had replaced.** This was found by reading. A broker took its seats from its watch, which can break just before it shows the broker's own roll. If two of the old seats had lost etcd too, they went on vouching for a limit
-whose lift had waited only for the new ones. The broker now notes the seats of each swap before it sends that, and needs the word of both sets until the watch shows which holds. A word that the old seats gave
-just before the roll still runs for its three seconds. The test is `the_seats_of_a_roll_are_asked_although_the_watch_has_not_shown_it`.
+whose lift had waited only for the new ones. The broker now notes the seats of each swap before it sends that, and needs the word of both sets until the watch shows which holds. The test is `the_seats_of_a_roll_are_asked_although_the_watch_has_not_shown_it`.
+
+A word that the old seats had given just before the roll still ran for its three seconds, which a test of the lane showed. The lane now knows whose word it has. Before it sends a swap it gives up that of the seats, and any answer of theirs that
+is under way, and asks again. That costs one round trip without a lease, and only while the watch is broken. The test is `the_word_of_the_seats_ends_when_a_shard_may_get_others`.

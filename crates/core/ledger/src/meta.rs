@@ -78,6 +78,8 @@ pub enum MetaReply {
     Loads(Vec<ShardLoad>),
     /// The version of the limits now.
     Limits(LimitsVersion),
+    /// The same, on the word of the seats that the broker's shards had when it asked, since the store is out of reach.
+    LimitsBySeats(LimitsVersion),
 }
 
 /// One state of all the cluster's retentions, times to live and backlog limits.

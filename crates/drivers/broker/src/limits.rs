@@ -93,7 +93,7 @@ impl Seats {
         self.thread.spawn(async move {
             let due = Instant::now() + PATIENCE;
             if let Some(version) = seats.confirmed().await {
-                return reply(MetaReply::Limits(version));
+                return reply(MetaReply::LimitsBySeats(version));
             }
             sleep_until(due).await;
             reply(MetaReply::Unknown);

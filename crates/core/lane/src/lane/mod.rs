@@ -187,7 +187,7 @@ impl Lane {
             self.lookups.retry(&self.shards, &self.cluster, out);
         }
         self.links.flush(&mut self.cluster.env, out.peers());
-        self.limits.ask(&self.shards, &mut self.cluster);
+        self.limits.ask(&mut self.shards, &mut self.cluster);
         for (id, waiter, request) in self.cluster.env.meta_requests.drain(..) {
             self.meta_waiters.insert(id, (waiter, now));
             out.peers().meta(id, request);

@@ -128,6 +128,7 @@ impl PendingSwap {
             | MetaReply::Closed(_)
             | MetaReply::Storage(_)
             | MetaReply::Limits(_)
+            | MetaReply::LimitsBySeats(_)
             | MetaReply::Loads(_) => {
                 self.attempt = Attempt::Due(env.now.time + RETRY_SWAP);
                 return Outcome::Unknown;

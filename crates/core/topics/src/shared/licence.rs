@@ -72,7 +72,7 @@ impl Licence {
     }
 
     /// Whether a shard that has `seen` these limits may drop messages now.
-    pub(crate) fn allows(&self, seen: Option<LimitsVersion>, now: Now) -> bool {
+    pub fn allows(&self, seen: Option<LimitsVersion>, now: Now) -> bool {
         let is_current = match self.lease {
             Lease::Endless => true,
             Lease::Revoked => false,
