@@ -33,8 +33,11 @@ The tests in `pulsar` whose names begin with `without_etcd` show what goes on wi
 the old one went on dropping messages there. Those three cannot be stopped: they see exactly what they see in `a_subscription_goes_on_past_an_expired_message_while_etcd_is_away`, where they must go on.
 So such a lift has not happened yet, and nobody is told otherwise. A read of a namespace's or a topic's limits now waits, as the lift does, until no two seats of a shard can vouch for older ones.
 
-The cost is three more small reads of etcd, and an error instead of the policies of that one namespace or topic for as long as the lift itself would fail. A read does not wait for the brokers' leases too, since every read would then take
-3.3 s while a broker is dead. So only the lift's own answer says that the last three seconds are over. The test is `a_lift_that_has_reached_only_etcd_is_not_read_back_while_the_old_limit_can_act`.
+The cost is three more small reads of etcd, and an error instead of the policies of that one namespace or topic for as long as the lift itself would fail. The test is `a_lift_that_has_reached_only_etcd_is_not_read_back_while_the_old_limit_can_act`.
+
+At first a read did not wait for the brokers' leases, so it could show a lift that was still under way, three seconds before a broker that was cut off stopped applying the old limit. It now waits for them as the lift does, unless the
+broker that answers has known of the newest change for longer than a lease. So while a broker is dead or out of reach, a read takes up to 3.3 s just after a change, and `retention get` always does. The test is
+`a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hold_a_lease`.
 
 **Seats that a roll had replaced.** This was found by reading. A broker took its seats from its watch, which can break just before it shows the broker's own roll. If two of the old seats had lost etcd too, they went on vouching for a limit
 whose lift had waited only for the new ones. The broker now notes the seats of each swap before it sends that, and needs the word of both sets until the watch shows which holds. The test is `the_seats_of_a_roll_are_asked_although_the_watch_has_not_shown_it`.

@@ -45,6 +45,9 @@ pub trait Broker: Send + Sync + 'static {
     /// The revision of the newest change of limits that its lanes have been told of.
     fn limits_heard(&self) -> u64;
 
+    /// The same if it heard of that so long ago that every lease on older limits has ended, and otherwise zero.
+    fn limits_aged(&self) -> u64;
+
     /// How many entries a consumer may hold on a topic without a limit of its own.
     fn unacked_entries_max(&self) -> u32;
 

@@ -1,7 +1,5 @@
 //! How long messages are kept, in Pulsar's units, and the routes by which a topic differs from its namespace.
 
-use std::time::Duration;
-
 use axum::Json;
 use ledger::BrokerRecord;
 use metadata::catalogue::topics;
@@ -9,12 +7,11 @@ use metadata::{cluster, limits};
 use records::{LIMITS_LEASE, Retention};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
-use crate::owner::QUESTION_PATIENCE;
 use crate::path::{NAMESPACE, Names, TOPIC};
 use crate::route::{Routes, get, lookup};
 
@@ -36,49 +33,22 @@ async fn limits_heard(api: Api, _: Names) -> Json<u64> {
 /// Returns once a change of the limits holds everywhere, and would outlast a restore of etcd.
 pub async fn await_change(api: &Api, names: &Names) -> Done {
     let saved = timeout(api.broker.patience(), limits::await_saved(&api.store, api.store.settings()));
-    let (saved, ()) = tokio::join!(saved, await_brokers(api, names));
+    let (saved, ()) =
+        tokio::join!(saved, limits::await_brokers(&api.store, names.namespace(), None, nearby(api)));
     saved.map_or_else(|_| Err(Failure::unavailable(limits::NOT_SAVED)), |()| DONE)
 }
 
 /// Returns once the limits of a namespace or a topic that have just been read are those that act.
 pub async fn await_in_force(api: &Api, scope: &str) -> Result<(), Failure> {
     // A change that is under way waits for one lease at most.
-    let in_force = timeout(2 * LIMITS_LEASE, limits::await_in_force(&api.store, scope, api.store.settings()));
+    let (settings, aged) = (api.store.settings(), api.broker.limits_aged());
+    let in_force =
+        timeout(2 * LIMITS_LEASE, limits::await_in_force(&api.store, scope, settings, aged, nearby(api)));
     Ok(in_force.await.map_err(|_| Failure::unavailable(limits::NOT_IN_FORCE))??)
 }
 
-/// Returns once no broker drops a message by the limits as they were before. Each has either heard of the change, or
-/// has gone without a renewal for too long.
-async fn await_brokers(api: &Api, names: &Names) {
-    let has_heard = async |broker: &BrokerRecord, changed: u64| {
-        let BrokerRecord { host, http_port, .. } = broker;
-        let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{}/limitsHeard", names.namespace());
-        let heard = if api.broker.is_me(broker) {
-            Some(api.broker.limits_heard())
-        } else {
-            transport::call::get(&url, QUESTION_PATIENCE)
-                .await
-                .ok()
-                .and_then(|heard| serde_json::from_slice(&heard).ok())
-        };
-        heard >= Some(changed)
-    };
-    let all_have_heard = async {
-        let (Ok(changed), Ok(brokers)) =
-            (limits::changed(&api.store).await, cluster::brokers(&api.store).await)
-        else {
-            return std::future::pending().await;
-        };
-        for broker in brokers.values() {
-            let mut pause = Duration::from_millis(1);
-            while !has_heard(broker, changed.0).await {
-                sleep(pause).await;
-                pause *= 2;
-            }
-        }
-    };
-    // The tenth allows for clocks that run at different rates.
-    let _ = timeout(LIMITS_LEASE + LIMITS_LEASE / 10, all_have_heard).await;
+fn nearby(api: &Api) -> impl Fn(&BrokerRecord) -> Option<u64> {
+    |broker| api.broker.is_me(broker).then(|| api.broker.limits_heard())
 }
 
 /// Turns a limit that an administrator gave into a record's. Pulsar writes "no limit" as -1, or as the largest

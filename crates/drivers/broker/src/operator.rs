@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledger::{BrokerRecord, ShardId};
 use metadata::catalogue::Service;
@@ -24,8 +24,8 @@ pub struct Desk {
     pauses: admin_api::Pauses,
     /// The namespaces of which the lanes have been told that they require encryption.
     encrypted: Mutex<BTreeSet<String>>,
-    /// The revision of the newest change of limits that they have been told of.
-    limits_heard: AtomicU64,
+    /// The revision of the newest change of limits that they have been told of, and since when.
+    limits_heard: Mutex<(u64, Instant)>,
 }
 
 impl Desk {
@@ -37,7 +37,7 @@ impl Desk {
             config: config.clone(),
             pauses: admin_api::Pauses::default(),
             encrypted: Mutex::default(),
-            limits_heard: AtomicU64::new(0),
+            limits_heard: Mutex::new((0, Instant::now())),
         }
     }
 
@@ -46,7 +46,7 @@ impl Desk {
         let mut encrypted = self.encrypted.lock().expect("a panic ends the process");
         for change in changes {
             if let Change::LimitsChanged(revision) = change {
-                self.limits_heard.store(revision.0, Ordering::Release);
+                *self.limits_heard.lock().expect("a panic ends the process") = (revision.0, Instant::now());
             }
             let Change::Policies(namespace, policies) = change else { continue };
             if policies.is_some_and(|policies| policies.encryption_required) {
@@ -98,7 +98,12 @@ impl admin_api::Broker for Desk {
     }
 
     fn limits_heard(&self) -> u64 {
-        self.limits_heard.load(Ordering::Acquire)
+        self.limits_heard.lock().expect("a panic ends the process").0
+    }
+
+    fn limits_aged(&self) -> u64 {
+        let (revision, since) = *self.limits_heard.lock().expect("a panic ends the process");
+        if since.elapsed() > metadata::limits::LEASE_AT_MOST { revision } else { 0 }
     }
 
     fn unacked_entries_max(&self) -> u32 {

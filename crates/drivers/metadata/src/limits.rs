@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledger::meta::LimitsVersion;
-use ledger::{ClusterSettings, Revision, ShardRecord, Versioned};
-use records::{LimitKinds, Policies, Retention};
+use ledger::{BrokerRecord, ClusterSettings, Revision, ShardRecord, Versioned};
+use records::{LIMITS_LEASE, LimitKinds, Policies, Retention};
 
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::starts::{self, Starts};
@@ -130,17 +130,67 @@ pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
 pub const NOT_IN_FORCE: &str = "a change of these policies has not reached enough storage nodes, so the old limits could \
                                 still act; ask again once they run";
 
-/// Returns once no seats can vouch for limits that are older than what a namespace or a topic has now. Call it between
-/// reading those and telling anyone, since the request that wrote them may have failed.
-pub async fn await_in_force(store: &impl Store, scope: &str, settings: ClusterSettings) -> Result<(), Error> {
+/// Returns once no broker can act by limits that are older than what a namespace or a topic has now. Call it between
+/// reading those and telling anyone, since the request that wrote them may have failed, or may still be waiting.
+///
+/// The changes up to the revision `aged` are known to be older than any lease. `nearby` is as for [`await_brokers`].
+pub async fn await_in_force(
+    store: &impl Store,
+    scope: &str,
+    settings: ClusterSettings,
+    aged: u64,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) -> Result<(), Error> {
     let read =
         store.transact(Txn::of([key::retention(scope), key::LIMITS_CHANGED.into()].map(Op::Get))).await?;
     if let Some((record, changed)) = read.reads[0].first().zip(read.reads[1].first()) {
         // An earlier build writes the record alone.
         let wanted = record.revision.min(changed.revision).0;
-        await_notes(store, Some(wanted), 0, settings.replication.ack_quorum()).await;
+        let brokers = async {
+            if wanted > aged {
+                let namespace = Vec::from_iter(scope.split('/').take(2)).join("/");
+                await_brokers(store, &namespace, Some(wanted), nearby).await;
+            }
+        };
+        tokio::join!(await_notes(store, Some(wanted), 0, settings.replication.ack_quorum()), brokers);
     }
     Ok(())
+}
+
+/// The tenth allows for clocks that run at different rates.
+pub const LEASE_AT_MOST: Duration = LIMITS_LEASE.saturating_add(LIMITS_LEASE.checked_div(10).unwrap());
+
+/// Returns once no broker drops a message, on etcd's word, by limits from before the `wanted` revision or else the latest.
+/// Each has either heard of the change, or has gone without a renewal for too long. `nearby` says how far a broker has
+/// heard, if it need not be asked.
+pub async fn await_brokers(
+    store: &impl Store,
+    namespace: &str,
+    wanted: Option<u64>,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) {
+    let heard = async |broker: &BrokerRecord| {
+        let BrokerRecord { host, http_port, .. } = broker;
+        let url = format!("http://{host}:{http_port}/admin/v2/namespaces/{namespace}/limitsHeard");
+        match nearby(broker) {
+            Some(heard) => Some(heard),
+            None => str::from_utf8(&transport::call::get(&url, LIMITS_LEASE).await.ok()?).ok()?.parse().ok(),
+        }
+    };
+    let all_have_heard = async {
+        let (Ok(changed), Ok(brokers)) = (changed(store).await, store.list(key::BROKERS.into()).await) else {
+            return std::future::pending().await;
+        };
+        for broker in brokers {
+            let Ok(broker) = broker.decode() else { return std::future::pending().await };
+            let mut pause = Duration::from_millis(1);
+            while heard(&broker).await < wanted.or(Some(changed.0)) {
+                tokio::time::sleep(pause).await;
+                pause *= 2;
+            }
+        }
+    };
+    let _ = tokio::time::timeout(LEASE_AT_MOST, all_have_heard).await;
 }
 
 async fn await_notes(store: &impl Store, mut wanted: Option<u64>, copies: usize, quorum: usize) {

@@ -167,9 +167,8 @@ pub fn run(command: &Command) -> Result<()> {
         }
         let retention = cluster::retention(&etcd, name).await?.unwrap_or_default().in_force();
         if let Command::Get(_) = command {
-            let in_force =
-                tokio::time::timeout(SAVING_PATIENCE, limits::await_in_force(&etcd, name, etcd.settings()));
-            in_force.await.context(limits::NOT_IN_FORCE)??;
+            let in_force = limits::await_in_force(&etcd, name, etcd.settings(), 0, |_| None);
+            tokio::time::timeout(SAVING_PATIENCE, in_force).await.context(limits::NOT_IN_FORCE)??;
         }
         let unconfirmed =
             limits::unconfirmed(&etcd).await?.get(name).map(|&(_, kinds)| kinds).unwrap_or_default();
