@@ -31,6 +31,17 @@ shared the schemas of `log`. So it refused schemas that did not fit those, and i
 
 **Fix.** A name that is not among its namesake's partitions is admitted like any other. A topic whose number no partition can have is created with an index of schemas of its own.
 
-**Cost.** Two more reads of etcd for each request about such a topic's schemas. One that an earlier version made has no index, and still shares its namesake's schemas, since its messages name those versions. So does one whose schemas have all been deleted by force.
+**Cost.** Two more reads of etcd for each request about such a topic's schemas. One that an earlier version made has no index, and still shares its namesake's schemas, since its messages name those versions.
 
 **Test.** `a_plain_topic_with_a_partitions_name_is_admitted_although_its_namesake_is_partitioned` and `a_name_that_no_partition_can_have_keeps_its_own_schemas_unless_an_earlier_version_made_it`.
+
+## One from an earlier version still lost its schemas
+
+**How it showed.** In tests of the catalogue, the deletion of `log` took the schemas that such a topic's messages name, and their numbers could be given out again. And a new topic whose schemas were deleted by force took its namesake's.
+
+**Fix.** A topic's deletion leaves its schemas while a listed plain topic shares them. A deletion of schemas by force leaves an empty index to a topic that had one of its own.
+
+**Cost.** The deletion of a topic with schemas reads its namesakes' names and indexes. Schemas that are left stay until they, their name or their namespace is deleted again, and a topic that is made anew under that name finds them.
+Such a pair from an earlier version goes on having one list of versions, as any pair of such names has in Pulsar. So a request that deletes the schemas of either deletes those of both.
+
+**Test.** `a_topics_deletion_leaves_the_schemas_that_a_plain_topic_of_an_earlier_version_shares` and `a_topic_whose_schemas_are_deleted_by_force_does_not_take_its_namesakes`.

@@ -7,6 +7,7 @@ use records::partitions::{PARTITIONS_MAX, partition_of};
 use records::versions::{Summary, Versions, check_size, unfit};
 use records::{Compatibility, Schema, SchemaVersion, compatibility, namespace_of};
 
+use super::listing::Pages;
 use super::usage::Change;
 use super::{CatalogueStore, Failure};
 use crate::key;
@@ -36,6 +37,22 @@ impl<'a> Index<'a> {
             }
         }
         Self::read(store, parent).await
+    }
+
+    /// Whether a plain topic that is named like a partition has written its messages under these versions too.
+    pub async fn is_shared(&self, store: &impl CatalogueStore) -> Result<bool, Failure> {
+        if self.versions.0.is_empty() {
+            return Ok(false);
+        }
+        let mut namesakes = Pages::under(key::topic(&format!("{}-partition-", self.family)));
+        while let Some(page) = namesakes.next(store).await? {
+            for item in page.iter() {
+                if Index::of_topic(store, &item.key[key::TOPICS.len()..]).await?.family == self.family {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Adds to a topic's creation that it has an index, if only an empty one, and so shares no namesake's.
@@ -158,7 +175,16 @@ pub async fn retire(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
 pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
     loop {
         let index = Index::of_topic(store, topic).await?;
-        if store.commit(namespace_of(topic), index.clear(0)).await? {
+        let mut change = index.clear(0);
+        if index.family == topic
+            && partition_of(topic).is_some()
+            && store.get::<u32>(key::topic(topic)).await?.is_some()
+        {
+            // Without an index it would take its namesake's.
+            change.txn.then.pop();
+            change.txn.then.push(Op::put(key::schema_index(topic), &Versions(Vec::new()).0));
+        }
+        if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }

@@ -143,6 +143,39 @@ async fn a_name_that_no_partition_can_have_keeps_its_own_schemas_unless_an_earli
     assert_eq!((first(&new).await, first(&uploaded).await), (Ok(of("string")), Ok(of("boolean"))));
 }
 
+#[tokio::test]
+async fn a_topics_deletion_leaves_the_schemas_that_a_plain_topic_of_an_earlier_version_shares() {
+    for index in [7, 20270105] {
+        let (store, old) = (store(), format!("{TOPIC}-partition-{index}"));
+        let weight = schema(json!([{"name": "weight", "type": "int"}]));
+        topics::create(&store, TOPIC, 0).await.unwrap();
+        topics::create(&store, &format!("{TOPIC}-partition-20270104"), 0).await.unwrap();
+        // Only one whose number is a date is now created with an index.
+        topics::create(&store, &old, 0).await.unwrap();
+        store.transact(Txn::of([Op::Delete(crate::key::schema_index(&old))])).await.unwrap();
+        schemas::admit(&store, &old, &weight, SchemaUse::Write, Compatibility::Full).await.unwrap();
+        topics::remove(&store, TOPIC, None).await.unwrap();
+        assert!(!admits(&store, TOPIC, false).await);
+        assert_eq!(schemas::get(&store, &old, Some(0)).await, Ok((0, weight)), "{old}");
+        for topic in [&old, TOPIC] {
+            topics::remove(&store, topic, None).await.unwrap();
+        }
+        assert_eq!(schemas::versions(&store, TOPIC).await, Ok(Vec::new()));
+    }
+}
+
+#[tokio::test]
+async fn a_topic_whose_schemas_are_deleted_by_force_does_not_take_its_namesakes() {
+    let (store, dated) = (store(), format!("{TOPIC}-partition-20270105"));
+    for (topic, kind) in [(TOPIC, "int"), (&dated, "string")] {
+        topics::create(&store, topic, 0).await.unwrap();
+        let schema = schema(json!([{"name": "weight", "type": kind}]));
+        schemas::admit(&store, topic, &schema, SchemaUse::Write, Compatibility::Full).await.unwrap();
+    }
+    schemas::remove(&store, &dated).await.unwrap();
+    assert_eq!(schemas::versions(&store, &dated).await, Ok(Vec::new()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hold_a_lease() {
     let store = store();

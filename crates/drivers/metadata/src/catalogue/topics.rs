@@ -254,7 +254,11 @@ pub async fn remove(
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;
         let retention = revision_of(&read.record::<Retention>(1)?);
-        let Change { mut txn, mut charge } = Index::read(store, topic).await?.clear(0);
+        let index = Index::read(store, topic).await?;
+        let Change { mut txn, mut charge } = match index.is_shared(store).await? {
+            true => Change { txn: Txn::default(), charge: Amounts::default() },
+            false => index.clear(0),
+        };
         txn = txn.guarded(key::deletion(topic), revision_of(&intent));
         if txn.then.len() > SCHEMAS_WITH_TOPIC_MAX {
             store.commit(namespace_of(topic), Change { txn, charge }).await?;
