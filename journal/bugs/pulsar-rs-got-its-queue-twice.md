@@ -22,5 +22,8 @@ everything, so `Subscription::queued` saw no queue and its close became no erran
 the saved place. So when a shard is lost, that close is an errand too, and waits for the next owner like the others. `the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move`
 and the case `clients/rust-reader-that-keeps-up` show it.
 
+**The errand was not repeated if its owner died.** In the promise check a reader got 45 messages again when its topic's next owner was killed half a second after the move. A call that breaks may have been carried out, so only questions
+were asked again, and the close was answered with the place unsaved. This errand only raises a place, so it is now taken to the next owner too. `a_readers_queue_is_noted_by_the_next_owner_if_the_first_dies_and_a_seek_is_not_repeated` shows it.
+
 **Tests.** `what_pulsar_rs_has_queued_at_an_unload_does_not_come_again` and the three after it in `fuzz/src/crossings.rs`, and the cases `clients/rust-reader-with-a-queue` and
 `clients/rust-reader-with-a-queue-through-a-stop`. `clients/rust-reader-with-a-queue-through-a-crash` is expected to fail.

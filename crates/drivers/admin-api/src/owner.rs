@@ -245,6 +245,8 @@ async fn forward(
             status.as_u16()
         )),
         Err(_) if is_question => Outcome::NotNow,
+        // To note it twice does no harm, and otherwise the reader would get its queue again.
+        Err(_) if matches!(verb, Verb::Relay { request: Relayed::Queued(_), .. }) => Outcome::NotNow,
         Err(_) => Outcome::Interrupted,
     }
 }
@@ -312,6 +314,61 @@ pub async fn serve(api: Api, names: Names, Body(json): Body<serde_json::Value>) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A broker whose lane names another owner once, and then serves the topic itself.
+    struct Successor(std::sync::Mutex<Option<Location>>, crate::Pauses);
+
+    impl Broker for Successor {
+        fn ask(&self, _: Request) -> tokio::sync::oneshot::Receiver<Outcome> {
+            let (answer, answered) = tokio::sync::oneshot::channel();
+            answer.send(self.0.lock().unwrap().take().map_or(Outcome::Done, Outcome::At)).unwrap();
+            answered
+        }
+        fn catalogue(&self) -> Option<metadata::catalogue::Service> {
+            None
+        }
+        fn health(&self) -> Result<(), String> {
+            Ok(())
+        }
+        fn is_me(&self, _: &ledger::BrokerRecord) -> bool {
+            false
+        }
+        fn patience(&self) -> Duration {
+            Duration::from_secs(600)
+        }
+        fn requires_encryption(&self, _: &str) -> bool {
+            false
+        }
+        fn limits_heard(&self) -> u64 {
+            0
+        }
+        fn limits_aged(&self) -> u64 {
+            0
+        }
+        fn unacked_entries_max(&self) -> u32 {
+            0
+        }
+        fn pauses(&self) -> &crate::Pauses {
+            &self.1
+        }
+    }
+
+    #[tokio::test]
+    async fn a_readers_queue_is_noted_by_the_next_owner_if_the_first_dies_and_a_seek_is_not_repeated() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let http_port = listener.local_addr().unwrap().port();
+        tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+        for (request, outcome) in [
+            (Relayed::Queued(::topics::MessageId::EARLIEST), Outcome::Done),
+            (Relayed::SeekTime(Default::default()), Outcome::Interrupted),
+        ] {
+            let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
+            let broker = Successor(Some(owner).into(), Default::default());
+            let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+            let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
+            assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
+        }
+    }
 
     #[test]
     fn golden_owner() {
