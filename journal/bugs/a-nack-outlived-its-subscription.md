@@ -8,14 +8,27 @@
 
 At first a delayed entry could then be lent twice, if a client acked it before its time and gave it back. The index of delays still had it. So the index now passes over an entry that is lent or parked.
 
-**What is left.** Three kinds of message still do not come again, and `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
+The nack of an Exclusive or Failover consumer names no entry, and still brought nothing back. And the retention did not wait for any nack: a move closes the ledger, so the entry could be trimmed within seconds.
+Both are mended by the consumer's saved place, whose floor is its first unacked entry. A consumer is known from a reader since its first subscribe named no ID. When it returns, that floor now stays where it was for two minutes, or until
+its acks have passed what it had taken. The retention keeps what is above it, and a nack that names no entry takes the subscription back there. So does a subscribe with a higher epoch than this owner has heard, which tells of a nack that
+was never sent. A return to the same owner does not prolong the wait, and no format has changed.
+
+Such a consumer could also [go deaf](java-hid-its-epoch.md) for good, by a nack during its subscribe, since only durable ones were doubted. It is now doubted too, once for each return.
+
+**What is left.** These still do not come again, and `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
 
 - The client itself discards the entry that it names as its start, whatever a broker sends.
 - A message that the consumer does not give back after its return. Many such consumers never ack, and they send the same bytes. To go back for them would repeat the whole topic at each reconnection.
-- A message of an Exclusive or Failover consumer, whose nack names no entry. The acks have ended with the subscription, so to go back would repeat all that was acked since. A subscription that saves its acks is a durable one.
+- One that is given back over two minutes after the return, unless the subscription is shared and the entry is still kept. A longer wait would let consumers that never ack hold the retention.
+- One whose nack falls due between two owners, or just before a crash. The client does not repeat it, and a place does not save the epoch.
+- One that an Exclusive or Failover consumer had since its seek to an ID, if it acks singly. Its client never acks the entry at that ID, so the floor says nothing.
 
-Nor does the retention wait for a nack, since the entry counts as acked until then.
+A subscription that saves all its acks is a durable one.
 
-**Cost.** A batch comes whole, with those of its messages that had been acked. A message that was acked after its nack comes again too.
+**Cost.** A batch comes whole, with those of its messages that had been acked. A message that was acked after its nack comes again too. A place has no gaps, so an Exclusive or Failover consumer that nacks
+within two minutes of a return gets all that it had taken since its first unacked message, or since an ack that was lost. Its acks are saved as often as a durable consumer's. If it acks nothing for 10 s after a return, it may be evicted once.
+Ledgers may be trimmed two minutes later.
 
-**Tests.** `what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else`, `a_delayed_entry_that_is_acked_and_given_back_is_lent_only_once`, and the case `topics/java-nacks-without-durability`.
+**Tests.** `what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else`, `a_delayed_entry_that_is_acked_and_given_back_is_lent_only_once`, `what_an_ordered_consumer_gives_back_after_its_returns_comes_again`,
+`an_ordered_consumer_that_nacks_while_it_returns_is_asked_again_and_gets_its_message`, `retention_waits_for_a_nack_that_falls_due_after_a_return`, and the cases `topics/java-nacks-without-durability` and
+`topics/java-nacks-in-order-without-durability`.

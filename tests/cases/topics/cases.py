@@ -534,6 +534,13 @@ def java_nacks_without_durability(site):
 
 
 @case
+def java_nacks_in_order_without_durability(site):
+    """The same with an Exclusive consumer, whose broker is killed. Control: it is not."""
+    cluster = Cluster(site)
+    return java(cluster, "nacks-in-order-without-durability", kill=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def java_acks_part_of_a_batch(site):
     """A consumer acks a list that holds half a batch, and waits for the receipt. Control: it acks by index, as newer releases do by default."""
     return java(Cluster(site), "acks-part-of-a-batch")

@@ -133,6 +133,140 @@ fn what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else() {
     }
 }
 
+/// Attaches a consumer of Java's that is not durable, and that has taken all up to `start`.
+fn resume(rig: &mut Rig, kind: SubType, nth: u64, start: Option<MessageId>) -> Vec<u64> {
+    read(rig, A, sharer(kind, "billing", (1 << 50) + nth, start))
+}
+
+/// What comes again when an Exclusive or Failover consumer nacks.
+fn give_all_back(rig: &mut Rig) -> Vec<u64> {
+    rig.tell(A, redeliver(&[]));
+    rig.settle();
+    rig.received(A)
+}
+
+#[test]
+fn what_an_ordered_consumer_gives_back_after_its_returns_comes_again() {
+    let faults: [fn(&mut Rig); 2] = [Rig::crash, |rig| drop(run(rig, Verb::Unload))];
+    for kind in [SubType::Exclusive, SubType::Failover] {
+        for fault in faults {
+            let mut rig = rig_for(JAVA);
+            let mut ids = rig.fill(4);
+            resume(&mut rig, kind, 1, None);
+            take(&mut rig, A, &ids[..1]);
+            for nth in 2..5 {
+                fault(&mut rig);
+                rig.wait(5_000);
+                rig.heard(A);
+                rig.heard(FILLER);
+                assert_eq!(resume(&mut rig, kind, nth, ids.last().copied()), [0; 0]);
+                ids.extend(rig.fill(1));
+                rig.wait(5_000);
+                rig.received(A);
+            }
+            take(&mut rig, A, &ids[1..2]);
+            // Its client would discard the one that it has named.
+            assert_eq!(give_all_back(&mut rig), [2, 3, 4, 6]);
+            rig.wait(100);
+            rig.crash();
+            assert_eq!(resume(&mut rig, kind, 5, Some(ids[5])), [2, 3, 4, 6], "it had taken none of them");
+        }
+    }
+}
+
+#[test]
+fn a_nack_brings_back_nothing_that_was_acked_in_order_or_sought_past_or_read_by_a_reader() {
+    let mut rig = rig_for(JAVA);
+    let ids = rig.fill(6);
+    resume(&mut rig, SubType::Exclusive, 1, None);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 2, Some(ids[1]));
+    take(&mut rig, A, &ids[..4]);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 3, Some(ids[3]));
+    assert_eq!(give_all_back(&mut rig), [4, 5]);
+
+    // Its client discards the entry to which it has sought, and never acks that.
+    rig.wait(1_000);
+    rig.ask(A, Seek { message_id: Some(AckId::new(ids[0].ledger, ids[0].entry)), ..Seek::default() });
+    resume(&mut rig, SubType::Exclusive, 4, Some(ids[0]));
+    take(&mut rig, A, &ids[1..5]);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 5, Some(ids[4]));
+    assert!(give_all_back(&mut rig).iter().all(|&number| number >= 4));
+
+    let mut rig = rig_for(JAVA);
+    let ids = rig.fill(3);
+    read(&mut rig, A, nth(1 << 50, MessageId::EARLIEST));
+    rig.crash();
+    read(&mut rig, A, nth((1 << 50) + 1, ids[1]));
+    assert_eq!(give_all_back(&mut rig), [2]);
+}
+
+/// Its client then raises its epoch without a word, and discards all that it is sent.
+#[test]
+fn an_ordered_consumer_that_nacks_while_it_returns_is_asked_again_and_gets_its_message() {
+    for epoch in [0, 1] {
+        let attach = |rig: &mut Rig, nth: u64, start, epoch| {
+            let request = sharer(SubType::Exclusive, "billing", (1 << 50) + nth, start);
+            read(rig, A, Subscribe { consumer_epoch: Some(epoch), ..request })
+        };
+        let is_evicted = |rig: &mut Rig| {
+            (0..200).for_each(|_| rig.wait(100));
+            rig.heard(A).iter().any(|command| matches!(command, Command::CloseConsumer(_)))
+        };
+        let mut rig = rig_for(JAVA);
+        let ids = rig.fill(3);
+        attach(&mut rig, 1, None, 0);
+        assert!(!is_evicted(&mut rig));
+        rig.crash();
+        assert_eq!(attach(&mut rig, 2, Some(ids[1]), 0), [2]);
+        assert!(is_evicted(&mut rig));
+        let expected: &[u64] = if epoch == 0 { &[2] } else { &[0, 2] };
+        assert_eq!(attach(&mut rig, 3, Some(ids[1]), epoch), expected);
+        assert!(!is_evicted(&mut rig), "one that never acks is asked only once");
+    }
+}
+
+fn rig_without_retention() -> Rig {
+    let mut rig = rig_for(JAVA);
+    let nothing = Retention { age_seconds: Some(0), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(nothing));
+    rig
+}
+
+#[test]
+fn retention_waits_for_a_nack_that_falls_due_after_a_return() {
+    for kind in [SubType::Exclusive, SubType::Shared] {
+        let mut rig = rig_without_retention();
+        resume(&mut rig, kind, 1, None);
+        let mut ids = rig.fill(1);
+        rig.roll();
+        ids.extend(rig.fill(1));
+        rig.received(A);
+        rig.crash();
+        resume(&mut rig, kind, 2, Some(ids[1]));
+        (0..15).for_each(|_| rig.wait(5_000));
+        rig.tell(A, redeliver(if kind == SubType::Shared { &ids[..1] } else { &[] }));
+        rig.settle();
+        assert_eq!(rig.received(A), [0], "{kind:?}");
+    }
+}
+
+#[test]
+fn retention_does_not_wait_for_ever_for_a_consumer_that_never_acks_and_keeps_returning() {
+    let mut rig = rig_without_retention();
+    resume(&mut rig, SubType::Exclusive, 1, None);
+    for nth in 2..20 {
+        let ids = rig.fill(1);
+        rig.roll();
+        rig.received(A);
+        assert_eq!(resume(&mut rig, SubType::Exclusive, nth, Some(ids[0])), [0; 0]);
+        (0..6).for_each(|_| rig.wait(5_000));
+    }
+    assert!(rig.stored().len() <= 10, "{:?}", rig.stored());
+}
+
 #[test]
 fn a_delayed_entry_that_is_acked_and_given_back_is_lent_only_once() {
     let mut rig = rig_for(JAVA);

@@ -164,7 +164,7 @@ fn apply_ack(
         shard.agenda.wake(topic.ledger);
     }
     if !durable {
-        readers::note_ack(shard, key, handle, cx);
+        readers::note_ack(shard, key, handle, ack, cx);
         // It then says which message it has had last.
         if shard.table.subscription(key).0.is_overfilled(handle) {
             detach::evict(shard, address, cx);
@@ -204,6 +204,8 @@ pub fn redeliver(
     subscription.redeliver(handle, (!request.ids.is_empty()).then(|| offsets.collect()), request.epoch);
     if let Some(offset) = oldest {
         readers::note_given_back(shard, key, handle, offset, cx);
+    } else if request.ids.is_empty() {
+        readers::note_all_given_back(shard, key, handle, cx);
     }
     shard.agenda.wake(key.ledger);
 }

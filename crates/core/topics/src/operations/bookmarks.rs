@@ -72,6 +72,7 @@ pub fn set(
         is_drained: false,
         was_refused: false,
         discards_since: None,
+        nacks: Default::default(),
         charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
     };
     topic.places.insert(key, place, true);

@@ -11,8 +11,8 @@ use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
 
 use crate::api::{
-    Attach, ConsumerOptions, Events, Habits, Handle, Mark, MessageId, Refusal, RefusalKind, StartAt,
-    SubscriptionKind,
+    Ack, Attach, ConsumerOptions, EntryPart, Events, Habits, Handle, Mark, MessageId, Refusal, RefusalKind,
+    StartAt, SubscriptionKind,
 };
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
@@ -20,7 +20,7 @@ use crate::shard::Shard;
 use crate::shared::{Context, Demand, Identity, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::{Consumer, Opening};
-use crate::topic::{PLACE_BYTES, Place, Topic};
+use crate::topic::{Nacks, PLACE_BYTES, Place, Topic};
 
 /// A client's request ids rise by less than this between two attaches. Java's begin at a random number.
 const REQUESTS_BETWEEN_MAX: u64 = 1 << 48;
@@ -185,9 +185,30 @@ impl<'a> Arrival<'a> {
             && named.is_ok_and(|it| (place.origin..place.floor).contains(&it))
     }
 
+    /// Its place, if it is a returning consumer that names what it has taken as a reader does, and yet may nack that.
+    fn place_of_consumer<'t>(&self, topic: &'t Topic) -> Option<&'t Place> {
+        self.place(topic).filter(|place| !place.began_at_id && self.habits.hides_its_epoch)
+    }
+
+    /// The first entry that such a consumer has taken and is not known to have acked.
+    fn unacked_from(&self, topic: &Topic) -> Option<Offset> {
+        let place = self.place_of_consumer(topic).filter(|_| !self.is_forgetful)?;
+        // Its client never acks the entry that it discards at its start, so a floor that is still there says nothing.
+        let is_stuck = matches!(place.asked, Some(StartAt::Id(_)))
+            && place.reason != StartReason::Taken
+            && place.floor == place.origin;
+        (!is_stuck).then(|| place.floor.max(topic.entries.chain.start().offset))
+    }
+
     /// Where it goes on, if that is not simply at the offset that it has `asked` for.
     pub fn resumption(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
         let start = self.request.start;
+        let epochs = self.place(topic).and_then(|place| place.nacks.epoch).zip(self.request.epoch);
+        if epochs.is_some_and(|(heard, named)| heard < named)
+            && let Some(unacked) = self.unacked_from(topic).filter(|&it| it < asked)
+        {
+            return Some(unacked);
+        }
         // A client whose seek has failed may have forgotten its start, and "the latest" is all that it then says.
         let is_uninformed =
             |place: &&Place| start == StartAt::Latest || place.asked.is_none_or(|earlier| earlier == start);
@@ -219,7 +240,8 @@ impl<'a> Arrival<'a> {
         consumer: &mut Consumer,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        let floor = shard.table.subscription(key).0.cursor.floor();
+        let subscription = shard.table.subscription(key).0;
+        let (floor, began_at) = (subscription.cursor.floor(), subscription.began_at);
         let topic = &mut shard.table[key.ledger];
         let start = self.request.start;
         let earlier = self.place(topic).and_then(|place| place.discards_since);
@@ -249,11 +271,19 @@ impl<'a> Arrival<'a> {
             }
         }
         let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
+        let unacked = self.unacked_from(topic).filter(|&it| it < began_at.min(floor));
+        let earlier = self.place_of_consumer(topic).map(|place| place.nacks);
+        // A consumer that keeps returning must not hold the retention for ever.
+        let awaited = unacked.map(|_| earlier.and_then(|it| it.awaited).unwrap_or((began_at, RECONNECTION)));
+        let is_ordered =
+            matches!(self.request.kind, SubscriptionKind::Exclusive | SubscriptionKind::Failover);
+        consumer.has_returned = is_ordered && earlier.is_some();
+        consumer.was_doubted = earlier.is_some_and(|it| it.was_doubted);
         let place = Place {
             asked: discards_since.is_none().then_some(start),
             request_id: self.attach.request_id,
             origin: floor,
-            floor,
+            floor: unacked.unwrap_or(floor),
             away: Duration::ZERO,
             was_closed: false,
             began_at_id,
@@ -264,12 +294,13 @@ impl<'a> Arrival<'a> {
             is_drained: discards_since.is_some() || consumer.is_sent_back,
             was_refused: false,
             discards_since,
+            nacks: Nacks { awaited, epoch: self.request.epoch, was_doubted: false },
             charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.
         let is_news = |old: &Place| {
             (old.asked, old.origin, old.reason) != (place.asked, place.origin, reason)
-                || floor < old.floor
+                || place.floor < old.floor
                 || old.was_refused
         };
         let is_news = self.place(topic).is_none_or(is_news);
@@ -309,13 +340,33 @@ pub fn note_ack(
     shard: &mut Shard,
     key: SubscriptionKey,
     handle: Handle,
+    ack: &Ack,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let Topic { subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
+    let consumer = subscriptions.with_id(key.id).expect("it has a consumer").consumer(handle);
+    if let Some(reader) = consumer.place
+        && places.get(reader).is_some_and(|place| place.nacks.awaited.is_some())
+    {
+        // Its subscription takes no note of an ack for what it had before its return.
+        for EntryPart { id, unacked } in ack.entries.iter().flatten() {
+            if let Ok(offset) = entries.chain.find(id.ledger, id.entry)
+                && !entries.chain.is_foreign(id.ledger)
+                && places
+                    .get(reader)
+                    .is_some_and(|it| it.floor == offset || (ack.is_cumulative && it.floor < offset))
+                && let Some(place) = places.edit(reader)
+            {
+                place.floor = offset + u64::from(unacked.is_empty());
+                shard.writer.touch(key.ledger, cx.now);
+            }
+        }
+    }
     // One that has taken only the entry at its start will name that start again.
     let may_be_at_start = |consumer: &Consumer| matches!(consumer.opening, Some(Opening::OneAtATime { .. }));
-    let picks =
-        |it: &Consumer| it.handle == handle && (it.is_forgetful || it.pace.is_some() || may_be_at_start(it));
-    edit_places(shard, key, picks, cx, |place, floor| place.floor = floor);
+    let needs_it =
+        |it: &Consumer| it.is_forgetful || it.has_returned || it.pace.is_some() || may_be_at_start(it);
+    edit_places(shard, key, |it| it.handle == handle && needs_it(it), cx, Place::follow);
 }
 
 /// Puts a reader that is away beyond the entries that it has queued, unless it has sought since.
@@ -356,6 +407,24 @@ pub fn note_given_back(
     }
 }
 
+/// Has what a consumer had left unacked before its return sent again, since it gives back all that it holds.
+pub fn note_all_given_back(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    handle: Handle,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Topic { subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
+    let subscription = subscriptions.with_id(key.id).expect("it has a consumer");
+    let Consumer { place, epoch, .. } = *subscription.consumer(handle);
+    let Some(place) = place.and_then(|reader| places.get_mut(reader)) else { return };
+    place.nacks.epoch = epoch;
+    if subscription.active() == Some(handle) && place.nacks.awaited.is_some() {
+        subscription.begin_earlier(place.floor.max(entries.chain.start().offset));
+        edit_places(shard, key, |it| it.handle == handle, cx, Place::start_at);
+    }
+}
+
 /// Call it before the consumers that `leaves` picks are removed.
 pub fn note_departure(
     shard: &mut Shard,
@@ -364,23 +433,14 @@ pub fn note_departure(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     edit_places(shard, key, leaves, cx, |place, floor| {
-        place.floor = floor;
+        place.follow(floor);
         place.subscription = None;
     });
 }
 
 /// Moves the places of a subscription's readers, which must still be attached, to where its cursor is.
 pub fn note_start(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
-    edit_places(
-        shard,
-        key,
-        |_| true,
-        cx,
-        |place, floor| {
-            place.origin = floor;
-            place.floor = floor;
-        },
-    );
+    edit_places(shard, key, |_| true, cx, Place::start_at);
 }
 
 /// The places that a subscription's seek moves, each with whether its client names the ids that it knows.
@@ -403,8 +463,7 @@ pub fn note_seek(
     let Some(place) = shard.table[ledger].places.edit(reader) else { return };
     place.asked = known.map(StartAt::Id);
     place.reason = StartReason::Sought;
-    place.origin = offset;
-    place.floor = offset;
+    place.start_at(offset);
     place.is_drained = true;
     place.discards_since = None;
     shard.writer.touch(ledger, cx.now);

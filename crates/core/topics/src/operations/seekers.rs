@@ -50,6 +50,7 @@ pub fn note_seek(
         was_refused: false,
         was_closed: false,
         discards_since: None,
+        nacks: Default::default(),
         charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
     };
     topic.places.insert(seeker, place, true);

@@ -73,6 +73,10 @@ pub struct Consumer {
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
     pub is_forgetful: bool,
+    /// Whether it is an Exclusive or Failover consumer that is not durable, and has been attached before.
+    pub has_returned: bool,
+    /// Whether it is such a one, and returns because its epoch was in doubt.
+    pub was_doubted: bool,
     pub appetite: Appetite,
     /// Whether it has ever granted more than one permit at a time.
     pub has_queue: bool,
@@ -149,6 +153,8 @@ impl Consumer {
             may_have_siblings: request.may_have_siblings,
             place: None,
             is_forgetful: false,
+            has_returned: false,
+            was_doubted: false,
             appetite: Appetite::Awaited(None),
             has_queue: false,
             has_given_back: false,

@@ -164,11 +164,16 @@ impl Cursor {
     /// Makes an entry that is wholly acked wanted again. The state ledger cannot say that, so the cursor must not be saved.
     pub fn unack(&mut self, offset: Offset) {
         if offset < self.floor {
-            self.above.insert(&(offset + 1..self.floor));
-            self.floor = offset;
+            self.lower_floor(offset..offset + 1);
         } else {
             self.above.remove(offset);
         }
+    }
+
+    /// The same for some entries below the floor.
+    pub fn lower_floor(&mut self, wanted: Range<Offset>) {
+        self.above.insert(&(wanted.end..self.floor));
+        self.floor = wanted.start;
     }
 
     fn ack_part(&mut self, offset: Offset, unacked: &[i64]) -> bool {

@@ -22,7 +22,7 @@ use records::intents::IntentId;
 use self::meter::Meter;
 pub use self::obstacle::Obstacle;
 use self::places::Places;
-pub use self::places::{PLACE_BYTES, Place};
+pub use self::places::{Nacks, PLACE_BYTES, Place};
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
 pub use self::retention::{

@@ -52,8 +52,22 @@ pub struct Place {
     pub was_refused: bool,
     /// Since when it has named a start that would make it discard what it has sought to.
     pub discards_since: Option<Time>,
+    /// What only this owner knows of it, if it is a consumer and may nack.
+    pub nacks: Nacks,
     /// What its namespace pays. It has none while the state ledger is being loaded.
     pub charge: Option<[Charge; 2]>,
+}
+
+/// A consumer that is not durable goes on behind what it has taken, as a reader does. But it may yet give that back.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Nacks {
+    /// Up to where it has taken entries before its return and is not known to have acked them, and for how much longer
+    /// its place's floor waits for those.
+    pub awaited: Option<(Offset, Duration)>,
+    /// The last epoch that it has named. A higher one tells of a nack that never arrived.
+    pub epoch: Option<u64>,
+    /// Whether it has been evicted because that epoch was in doubt.
+    pub was_doubted: bool,
 }
 
 /// One topic's places.
@@ -118,7 +132,10 @@ impl Places {
         self.by_key.retain(|&key, place| {
             let before = (place.floor, stage(place.away));
             match place.subscription {
-                Some(id) => place.floor = floor_of(id),
+                Some(id) => {
+                    place.await_nacks(elapsed);
+                    place.follow(floor_of(id));
+                }
                 None => place.away += elapsed,
             }
             let stays = place.away < if place.was_closed { RECONNECTION } else { memory };
@@ -129,17 +146,18 @@ impl Places {
         });
     }
 
-    /// The floors of the readers that may be on their way back.
+    /// The floors of the readers that may be on their way back, and of the consumers that may yet nack.
     pub fn awaited_floors(&self) -> impl Iterator<Item = Offset> {
-        let is_awaited = |place: &&Place| place.subscription.is_none() && place.away < RECONNECTION;
+        let is_awaited = |place: &&Place| {
+            (place.subscription.is_none() || place.nacks.awaited.is_some()) && place.away < RECONNECTION
+        };
         self.by_key.values().filter(is_awaited).map(|place| place.floor)
     }
 
     /// Puts them all back to `start`, because their offsets are in doubt.
     pub fn rewind(&mut self, start: Offset) {
         for place in self.by_key.values_mut() {
-            place.origin = start;
-            place.floor = start;
+            place.start_at(start);
             (place.is_drained, place.was_refused) = (false, false);
         }
     }
@@ -176,6 +194,27 @@ fn stage(away: Duration) -> (u64, u64) {
 }
 
 impl Place {
+    /// Has it go on at `offset`, with nothing owed to it from before.
+    pub fn start_at(&mut self, offset: Offset) {
+        (self.origin, self.floor, self.nacks.awaited) = (offset, offset, None);
+    }
+
+    /// Brings its floor to that of its subscription, unless that began beyond entries which it may yet give back.
+    pub fn follow(&mut self, floor: Offset) {
+        self.nacks.awaited.take_if(|_| self.floor >= self.origin);
+        self.floor = if self.nacks.awaited.is_some() { self.floor.min(floor) } else { floor };
+    }
+
+    /// Gives up on the entries whose time is over. Those of a later return then have theirs.
+    fn await_nacks(&mut self, elapsed: Duration) {
+        let Some((end, left)) = &mut self.nacks.awaited else { return };
+        *left = left.saturating_sub(elapsed);
+        if left.is_zero() {
+            self.floor = self.floor.max(*end);
+            self.nacks.awaited = Some((self.origin, RECONNECTION));
+        }
+    }
+
     fn save(&self) -> SavedPlace {
         let Self { request_id, origin, floor, began_at_id, index, reason, was_refused, .. } = *self;
         let asked = self.asked.map(|start| match start {
@@ -219,6 +258,7 @@ impl Place {
             is_drained: saved.was_refused,
             was_refused: saved.was_refused,
             discards_since: None,
+            nacks: Nacks::default(),
             charge: None,
         }
     }
