@@ -506,6 +506,24 @@ def java_seeks_partitions(site):
 
 
 @case
+def java_seeks_partitions_through_an_unload(site):
+    """The same, and partitions of the other brokers are unloaded once they have answered. Control: no broker is paused."""
+    cluster, names = Cluster(site), [f"{TOPIC}-partition-{index}" for index in range(16)]
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 16)
+
+    def pause():
+        slow = cluster.owner(names[0])
+        others = [name for name in names if cluster.owner(name) != slow][:3]
+        paused = [] if CONTROL else [slow]
+        cluster.tell(paused, signal.SIGSTOP)
+        for name in others:
+            threading.Timer(0.25, cluster.admin, ("PUT", f"{path_of(name)}/unload")).start()
+        threading.Timer(0.7, cluster.tell, (paused, signal.SIGCONT)).start()
+
+    return java(cluster, "seeks-partitions", pause=pause)
+
+
+@case
 def java_seeks_a_backlog(site):
     """Java's consumer of two partitions seeks as soon as it has subscribed, while their backlog arrives. Control: it waits first."""
     cluster = Cluster(site)

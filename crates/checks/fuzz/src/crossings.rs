@@ -266,6 +266,18 @@ fn a_seek_of_javas_reader_of_several_topics_never_waits_for_a_move() {
 }
 
 #[test]
+fn a_seek_of_javas_reader_of_several_topics_is_followed_by_quiet_although_it_crosses_an_unload() {
+    let request = || Subscribe { subscription: "multiTopicsReader-0123456789".into(), ..reader() };
+    let mut scene = Scene::new("Pulsar-Java-v4.2.4");
+    scene.ask(CloseConsumer::default());
+    scene.ask(request());
+    scene.unload();
+    assert!(matches!(scene.ask(seek_to(scene.ids[1]))[..], [Command::Success(_)]));
+    scene.ask(request());
+    assert_eq!(scene.ask(Flow { consumer_id: 0, permits: 10 }), []);
+}
+
+#[test]
 fn a_seek_that_waits_for_java_to_come_to_rest_goes_to_the_next_owner_as_it_was_asked() {
     let mut scene = Scene::new("Pulsar-Java-v4.2.4");
     scene.ask(Flow { consumer_id: 0, permits: 2 });

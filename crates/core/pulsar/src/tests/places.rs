@@ -392,6 +392,40 @@ fn javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_u
 }
 
 #[test]
+fn the_quiet_after_one_of_javas_several_seeks_outlasts_a_move_or_an_unload() {
+    let faults: [fn(&mut Rig); 2] = [Rig::crash, |rig| drop(run(rig, Verb::Unload))];
+    for (durable, has_returned) in [(false, false), (false, true), (true, false), (true, true)] {
+        for fault in faults {
+            let request = |request_id: u64| Subscribe {
+                subscription: "multiTopicsReader-5af3ecd".into(),
+                durable: Some(durable),
+                ..nth((1 << 50) + request_id, MessageId::EARLIEST)
+            };
+            let mut rig = rig_for(JAVA);
+            let ids = rig.fill(2);
+            read(&mut rig, A, request(1));
+            rig.wait(1_000);
+            rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+            if has_returned {
+                rig.consume(A, request(2), 100);
+            }
+            fault(&mut rig);
+            rig.heard(A);
+            rig.consume(A, request(3), 100);
+            rig.wait(600);
+            assert_eq!(rig.received(A), [0; 0], "{durable}, {has_returned}");
+            rig.wait(200);
+            assert_eq!(rig.received(A), [0, 1]);
+
+            take(&mut rig, A, &ids[..1]);
+            rig.disconnect(A);
+            let again = read(&mut rig, B, Subscribe { start_message_id: Some(ids[0]), ..request(4) });
+            assert!(again.contains(&1), "one that has read on is served at once");
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "its client would drop these")]
 fn known_issue_javas_reader_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take() {
     assert_eq!(

@@ -5,7 +5,7 @@ use ledger::WallTime;
 use ledger::log::Log;
 
 use super::readers::Arrival;
-use super::{bookmarks, create, detach, epochs, seekers, unload};
+use super::{bookmarks, create, detach, epochs, seek, seekers, unload};
 use crate::api::{
     Address, Attach, ClientId, ConsumerOptions, Event, Events, Handle, Mark, NAME_BYTES_MAX, Refusal,
     RefusalKind, StartAt, SubscriptionKind,
@@ -103,11 +103,13 @@ pub fn admit_consumer(
             let asked = search.as_ref().map_or(start_of(request, topic), |search| search.earliest(chain));
             let resumed = reader.as_ref().and_then(|reader| reader.resumption(topic, asked));
             let start = resumed.unwrap_or(asked);
+            let may_have_sought = reader.as_ref().is_some_and(|reader| reader.may_have_just_sought(topic));
             let key =
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
             let subscription = shard.table.subscription(key).0;
             subscription.search = search.filter(|_| resumed.is_none());
             subscription.began_at = start;
+            subscription.may_lack_its_quiet = may_have_sought;
             key
         }
     };
@@ -157,6 +159,9 @@ pub fn add_consumer(
     subscription.lone_seeker = None;
     consumer.habits = cx.shared.connections.habits(consumer.address.client);
     consumer.epoch_doubt = epochs::doubt(subscription, &consumer, chain.end());
+    if subscription.may_lack_its_quiet && consumer.seeks_with_siblings() {
+        seek::await_other_seeks(subscription, cx.now.time);
+    }
     subscription.attach(consumer, kind);
     subscription.announce_change(was_active, cx.events);
     cx.shared.stats.consumers += 1;

@@ -224,6 +224,15 @@ impl<'a> Arrival<'a> {
         Some(offset.clamp(chain.start().offset, chain.end()))
     }
 
+    /// Whether it is returning, and has taken no message since its start or its last seek.
+    pub fn may_have_just_sought(&self, topic: &Topic) -> bool {
+        self.place(topic).is_some_and(|place| match place.reason {
+            StartReason::Sought => true,
+            StartReason::Chosen => place.asked == Some(self.request.start),
+            StartReason::Taken => false,
+        })
+    }
+
     /// The first entry that it may not have finished, if it is returning.
     pub fn unfinished_from(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
         match self.is_forgetful {

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use ledger::WallTime;
 use ledger::log::Log;
+use ledger::{Time, WallTime};
 
 use super::{detach, readers, seekers};
 use crate::api::{
@@ -17,7 +17,7 @@ use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
-use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search};
+use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search, Subscription};
 
 /// How much longer than this one the seeks of a consumer's other partitions may take. Nothing tells when they end. It is
 /// short of a second, which applications often wait for a message before they conclude that there is none.
@@ -139,6 +139,12 @@ pub fn move_cursor(
     move_knowingly(shard, key, offset, unacked, asker, None, cx);
 }
 
+/// Sends a subscription nothing for as long as its consumer's client may drop it.
+pub fn await_other_seeks(subscription: &mut Subscription, now: Time) {
+    subscription.quiet_until = subscription.quiet_until.max(now + OTHER_SEEKS);
+    subscription.may_lack_its_quiet = false;
+}
+
 /// `known` is the id that the client has sought to, which it will name when it comes back.
 fn move_knowingly(
     shard: &mut Shard,
@@ -163,12 +169,14 @@ fn move_knowingly(
         subscription.lone_seeker = Some((*address).into());
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
-    if let Asker::Client(address, _) = asker
-        && let Some(seeker) = subscription.consumers.iter().find(|it| it.address == address)
-        && seeker.may_have_siblings
-        && seeker.habits.drops_during_its_seek
-    {
-        subscription.quiet_until = subscription.quiet_until.max(cx.now.time + OTHER_SEEKS);
+    let is_one_of_several = match asker {
+        Asker::Client(address, _) => {
+            subscription.consumers.iter().any(|it| it.address == address && it.seeks_with_siblings())
+        }
+        Asker::Operator(id) => cx.shared.errands.get_mut(id).is_some_and(|it| it.seeks_with_siblings()),
+    };
+    if is_one_of_several {
+        await_other_seeks(subscription, cx.now.time);
     }
     detach::evict_consumers(shard, key, cx);
     if !is_durable {

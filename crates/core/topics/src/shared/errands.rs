@@ -310,6 +310,11 @@ impl Errand {
         matches!(self.request, Request::Seek(..))
     }
 
+    /// Whether its consumer's client may seek on other topics at once.
+    pub(crate) fn seeks_with_siblings(&self) -> bool {
+        self.identity.seeks_with_siblings
+    }
+
     /// Whether it is the close of an attachment that has ended.
     pub fn is_close(&self) -> bool {
         matches!(self.request, Request::Close(_))

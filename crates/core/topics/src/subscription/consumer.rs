@@ -193,6 +193,11 @@ impl Consumer {
         self.awaited_pong = Some(ping);
     }
 
+    /// Whether its client may seek on other topics at once, and drop what this one brings until all have answered.
+    pub fn seeks_with_siblings(&self) -> bool {
+        self.may_have_siblings && self.habits.drops_during_its_seek
+    }
+
     /// Who it is, given its topic and its subscription.
     pub fn identity(&self, topic: &TopicName, subscription: &SmolStr) -> Identity {
         let Self { place, is_forgetful, .. } = *self;
@@ -201,7 +206,7 @@ impl Consumer {
             subscription: subscription.clone(),
             place,
             is_forgetful,
-            seeks_with_siblings: self.may_have_siblings && self.habits.drops_during_its_seek,
+            seeks_with_siblings: self.seeks_with_siblings(),
             queued: None,
         }
     }
