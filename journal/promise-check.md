@@ -330,4 +330,38 @@ The other findings match [known issues](../README.md#known-issues). Most were so
 | Pattern consumers gave up a new topic whose subscribe had timed out. | D1, D22, D35 |
 | Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
 
-In `storm`, one reader of pulsar-rs also got its last two entries again after a broker's close. Its last ack had followed that close, and its next attach came 5 s later, after brokers were killed. That was not traced further.
+In `storm`, one reader of pulsar-rs also got its last two entries again after a broker's close. Its last ack had followed that close, and its next attach came 5 s later, after brokers were killed. The next owner had been killed before it could note the reader's place. [It has since been mended](bugs/pulsar-rs-got-its-queue-twice.md).
+
+## The checks at 3ebacfa
+
+The check as it was at `e6206ed` ran with the seed 900396, and the present one with 839179 and 811513, on an overloaded machine.
+**No topic lost an acknowledged message or stored one twice, and no node crashed. But one subscription lost 8,045 messages.** Findings 32 to 34 did not come again, and two were new.
+
+**35. A Go consumer was sent twice its queue, stalled, and then passed over 8,045 messages** (`at-least-once`, `subscription-order` and `recovers`, in `moves` with 839179; breaks B4, B8, D8 and D18).
+It returned after a planned move, and was [made to subscribe twice](bugs/go-subscribed-twice.md). Both answers brought a grant of a whole queue, and the owner counted both. The thread that reads the connection blocked on the full queue,
+ahead of the receipt for which the application was waiting. The client gave the connection up after two keep-alive intervals, [went on reading it](bugs/go-read-a-closed-connection.md), and a cumulative ack passed the gap.
+The check puts this down to the client, but the client was not starved, and the second grant was the broker's doing. About one in a hundred of Go's returns had both grants counted. Only this one had a backlog that overflowed its queue.
+
+**36. A topic's count of partitions fell from four to three** (`no-fatal-error`, in `mixed` with 900396; breaks D24). A broker was paused while the topic grew, and woke while etcd had no quorum. Such a broker gives the count that it last saw.
+The tap does not record that answer, but a Go consumer then subscribed to three partitions anew, which it does only when the count falls. It forgot its old consumers without closing them, and 17 acks on the fourth partition failed. Nothing was lost.
+
+Four known issues showed in forms that README.md did not name, and now does.
+
+- Go's `HasNext` said no when slow disks held its answer up beyond the operation timeout, on a connection that was sound.
+- A Go consumer closed its old partitions because its first subscribe to a new one was refused at a move. Nothing had timed out.
+- A seek of Go's to a time before the ID that it had sought crossed a move. It was carried out where it is otherwise refused, and the consumer was then closed, as in finding 31.
+- Python's seeks failed when their broker was cut off, as its questions do.
+
+The other findings match [known issues](../README.md#known-issues). Errors, false answers and repeats were each sorted by what the wire or the client's log shows at that moment, and stalls by their fault. Under TLS only the logs can tell.
+
+| Finding | Promises |
+|---|---|
+| A late receipt acknowledged two of Python's sends before they were synced, and under the IDs of others, as in finding 1. | B1, B2 |
+| Topics stalled under the five faults of finding 6. | B11 |
+| Python made answers up when its connection broke. | D16, D17 |
+| Seeks failed as their topics changed owner, and Python's questions when their broker was cut off or their shard was stuck. | D24 |
+| Go's seeks back to a time failed, left their readers without messages until they were closed, or missed the part of a batch before their start. | B12, D16, D24, D36, D90 |
+| Python's pattern consumer gave up a new topic whose lookup, connection or subscribe had timed out. Once the subscribe succeeded just too late and was closed, which the check counts as broken. | B12, D1, D22, D35, D36 |
+| Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
+
+The record with finding 35 took over ten minutes to judge, since each lost message was looked for among all deliveries. Those are now indexed, and the verdicts are the same.

@@ -17,6 +17,8 @@ answer (`known_issue_a_question_is_answered_although_its_broker_is_cut_off`). A 
 **No fix is possible when the connection breaks.** The client then fails its pending requests itself, with the same result. So `seek` and `unsubscribe` return, `has_message_available` answers no,
 and `get_last_message_id` gives -1:-1. If the broker was killed before it read the request, no other broker ever learns of it, and the call has returned before the client reconnects.
 
+Go's `HasNext` has no way to return an error, and says no whenever its question fails. In the promise check it did so after its operation timeout of five seconds, while every disk was slow. The true answer came 41 ms later.
+
 **Tests.** `a_seek_or_an_unsubscribe_that_a_takeover_interrupts_gets_an_error_that_python_raises`, `what_python_waits_for_is_refused_before_its_connection_is_closed`, and the cases
 `topics/seek-at-a-deposed-owner` and `topics/seek-at-a-broker-that-is-cut-off`. `topics/seek-on-a-broken-connection` and
 `topics/question-on-a-broken-connection` are expected to fail.
