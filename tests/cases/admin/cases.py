@@ -448,6 +448,19 @@ def reset_to_foreign_id(folder):
         return got == [10, 10], f"of 10 unacked messages each, the two partitions then deliver {got}"
 
 
+def python_outlives_a_terminated_topic(folder):
+    with namespace(folder) as cluster:
+        client = stock_client(cluster.url, operation_timeout_seconds=5)
+        send(client, full("closed"), "abc")
+        if not CONTROL:
+            cluster.must("POST", f"{NS}/closed/terminate")
+        consumer = client.subscribe(full("closed"), "s", **EARLIEST)
+        for _ in range(3):
+            consumer.acknowledge(consumer.receive(15_000))
+        breaks = sum(time.sleep(0.05) or not consumer.is_connected() for _ in range(60))
+        return not breaks, f"a consumer that had acked all of its topic was disconnected at {breaks} of 60 looks"
+
+
 CASES = by_name(
     late_namespace_deletion,
     late_deletion,
@@ -466,4 +479,5 @@ CASES = by_name(
     deletion_misses_growth,
     repeated_deletion,
     reset_to_foreign_id,
+    python_outlives_a_terminated_topic,
 )

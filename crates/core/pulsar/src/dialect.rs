@@ -132,6 +132,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         forgets_its_only_permit: may_be_java,
         needs_quiet_before_eviction: may_be_java,
         trips_over_old_chunks: dialect == Dialect::Cpp || is_old || is_go_before(connect, [0, 21]),
+        trips_over_the_end: dialect == Dialect::Cpp || is_old_cpp || go_version(connect).is_some(),
         heeds_early_eviction: dialect == Dialect::Go && !is_go_before(connect, [0, 20]),
         ..dialect.habits()
     }
@@ -220,9 +221,12 @@ fn is_drawn_by_pulsar_rs(name: &str, prefix: &str) -> bool {
     })
 }
 
+fn go_version(connect: &Connect) -> Option<&str> {
+    [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix))
+}
+
 fn is_go_before(connect: &Connect, first: [u32; 2]) -> bool {
-    let version = [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix));
-    version.is_some_and(|version| release(version.trim_start_matches('v')).lt(first))
+    go_version(connect).is_some_and(|version| release(version.trim_start_matches('v')).lt(first))
 }
 
 fn release(version: &str) -> impl Iterator<Item = u32> {

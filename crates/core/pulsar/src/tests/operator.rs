@@ -100,6 +100,25 @@ fn a_terminated_topic_keeps_what_was_on_its_way_and_then_ends_for_good() {
 }
 
 #[test]
+fn only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended() {
+    for (version, is_told) in [
+        ("Pulsar-Java-v4.2.4", true),
+        ("2.10.6", true),
+        ("pulsar-rs-v6.9.1", true),
+        ("Pulsar-CPP-v4.1.0", false),
+        ("3.1.2", false),
+        ("Pulsar-Go-v0.21.0", false),
+        ("Pulsar Go v0.15.1", false),
+    ] {
+        let mut rig = Rig::new();
+        rig.connect(B, version);
+        rig.consume(B, subscribe(SubType::Shared), 10);
+        assert_eq!(run(&mut rig, Verb::Terminate), Outcome::Done);
+        assert_eq!(matches!(rig.heard(B)[..], [Command::ReachedEndOfTopic(_)]), is_told, "{version}");
+    }
+}
+
+#[test]
 fn a_peek_finds_an_entry_by_its_id_or_its_place_among_the_unacked() {
     let mut rig = Rig::new();
     rig.consume(A, subscribe(SubType::Shared), 0);

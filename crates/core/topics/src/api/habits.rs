@@ -69,6 +69,8 @@ pub struct Habits {
     pub attaches_after_closing: bool,
     /// A consumer keeps the first chunks of a message that was cut short, and drops the message when those come again.
     pub trips_over_old_chunks: bool,
+    /// It drops its whole connection if a consumer is told that its topic has ended.
+    pub trips_over_the_end: bool,
     /// A producer lets a message's chunks time out one by one, and credits their late receipts to the chunks that are left.
     pub miscredits_chunks: bool,
     /// A producer attaches again only if its connection is closed.

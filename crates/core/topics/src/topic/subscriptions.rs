@@ -119,7 +119,8 @@ impl Subscriptions {
     pub fn announce_end(&mut self, end: Offset, events: &mut impl Events) {
         let finished = self.by_id.iter_mut().filter(|each| each.cursor.floor() == end);
         for consumer in finished.flat_map(|subscription| &mut subscription.consumers) {
-            if consumer.welcomed && !std::mem::replace(&mut consumer.knows_the_end, true) {
+            let may_be_told = consumer.welcomed && !consumer.habits.trips_over_the_end;
+            if may_be_told && !std::mem::replace(&mut consumer.knows_the_end, true) {
                 events.emit(consumer.address, Event::EndOfTopic);
             }
         }

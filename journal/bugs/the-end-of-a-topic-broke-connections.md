@@ -1,0 +1,13 @@
+# The end of a terminated topic broke its consumers' connections
+
+**How it showed.** A Python consumer acked the last message of a terminated topic. From then on its client dropped its connection ten times a second, with every other producer and consumer on it.
+A reader of such a topic waited 30 s in `has_message_available` and then failed. It was the same at `e6206ed`.
+
+**Cause.** The broker sent `ReachedEndOfTopic`, as Pulsar's does. The clients for C++ and Go have no code for that command, and close a connection on which an unknown one arrives.
+The consumer then subscribed again, and was told again.
+
+**Fix.** Those clients, and Python's and Node.js's with them, are not told (`trips_over_the_end`). They have no way to pass the news to an application, so nothing is lost.
+
+**What is left.** C++'s releases before 3.0 announce themselves just as Java's do, and Java needs the command. They are still told.
+
+**Tests.** `only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended`, and the case `admin/python-outlives-a-terminated-topic`.
