@@ -316,6 +316,11 @@ def go_reader_seeks_back_and_asks(site):
 
 
 @case
+def go_reader_seeks_past_a_batch(site):
+    return go(Cluster(site), "reader-seeks-past-a-batch")
+
+
+@case
 def go_reader_seeks_to_its_start(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-to-its-start", publish=lambda: cluster.publish(numbers(3)))

@@ -977,6 +977,25 @@ fn gos_reader_that_seeks_back_is_sent_nothing_until_it_would_keep_it() {
 }
 
 #[test]
+fn gos_reader_that_asks_after_a_seek_to_a_time_does_not_get_the_batch_before() {
+    for start in [MessageId::EARLIEST, MessageId::LATEST] {
+        let mut rig = rig_for(GO);
+        let ids =
+            rig.fill_with(3, |nth, metadata| (metadata.batch_size, metadata.publish_time) = (Some(2), nth));
+        let consumer_name = go_reader(&mut rig, A, nth(1, start));
+        let again = |id, start| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, start) };
+        rig.ask(A, Seek { publish_time: Some(2), ..Seek::default() });
+        rig.ask(A, again(2, start));
+        // `HasNext` has taken the entry before for its start.
+        assert_eq!(read(&mut rig, A, again(3, ids[1])), [2]);
+        rig.crash();
+        rig.ask(B, again(4, ids[1]));
+        rig.ask(B, again(5, ids[1]));
+        assert_eq!(read(&mut rig, B, again(6, ids[1])), [2]);
+    }
+}
+
+#[test]
 fn gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so() {
     let (mut rig, ids, again) = sought_back();
     for request_id in 2..32 {

@@ -200,6 +200,15 @@ impl<'a> Arrival<'a> {
         (!is_stuck).then(|| place.floor.max(topic.entries.chain.start().offset))
     }
 
+    /// Whether it names the entry before the one that a seek to a time has led it to. Its client takes that for its start
+    /// when it asks for the last id, but would not discard all of it.
+    fn names_what_precedes(&self, place: &Place, topic: &Topic, asked: Offset) -> bool {
+        let Some(StartAt::Id(earlier)) = place.asked else { return false };
+        let was_put_there = earlier == MessageId::LATEST
+            || topic.entries.chain.offset_from(earlier.ledger, earlier.entry) != place.origin;
+        self.opens_slowly(topic) && self.request.mark.is_some() && was_put_there && asked + 1 == place.origin
+    }
+
     /// Where it goes on, if that is not simply at the offset that it has `asked` for.
     pub fn resumption(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
         let start = self.request.start;
@@ -210,8 +219,11 @@ impl<'a> Arrival<'a> {
             return Some(unacked);
         }
         // A client whose seek has failed may have forgotten its start, and "the latest" is all that it then says.
-        let is_uninformed =
-            |place: &&Place| start == StartAt::Latest || place.asked.is_none_or(|earlier| earlier == start);
+        let is_uninformed = |place: &&Place| {
+            start == StartAt::Latest
+                || place.asked.is_none_or(|earlier| earlier == start)
+                || self.names_what_precedes(place, topic, asked)
+        };
         let place = self.place(topic).filter(is_uninformed)?;
         let offset = match self.is_forgetful {
             true if self.surely_owns(place) => place.floor,
