@@ -8,8 +8,9 @@ import pulsar
 
 import wire
 from firewall import Firewall
-from harness import CONTROL, require, wait_until
+from harness import CONTROL, PROGRAMS, require, wait_until
 from members import EARLIEST, drain, make_namespace, small_cluster, stock_client, try_to_send
+from subscribers import drive
 
 PARTITIONS = 21
 
@@ -138,6 +139,22 @@ def policy_of_a_namesake(folder):
         except pulsar.PulsarException:
             return True, "such a topic is refused"
         return is_kept(cluster, f"persistent://t/n/{name}", f"nobody set a TTL for {name}")
+
+
+def go_partitions_fall(folder):
+    """A topic grows while one broker is cut off from etcd, and later etcd ends. Go asks the brokers in turn. Control: none is cut off."""
+    path = "persistent/public/default/scans/partitions"
+    with small_cluster(folder, brokers=2) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        cluster.must("PUT", path, 3)
+
+        def grow():
+            CONTROL or firewall.cut(["broker-1"], ["meta"])
+            require(wait_until(lambda: cluster.admin("POST", path, 4)[0] == 204, 90), "the topic cannot grow")
+            time.sleep(5)  # A refresh comes far later than the lease of what a broker remembers runs out.
+
+        actions = {"grow": grow, "end-etcd": lambda: cluster.kill("meta") or time.sleep(5)}
+        return drive([PROGRAMS / "go-clients", "partitions-fall", cluster.url], actions)
 
 
 def policy_not_heard(folder):
@@ -326,6 +343,7 @@ CASES = (
     policy_outlives_namespace,
     policy_of_a_namesake,
     partitions_at_start,
+    go_partitions_fall,
     plain_without_etcd,
     misspelt_policy,
 )

@@ -2,7 +2,7 @@
 //!
 //! A watch that is silent looks like one that has nothing to say. Without these answers, a lane that is cut off would
 //! go on dropping messages by a limit that has been lifted. The topics' `Licence` has the rule. While the store is out
-//! of reach, the driver has the seats answer in its place.
+//! of reach, the driver has the seats answer in its place. A topic's number of partitions counts as a limit here.
 
 use std::time::Duration;
 

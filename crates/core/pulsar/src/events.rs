@@ -192,6 +192,15 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
             Response::Catalogue(request_id, question, answer) => {
                 catalogue_response(request_id, question, answer)
             }
+            // Go takes a lower count than it has had for that of a new topic. After this kind of error it asks another host.
+            Response::Outdated(request_id, ..) if self.returning(client).is_some() => Command::error(
+                request_id,
+                TRY_AGAIN,
+                "this broker may have missed a growth of the topic; try again",
+            ),
+            Response::Outdated(request_id, question, answer) => {
+                catalogue_response(request_id, question, Some(answer))
+            }
             Response::AttachRefused(attachment, request_id, refusal) => {
                 self.note_answer(Address { client, attachment }, request_id);
                 Command::error(request_id, catalogue_error_code(refusal), refusal.to_string())

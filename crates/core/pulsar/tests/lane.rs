@@ -225,6 +225,39 @@ fn questions_about_partitions_do_not_wait_for_a_store_that_has_gone() {
     assert_eq!(port.answers, 1);
 }
 
+/// Go's client takes a count that falls for that of a new topic, and leaves its consumers and producers behind.
+#[test]
+fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth() {
+    let port = &mut Port::default();
+    let server = &mut server(port);
+    let (go, other) = (ClientId(1), ClientId(2));
+    for (client, version) in [(go, "Pulsar-Go-v0.21.0"), (other, "Pulsar-Java-v4.2.4")] {
+        let connect = Connect { client_version: version.into(), protocol_version: 20, ..Default::default() };
+        batch(server, port, [Input::ClientOpened(client), Input::Client(client, connect.into())]);
+    }
+    batch(server, port, [change(Change::Partitions("public/default/t".into(), Some(3)))]);
+    let check = port.limit_checks.pop();
+    let word = check.map(|id| Input::Cluster(lane::Input::Meta(id, MetaReply::Limits(Default::default()))));
+    batch(server, port, word.into_iter().chain([change(Change::Following(false))]));
+
+    let mut count = |client, topic: &str, now| {
+        let question = PartitionedMetadata { topic: topic.into(), ..Default::default() };
+        port.sent.clear();
+        server.handle(now, Input::Client(client, question.into()), port);
+        server.flush(now, port);
+        match &port.sent[..] {
+            [Command::PartitionedMetadataResponse(answer)] => Some(answer.partitions),
+            [Command::Error(_)] => None,
+            sent => panic!("{sent:?}"),
+        }
+    };
+    assert_eq!(count(go, "t", Now::default()), Some(3), "it has just been told that it has missed nothing");
+    let later = Now { wall: ledger::WallTime(60_000), ..Now::default() };
+    assert_eq!(count(go, "t", later), None);
+    assert_eq!(count(go, "plain", later), Some(0));
+    assert_eq!(count(other, "t", later), Some(3));
+}
+
 #[test]
 fn one_namespaces_held_requests_leave_room_for_anothers() {
     let attach =

@@ -59,6 +59,13 @@ pub(crate) fn forget(scope: &str) -> [Op; 3] {
     [Op::Delete(key::unconfirmed(scope)), Op::Delete(checksum), starts::limits_changed()]
 }
 
+/// The write that must go with a change after which no lane may rely on what it remembers.
+pub(crate) async fn announcement(store: &impl Store) -> Result<Op, Error> {
+    // After a cold start, the roll call must first note how recent the limits were.
+    roll_call::latest(&store.transact(Txn::of(roll_call::reads())).await?)?;
+    Ok(starts::limits_changed())
+}
+
 fn absent() -> Versioned<Retention> {
     Versioned { revision: Revision::ABSENT, value: Retention::default() }
 }

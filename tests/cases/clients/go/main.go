@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/apache/pulsar-client-go/pulsar"
@@ -130,9 +131,23 @@ func newPartitionTimesOut(pulsar.Client) {
 	verdict(false, "the old partition's message did not come in 30 s")
 }
 
+// See go_partitions_fall in ../../metadata/catalogue.py.
+func partitionsFall(client pulsar.Client) {
+	var counts []int
+	for _, action := range []string{"grow", "end-etcd"} {
+		cause(action)
+		for range 8 {
+			partitions, _ := client.TopicPartitions(topic)
+			counts = append(counts, len(partitions))
+		}
+	}
+	verdict(slices.Min(counts) == 4, "after the growth to 4 it counted %v, and then without etcd %v", counts[:8], counts[8:])
+}
+
 func main() {
 	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[2], Logger: log.DefaultNopLogger()}))
 	map[string]func(pulsar.Client){
 		"slow-consumer": slowConsumer, "chunks-through-breaks": chunksThroughBreaks, "new-partition-times-out": newPartitionTimesOut,
+		"partitions-fall": partitionsFall,
 	}[os.Args[1]](client)
 }

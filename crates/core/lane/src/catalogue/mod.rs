@@ -2,7 +2,7 @@
 //!
 //! The watched records could be a moment behind the command that created a topic, so the metadata store itself is
 //! asked. While it does not answer, partitions are given as last seen, so that clients can still reach the topics
-//! that exist.
+//! that exist. A lane that cannot know that it has heard of every growth says so with its answer.
 
 mod bookmarks;
 mod head_starts;
@@ -46,6 +46,8 @@ pub struct Catalogue {
     was_following: bool,
     /// Whether it ever was. Until then it has not seen the partitioned topics, and says nothing from memory.
     has_followed: bool,
+    /// Whether it has the licence of the limits, which covers growths too. Set it before anything that may respond.
+    pub is_current: bool,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,
     pub bookmarks: Bookmarks,
@@ -66,6 +68,7 @@ impl Catalogue {
             next_admission: AdmissionId(0),
             was_following: false,
             has_followed: false,
+            is_current: false,
             watchers: Watchers::new(WATCHERS_MAX),
             head_starts: HeadStarts::new(Duration::from_millis(tuning.head_start_millis)),
             bookmarks: Bookmarks::default(),
@@ -188,8 +191,13 @@ impl Catalogue {
         answer: Option<Answer>,
         out: &mut impl Protocol,
     ) {
-        let answer = answer.or_else(|| self.last_seen(question).filter(|_| self.has_followed));
-        out.respond(client, Response::Catalogue(request_id, question, answer));
+        let response = match self.last_seen(question).filter(|_| answer.is_none() && self.has_followed) {
+            Some(seen @ Answer::Partitions(1..)) if !self.is_current => {
+                Response::Outdated(request_id, question, seen)
+            }
+            seen => Response::Catalogue(request_id, question, answer.or(seen)),
+        };
+        out.respond(client, response);
         self.release_reads(client, out);
     }
 

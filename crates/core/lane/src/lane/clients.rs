@@ -129,6 +129,7 @@ impl Lane {
 
     /// Asks the catalogue. The answer is a [`Response::Catalogue`](crate::Response::Catalogue).
     pub fn ask(&mut self, client: ClientId, request_id: u64, question: Question, out: &mut impl Protocol) {
+        self.license_catalogue();
         self.catalogue.ask(client, request_id, question, out);
     }
 

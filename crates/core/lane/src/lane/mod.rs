@@ -118,6 +118,7 @@ impl Lane {
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
             Input::Catalogue(id, answer) => {
+                self.license_catalogue();
                 if let Some((shard, id, answer)) =
                     self.catalogue.on_answer(id, answer, &mut self.cluster, out)
                 {
@@ -192,8 +193,13 @@ impl Lane {
             self.meta_waiters.insert(id, (waiter, now));
             out.peers().meta(id, request);
         }
+        self.license_catalogue();
         self.catalogue.flush(&mut self.cluster, out);
         mem::take(&mut self.closed)
+    }
+
+    fn license_catalogue(&mut self) {
+        self.catalogue.is_current = self.shards.shared.policies.licence.allows(None, self.cluster.env.now);
     }
 
     /// What is to be asked of other brokers, on behalf of this lane's clients. The driver asks each topic's owner, as

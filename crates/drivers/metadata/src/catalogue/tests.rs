@@ -60,6 +60,17 @@ async fn a_topic_is_listed_on_first_use_and_implies_its_namespace_and_tenant() {
 }
 
 #[tokio::test]
+async fn a_growth_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let before = limits::changed(&store).await.unwrap();
+    topics::grow(&store, TOPIC, 2, None).await.unwrap();
+    assert_eq!(limits::changed(&store).await.unwrap(), before);
+    topics::grow(&store, TOPIC, 3, None).await.unwrap();
+    assert!(limits::changed(&store).await.unwrap() > before);
+}
+
+#[tokio::test]
 async fn a_name_is_plain_or_partitioned_and_partitions_only_grow() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();

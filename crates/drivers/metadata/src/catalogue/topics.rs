@@ -206,7 +206,12 @@ pub async fn grow(
             ))
             .into());
         }
-        if store.commit(namespace_of(topic), write(topic, Some(before), partitions)).await? {
+        let is_more = partitions > before.value;
+        let mut change = write(topic, Some(before), partitions);
+        if is_more {
+            change.txn.then.push(limits::announcement(store).await?);
+        }
+        if store.commit(namespace_of(topic), change).await? {
             return Ok(());
         }
     }
