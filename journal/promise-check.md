@@ -83,7 +83,7 @@ The wire shows that the broker answered rightly. It can still avoid some, such a
 | Go | After a seek to a time, a reader drops what lies before the ID that it last sought or read. | 10 runs |
 | Python | `has_message_available` says no if the connection closes just then. | 13 runs |
 
-The workload avoids two more. Python sends a sequence ID of 0 as if none were given, so Pulsar's deduplication then drops a later message. Go, with
+The workload avoids two more. Python sends a sequence ID of 0 as if none were given, so Pulsar's deduplication [then drops a later message](bugs/python-left-out-a-zero.md). Go, with
 receipts and a small queue, grants too many permits for half-acked batches and blocks its own connection.
 
 ## That the check can fail

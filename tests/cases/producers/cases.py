@@ -485,6 +485,23 @@ def go_repeats_compressed_batches(stage, kind="go"):
 
 
 @case
+def python_repeats_from_zero(stage):
+    """Each run of an application sends a growing list from its beginning, with each message's index as its sequence ID."""
+    stage.start()
+    stage.turn_on_deduplication()
+    client = stage.client("python")
+    for run, count in enumerate([50, 50, 51, 80]):
+        key, before = f"p{run}", client.outcomes()
+        client.do("create", key, topic=TOPIC, name="billing")
+        client.do("send", key, count=count, sequence=int(CONTROL), rise=1)
+        client.await_outcomes(before + count)
+        client.do("close", key)
+        read = [int(label.split(":")[1]) for label in stage.read() if not label.endswith(":0")]
+        expect(read == list(range(1, count)), f"after {run + 1} runs, {len(read)} of {count - 1} later messages are stored")
+    return "each message after the first was stored once"
+
+
+@case
 def python_repeats_compressed_batches(stage):
     return go_repeats_compressed_batches(stage, "python")
 

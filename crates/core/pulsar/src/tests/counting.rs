@@ -569,6 +569,66 @@ fn known_issue_a_lazy_producer_of_an_old_python_s_loses_nothing_under_a_name_tha
     assert!(is_stored_as(&mut rig, 1, 0), "its first message is dropped");
 }
 
+/// A new run of Python's that sends the IDs below `end`. Its client sends the 0 under the next number of its own count.
+fn run_from_zero(rig: &mut Rig, run: usize, end: u64) -> Vec<Frame> {
+    rig.heard(A);
+    rig.disconnect(A);
+    rig.connect(A, PYTHON);
+    let zero = (rig.produce(A, producer("p")).last_sequence_id + 1).cast_unsigned();
+    (0..end).map(|id| numbered(100 * run + id as usize, if id == 0 { zero } else { id })).collect()
+}
+
+#[test]
+fn python_loses_nothing_when_each_run_repeats_its_messages_from_zero() {
+    for is_pipelined in [false, true] {
+        let mut rig = attached(PYTHON);
+        for (run, end) in [3, 3, 4, 2, 6].into_iter().enumerate() {
+            for frame in run_from_zero(&mut rig, run, end) {
+                if is_pipelined { rig.tell(A, frame) } else { drop(rig.ask(A, frame)) }
+            }
+            rig.settle();
+            rig.wait(100);
+            rig.name_bytes();
+            if run % 2 == 1 {
+                rig.crash();
+            }
+        }
+        assert_eq!(rig.stored(), [0, 1, 2, 100, 200, 203, 300, 400, 404, 405], "{is_pipelined}");
+    }
+}
+
+#[test]
+fn python_s_repeat_from_zero_loses_nothing_wherever_the_broker_fails() {
+    // Unless the 1 is resent, the owner must have had the time to save what it showed.
+    for (cut, resent, millis) in (1..6).flat_map(|cut| [(cut, cut, 0), (cut, cut, 100), (cut, 0, 100)]) {
+        let mut rig = attached(PYTHON);
+        rig.send_all(A, 0..4);
+        let frames = run_from_zero(&mut rig, 1, 6);
+        rig.send_frames(A, frames[..cut].iter().cloned());
+        fail_over(&mut rig, millis);
+        rig.send_frames(A, frames[cut - resent..].iter().cloned());
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 100, 104, 105], "{cut}, {resent}, {millis}");
+    }
+}
+
+#[test]
+fn python_s_first_message_after_resuming_is_dropped_when_it_is_repeated() {
+    let mut rig = attached(PYTHON);
+    rig.send_all(A, 0..4);
+    run_from_zero(&mut rig, 1, 0);
+    let frames = [4, 4, 2, 4, 5, 1, 4, 5].into_iter().enumerate().map(|(nth, id)| numbered(10 + nth, id));
+    assert_eq!(rig.send_frames(A, frames), [true, false, false, false, true, false, false, false]);
+}
+
+/// The application sends 0, 0 and 1. One that sends 0, 1 and 1 makes the same frames, and wants the last dropped.
+#[test]
+#[should_panic(expected = "the new message is dropped")]
+fn known_issue_python_s_repeat_of_the_sequence_id_zero_costs_no_other_message() {
+    let mut rig = attached(PYTHON);
+    let stored = rig.send_frames(A, [numbered(0, 0), numbered(1, 1), numbered(2, 1)]);
+    assert!(stored[2], "the new message is dropped");
+}
+
 fn repeat_from_inside_a_batch(packing: u32) -> Vec<bool> {
     let mut rig = attached(GO);
     rig.send_frames(A, [batch(0..10, packing, 1), batch(10..20, packing, 1)]);

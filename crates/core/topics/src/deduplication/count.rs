@@ -53,6 +53,8 @@ pub struct Count {
     is_receipt_overdue: bool,
     /// How many more entries must be confirmed before `confirmed` is as far with the recount as `accepted`.
     recount_ends_in: Option<u32>,
+    /// How many more entries must be confirmed before `confirmed` too has [given its first number back](Self::note_repeat).
+    zero_ends_in: Option<u32>,
 }
 
 impl Gaps {
@@ -126,6 +128,12 @@ impl Gaps {
         }
     }
 
+    /// Opens the numbers again that have been taken since the earlier producers'.
+    fn reopen(&mut self) {
+        self.ranges = Vec::from_iter(Some(self.earlier_end..u64::MAX));
+        self.touch(0);
+    }
+
     fn close_below(&mut self, number: u64) {
         self.ranges.retain(|gap| gap.end > number);
         self.ranges.iter_mut().take(1).for_each(|gap| gap.start = gap.start.max(number));
@@ -144,6 +152,7 @@ impl Count {
             timely_receipt: None,
             is_receipt_overdue: false,
             recount_ends_in: None,
+            zero_ends_in: None,
         }
     }
 
@@ -242,6 +251,7 @@ impl Count {
 
     /// Counts an entry that is confirmed, or that a takeover has found. It is `None` if its number is another's.
     pub fn confirm(&mut self, entry: Option<(Metadata, &Body)>) {
+        self.zero_ends_in = self.zero_ends_in.map(|entries| entries - 1);
         self.recount_ends_in = self.recount_ends_in.map(|entries| entries - 1);
         if self.recount_ends_in.take_if(|entries| *entries == 0).is_some() {
             self.confirmed.recount = self.accepted.recount;
@@ -264,12 +274,28 @@ impl Count {
 
     /// A used number has come again, which no client does by itself. So the application is going back over what it has
     /// sent, and gaps that may hold such numbers must go.
-    pub fn note_repeat(&mut self) {
+    ///
+    /// Python's client takes the number 0 for none, and gives that message the next of its own count. So if a producer
+    /// has used only that one and goes on with 1, its application has begun at 0, and has yet to use the other.
+    pub fn note_repeat(&mut self, number: u64, unconfirmed: u32) {
+        let Gaps { ref ranges, earlier_end, .. } = self.accepted;
+        let has_used_one = ranges.len() == 1 && self.accepted.open_end().checked_sub(1) == Some(earlier_end);
+        if self.counting == Counting::Recounting && number == 1 && earlier_end > 1 && has_used_one {
+            self.accepted.reopen();
+            self.zero_ends_in = Some(unconfirmed);
+        }
         for gaps in [&mut self.confirmed, &mut self.accepted] {
             if gaps.recount != Recount::UnderWay && std::mem::take(&mut gaps.is_vague) {
                 gaps.close_below(gaps.open_end());
             }
         }
+    }
+
+    /// Where the used numbers really end, once the entry that stood for a 0 is confirmed. It says so only once.
+    pub fn take_end_without_zero(&mut self) -> Option<u64> {
+        self.zero_ends_in.take_if(|entries| *entries == 0)?;
+        self.confirmed.reopen();
+        Some(self.confirmed.earlier_end)
     }
 
     /// What it takes.

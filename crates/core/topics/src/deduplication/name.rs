@@ -147,6 +147,13 @@ impl Name {
         }
     }
 
+    /// Takes back the number that its client has given [in place of a 0](Count::note_repeat).
+    pub(super) fn forget_zero(&mut self) {
+        if let Some(end) = self.count.as_mut().and_then(|count| count.take_end_without_zero()) {
+            self.numbers.complete_end = self.numbers.complete_end.min(end);
+        }
+    }
+
     /// Whether it has no producer, and all that was sent under it is confirmed.
     pub(super) fn is_absent(&self) -> bool {
         self.session.is_none() && self.unconfirmed == 0

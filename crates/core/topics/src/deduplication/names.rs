@@ -350,9 +350,13 @@ impl Names {
                 Verdict::New(_) if !is_forwarded => {
                     count.accept(metadata, body, session.expect("just looked at"), unconfirmed)
                 }
-                Verdict::UsedNumber => count.note_repeat(),
+                Verdict::UsedNumber => count.note_repeat(metadata.sequence_id, unconfirmed),
                 _ => {}
             });
+            if matches!(verdict, Verdict::UsedNumber) {
+                self.edit(id, Name::forget_zero);
+                self.settle();
+            }
         }
         verdict
     }
@@ -379,6 +383,7 @@ impl Names {
                 name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
             }
             stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));
+            name.forget_zero();
             name.unconfirmed -= 1;
         });
         if !std::mem::replace(&mut name.is_changed, true) {

@@ -130,6 +130,8 @@ pub fn publish(
                 return detach::evict(shard, address, cx);
             }
             probe::reached("publish: a duplicate by its number");
+            // It may have changed the name's count.
+            shard.writer.touch(ledger, cx.now);
             cx.shared.stats.duplicates += 1;
             // The send that used the number may not be confirmed yet, but it is ahead of this barrier.
             shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));

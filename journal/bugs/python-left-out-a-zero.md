@@ -1,0 +1,25 @@
+# Python left out a sequence ID of 0, and a later message was dropped
+
+**How it showed.** Under Pulsar's deduplication, each run of a Python application sent a growing list from its beginning, with each message's index as its sequence ID. Every run stored the first message again. Each also
+used up the ID of one message that was yet to come, and that message was then acknowledged and dropped.
+
+**Cause.** The client's `send` and `send_async` take an ID of 0 for none, so the message gets the next number of the client's own count. That is one above the last ID that the producer was told. The rule then takes the
+application's own message with that ID for a repeat.
+
+**Fix.** If a producer of this family has used nothing but that one number, and then sends a 1 that an earlier run has used, its application has begun at 0. The number is given back (`note_repeat` in
+`deduplication/count.rs`). A message may use it again, and the next run is told the last ID without it.
+
+**Cost.** No format changes. An application that resumes after its last ID, sends exactly one message and then goes back to 1 has that message stored twice when it comes to it again. A repeat that is dropped by its
+number now leads to a commit of the shard's state, as a stored message does.
+
+**What remains.** No broker can mend it wholly, since nothing in a frame says who chose its ID.
+
+- The message with the ID 0 is stored again by every run. It is the very frame of an application that resumes, or that leaves the numbering to its client.
+- The loss remains wherever no used 1 follows at once. An application that sends 0, repeats it, and sends 1 makes the frames 0, 1 and 1. So does one that sends 0 and 1, and repeats the 1. The first is owed the last
+  frame, and the second turned the rule on in order to have it dropped. Their contents do not tell them apart, since messages may be equal. The same goes for a run whose predecessor had stored only its 0.
+- The number also stays used if the 1 is in the same batch, if the broker dies within 80 ms of dropping the 1, or if the name's last run was not judged by the rule or sent out of order.
+
+Number messages from 1.
+
+**Tests.** `python_loses_nothing_when_each_run_repeats_its_messages_from_zero`, the two that follow it, and the case `producers/python-repeats-from-zero`.
+`known_issue_python_s_repeat_of_the_sequence_id_zero_costs_no_other_message` is expected to fail.
