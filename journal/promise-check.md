@@ -84,7 +84,7 @@ The wire shows that the broker answered rightly. It can still avoid some, such a
 | Python | `has_message_available` says no if the connection closes just then. | 13 runs |
 
 The workload avoids two more. Python sends a sequence ID of 0 as if none were given, so Pulsar's deduplication [then drops a later message](bugs/python-left-out-a-zero.md). Go, with
-receipts and a small queue, grants too many permits for half-acked batches and blocks its own connection.
+receipts and a small queue, granted too many permits for half-acked batches and [blocked its own connection](bugs/go-granted-permits-for-acked-messages.md).
 
 ## That the check can fail
 

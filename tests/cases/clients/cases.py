@@ -345,6 +345,11 @@ def java_chunks_through_breaks(site):
 
 
 @case
+def go_inherits_begun_batches(site):
+    return go(Cluster(site), "inherits-begun-batches")
+
+
+@case
 def go_chunks_through_breaks(site):
     return through_breaks(site, lambda cluster, cut: go(cluster, "chunks-through-breaks", cut=cut))
 

@@ -82,6 +82,7 @@ impl Dialect {
                 counting: Counting::Overtaking,
                 attaches_twice: true,
                 overtakes_sends: true,
+                counts_acked_messages: true,
                 misplaces_readers: true,
                 takes_a_name: true,
                 waits_for_its_seek: true,

@@ -55,6 +55,37 @@ func slowConsumer(client pulsar.Client) {
 	verdict(large > 0, "it and its successor got %d small messages and %d of 1 large", small, large)
 }
 
+// A consumer leaves the last message of each of 100 batches unacked. Its successor has a short queue, and waits for the
+// receipt of each ack. Control: that queue is long.
+func inheritsBegunBatches(client pulsar.Client) {
+	options := pulsar.ConsumerOptions{
+		Topic: topic, SubscriptionName: "billing", Type: pulsar.Shared, EnableBatchIndexAcknowledgment: true, AckWithResponse: true,
+	}
+	first := must(client.Subscribe(options))
+	producer := must(client.CreateProducer(pulsar.ProducerOptions{Topic: topic, BatchingMaxMessages: 10, BatchingMaxPublishDelay: time.Hour}))
+	for range 1000 {
+		producer.SendAsync(context.Background(), &pulsar.ProducerMessage{Payload: []byte("scan")}, func(pulsar.MessageID, *pulsar.ProducerMessage, error) {})
+	}
+	must(0, producer.Flush())
+	for range 1000 {
+		if message := must(next(first)); message.ID().BatchIdx() != 9 {
+			must(0, first.Ack(message))
+		}
+	}
+	first.Close()
+	if !control {
+		options.ReceiverQueueSize = 10
+	}
+	second := must(client.Subscribe(options))
+	time.Sleep(time.Second)
+	for count := range 100 {
+		if err := second.Ack(must(next(second))); err != nil {
+			verdict(false, "after %d of 100 messages an ack failed: %v", count, err)
+		}
+	}
+	verdict(true, "it acked all 100 messages")
+}
+
 // See through_breaks in cases.py.
 func chunksThroughBreaks(client pulsar.Client) {
 	var outcomes []string
@@ -148,6 +179,6 @@ func main() {
 	client := must(pulsar.NewClient(pulsar.ClientOptions{URL: os.Args[2], Logger: log.DefaultNopLogger()}))
 	map[string]func(pulsar.Client){
 		"slow-consumer": slowConsumer, "chunks-through-breaks": chunksThroughBreaks, "new-partition-times-out": newPartitionTimesOut,
-		"partitions-fall": partitionsFall,
+		"partitions-fall": partitionsFall, "inherits-begun-batches": inheritsBegunBatches,
 	}[os.Args[1]](client)
 }

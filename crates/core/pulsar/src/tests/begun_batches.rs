@@ -35,6 +35,21 @@ fn deliveries(rig: &mut Rig, seconds: u64) -> Vec<(u64, Vec<i64>)> {
 }
 
 #[test]
+fn gos_consumer_pays_for_the_acked_part_of_a_batch_since_it_grants_permits_for_that_too() {
+    for (version, expected) in [("Pulsar-Go-v0.21.0", 2), ("Pulsar-Java-v4.2.4", 8)] {
+        let mut rig = Rig::new();
+        let ids = fill(&mut rig, 20);
+        rig.consume(C, subscribe(SubType::Shared), 80);
+        let part = |id: &MessageId| AckId { ack_set: vec![0b1000], ..AckId::new(id.ledger, id.entry) };
+        rig.ask(C, Ack { ids: ids.iter().map(part).collect(), ..ack(&[]) });
+        rig.disconnect(C);
+        greet(&mut rig, A, version);
+        rig.consume(A, subscribe(SubType::Shared), 8);
+        assert_eq!(deliveries(&mut rig, 1).len(), expected, "{version}");
+    }
+}
+
+#[test]
 fn no_acked_message_of_a_begun_batch_comes_again() {
     assert_eq!(deliveries(&mut inherited("a"), 600), []);
 }
