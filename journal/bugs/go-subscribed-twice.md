@@ -23,7 +23,7 @@ A reader is sent back too, after [the refusal](go-reader-drops-an-entry.md) that
 been hit, since it gets one entry at a time until it acks. A consumer that is not durable has no such protection.
 
 **What is left.** A client that does not say its release has only the lookup and the 100 ms, and so has a consumer at its first return after an upgrade of the brokers.
-The forced subscribe has [a race of its own](go-acted-late-on-its-first-answer.md).
+The forced subscribe had [a race of its own](go-acted-late-on-its-first-answer.md).
 
 **Cost.** Each lookup of Go's takes one more round trip, and its ordered consumers look their topic up after a move. Each reconnection of an ordered consumer or a reader, also after a seek, takes one more lookup and subscribe.
 A Key_Shared consumer of Go that may be returning gets its first message 100 ms later.

@@ -292,6 +292,21 @@ def go_consumers_after_seeks(site):
     return go(cluster, "consumers-after-seeks", unload=cluster.unload)
 
 
+def go_through_faults(site, name):
+    cluster = Cluster(site)
+    return go(cluster, name, unload=cluster.unload, restart=lambda: cluster.restart(cluster.owner(), signal.SIGKILL))
+
+
+@case
+def go_seekers_through_faults(site):
+    return go_through_faults(site, "seekers-through-faults")
+
+
+@case
+def go_starved_consumers(site):
+    return go_through_faults(site, "starved-consumers")
+
+
 @case
 def go_unsubscribes_after_seek(site):
     return go(Cluster(site), "unsubscribes-after-seek")
@@ -636,6 +651,7 @@ class Relay:
         self.to_broker.set(), self.to_client.set()
         self.last_command, self.clients = None, []
         self.before = lambda command: None
+        self.holds_back = lambda command, sink, frame: False
         threading.Thread(target=self.serve, args=(socket.create_server(("127.0.0.2", port)), port), daemon=True).start()
 
     def serve(self, listener, port):
@@ -652,6 +668,8 @@ class Relay:
                 if gate is self.to_broker:
                     self.last_command = rest[5]
                     self.before(rest[5])
+                    if self.holds_back(rest[5], sink, size + rest):
+                        continue
                     if rest[5] == wire.SUBSCRIBE:
                         gate.wait()
                 else:
@@ -731,6 +749,37 @@ def go_subscribes_twice_with_many_connections(site):
 @case
 def go_reader_subscribes_twice_with_many_connections(site):
     return subscribes_twice(site, "reader-subscribes-twice-with-many-connections", backlog=150)
+
+
+@case
+def go_grants_twice(site):
+    """A consumer with a backlog returns after an unload. The thread that grants its permits is late, so that its next subscribe
+    goes first. Control: it is not late."""
+    cluster = Cluster(site, "--set", "broker:advertise=127.0.0.2")
+    relays, held = [Relay(port) for port in cluster.ports], []
+    for start in range(0, 2000, 500):
+        cluster.publish(numbers(500, start))
+
+    def release():
+        with contextlib.suppress(IndexError):
+            held.pop()()
+
+    def hold(command, sink, frame):
+        if command == wire.FLOW and held:
+            release()
+            for relay in relays:
+                relay.holds_back = lambda *_: False
+        elif command == wire.FLOW:
+            held.append(lambda: sink.sendall(frame))
+            threading.Timer(0.5, release).start()
+            return True
+
+    def unload():
+        for relay in [] if CONTROL else relays:
+            relay.holds_back = hold
+        cluster.unload()
+
+    return go(cluster, "grants-twice", unload=unload)
 
 
 @case

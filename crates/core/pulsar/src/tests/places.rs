@@ -807,7 +807,9 @@ fn read_after_a_late_subscribe(version: &str, subscription: &str, first_id: u64)
     rig.ask(B, again(3));
     rig.disconnect(B);
     // Go's is asked twice.
-    rig.ask(C, again(7));
+    if let [Command::CloseConsumer(_), Command::Success(_)] = rig.ask(C, again(7))[..] {
+        rig.flow(C, 10);
+    }
     read(&mut rig, C, again(8))
 }
 

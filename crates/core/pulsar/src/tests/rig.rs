@@ -292,10 +292,11 @@ impl Rig {
         }
     }
 
-    /// Attaches a consumer, a second time if it is sent back with the answer, and gives it permits.
+    /// Attaches a consumer, a second time if it is sent back with the answer, and grants permits for each answer.
     pub fn consume(&mut self, client: ClientId, request: Subscribe, permits: u32) {
         let mut heard = self.ask(client, request.clone());
         if let [Command::CloseConsumer(_), Command::Success(_)] = heard[..] {
+            self.flow(client, permits);
             heard = self.ask(client, request);
         }
         assert!(matches!(heard[0], Command::Success(_) | Command::Renamed(_)), "{heard:?}");

@@ -19,6 +19,9 @@ struct Go {
     /// The first is the entry that it holds apart. Each has the number of messages that are left of it.
     queue: VecDeque<(MessageId, u64, u32)>,
     queue_size: u32,
+    /// Until it is this long, the queue doubles when the next message is handed over, once for each entry.
+    queue_max: u32,
+    may_grow: bool,
     counted: u32,
     taken: Vec<u64>,
 }
@@ -38,7 +41,17 @@ impl Go {
             metadata.is_encrypted = is_encrypted;
         });
         let queue = VecDeque::new();
-        let mut go = Self { rig, request, start: None, queue, queue_size: 10, counted: 0, taken: Vec::new() };
+        let mut go = Self {
+            rig,
+            request,
+            start: None,
+            queue,
+            queue_size: 10,
+            queue_max: 0,
+            may_grow: false,
+            counted: 0,
+            taken: Vec::new(),
+        };
         go.attach();
         (go, ids)
     }
@@ -57,11 +70,11 @@ impl Go {
         if let Some(Command::Renamed(stats)) = heard.iter().find(|it| matches!(it, Command::Renamed(_))) {
             self.request.consumer_name = stats.consumer_name.clone();
         }
+        self.counted = 0;
+        self.rig.flow(A, self.queue_size);
         if matches!(heard[0], Command::CloseConsumer(_)) {
             return self.attach();
         }
-        self.counted = 0;
-        self.rig.flow(A, self.queue_size);
         self.read();
     }
 
@@ -74,7 +87,7 @@ impl Go {
 
     fn count(&mut self, messages: u32) {
         self.counted += messages;
-        if self.counted >= self.queue_size / 2 {
+        if self.counted >= (self.queue_size / 2).max(1) {
             self.rig.tell(A, Flow { consumer_id: 0, permits: std::mem::take(&mut self.counted) });
         }
     }
@@ -87,13 +100,15 @@ impl Go {
             if body.metadata().unwrap().chunk.is_some() {
                 self.count(1);
             } else if message.ack_set == [0] {
-                assert!(self.queue.is_empty(), "before 0.19 it would queue an empty list, and panic at that");
+                // Before 0.19 it would queue an empty list, and panic at that.
+                assert!(self.queue.is_empty(), "it is sent more while it holds an entry");
                 self.count(messages);
             } else if Some(id.entry) < self.start {
                 self.rig.tell(A, Ack { request_id: None, ..ack(&[id]) });
                 self.count(messages);
             } else {
                 self.queue.push_back((id, number_in(&body), messages));
+                self.may_grow = true;
             }
         }
     }
@@ -109,8 +124,27 @@ impl Go {
                 self.queue.pop_front();
             }
             self.count(1);
+            if std::mem::take(&mut self.may_grow) && self.queue_size < self.queue_max {
+                let growth = self.queue_size.min(self.queue_max - self.queue_size);
+                self.queue_size += growth;
+                self.count(growth);
+            }
         }
         self.read();
+    }
+
+    /// Takes all that comes, and attaches again when it is sent away. Returns the most entries that it had at once.
+    fn take_all(&mut self) -> usize {
+        let mut most = 0;
+        for _ in 0..200 {
+            self.take(1);
+            most = most.max(self.queue.len());
+            if self.rig.inspect().subscriptions[0].consumers.is_empty() {
+                self.attach();
+            }
+        }
+        self.taken.dedup();
+        most
     }
 }
 
@@ -151,8 +185,7 @@ fn gos_consumer_goes_on_without_an_ack_after_its_client_has_passed_over_most_of_
 }
 
 #[test]
-#[should_panic(expected = "it misses a message")]
-fn known_issue_gos_consumer_that_has_sought_to_an_id_gets_every_message_although_its_queue_grows() {
+fn gos_consumer_that_has_sought_to_an_id_gets_every_message_although_its_queue_grows() {
     let (mut go, ids) = Go::new(SubType::Exclusive);
     go.seek(ids[2]);
     go.queue_size = 4;
@@ -164,6 +197,98 @@ fn known_issue_gos_consumer_that_has_sought_to_an_id_gets_every_message_although
     go.attach();
     go.take(100);
     assert!((2..12).all(|number| go.taken.contains(&number)), "it misses a message");
+}
+
+#[test]
+fn a_queue_that_doubles_is_kept_empty_and_its_consumer_is_sent_nothing_twice() {
+    for (first, size) in [1, 2].into_iter().flat_map(|it| [1, 2, 4, 15].map(|size| (it, size))) {
+        let (mut go, ids) = Go::new(SubType::Exclusive);
+        go.seek(ids[first]);
+        (go.queue_size, go.queue_max) = (size, size << 6);
+        go.attach();
+        assert_eq!(go.take_all(), 1, "from a queue of {size}");
+        assert_eq!(go.taken, (first as u64..12).collect::<Vec<_>>(), "from a queue of {size}");
+    }
+}
+
+#[test]
+fn a_queue_that_stops_short_of_its_double_is_kept_empty() {
+    for queue_max in [6, 7, 10, 11, 15, 100] {
+        let (mut go, ids) = Go::new(SubType::Exclusive);
+        go.seek(ids[1]);
+        (go.queue_size, go.queue_max) = (1, queue_max);
+        go.attach();
+        assert_eq!(go.take_all(), 1, "up to a queue of {queue_max}");
+        assert!((1..12).all(|number| go.taken.contains(&number)), "up to a queue of {queue_max}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is sent more while it holds an entry")]
+fn known_issue_a_queue_of_gos_that_grows_by_one_is_kept_empty() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    (go.queue_size, go.queue_max) = (8, 9);
+    go.attach();
+    assert_eq!(go.take_all(), 1);
+}
+
+#[test]
+#[should_panic(expected = "it would discard the entry in its hand")]
+fn known_issue_a_queue_of_gos_is_kept_empty_if_its_application_stalls_as_it_first_doubles() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    (go.queue_size, go.queue_max) = (1, 2);
+    go.attach();
+    go.take(6);
+    go.rig.wait(3000);
+    go.read();
+    assert_eq!(go.queue.len(), 1, "it would discard the entry in its hand");
+}
+
+#[test]
+fn a_queue_of_one_that_does_not_grow_is_served_without_acks() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[0]);
+    go.queue_size = 1;
+    go.attach();
+    assert_eq!(go.take_all(), 1);
+    assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_queue_that_is_a_power_of_two_is_kept_empty_after_a_seek_into_a_long_batch() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    go.queue_size = 8;
+    go.attach();
+    go.queue[0].2 -= 6;
+    go.count(6);
+    assert_eq!(go.take_all(), 1);
+    assert_eq!(go.taken, (2..12).collect::<Vec<_>>());
+}
+
+#[test]
+fn gos_seek_to_an_id_is_refused_if_its_queue_is_too_long_to_be_kept_empty_and_its_consumer_goes_on() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.queue_size = 1 << 18;
+    go.attach();
+    let message_id = Some(AckId::new(ids[6].ledger, ids[6].entry));
+    let heard = go.rig.ask(A, Seek { message_id, ..Seek::default() });
+    assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Error(_)]), "{heard:?}");
+    go.attach();
+    go.take(100);
+    assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
+}
+
+#[test]
+#[should_panic(expected = "it would discard the entry in its hand")]
+fn known_issue_a_very_long_queue_of_gos_is_kept_empty_if_its_seek_comes_before_its_first_grant() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[2]);
+    go.queue_size = 1 << 18;
+    go.attach();
+    assert_eq!(go.take_all(), 1, "it would discard the entry in its hand");
 }
 
 #[test]
@@ -213,18 +338,38 @@ fn gos_consumer_may_finish_a_batch_slowly_after_its_application_has_given_one_me
 }
 
 #[test]
-#[should_panic(expected = "it gets nothing but that batch")]
-fn known_issue_gos_consumer_that_has_sought_to_an_id_gets_past_a_batch_that_it_always_gives_back_before_its_end()
- {
-    let (mut go, ids) = Go::new(SubType::Shared);
-    go.seek(ids[2]);
-    go.attach();
-    for _ in 0..5 {
-        go.take(1);
-        go.rig.tell(A, redeliver(&ids[2..3]));
-        go.take(6);
+fn gos_consumer_that_has_sought_to_an_id_gets_past_batches_that_it_always_gives_back_before_their_end() {
+    for kind in [SubType::Shared, SubType::KeyShared, SubType::Exclusive] {
+        let (mut go, ids) = Go::new(kind);
+        go.seek(ids[2]);
+        go.attach();
+        for _ in 0..60 {
+            let (id, _, messages) = go.queue[0];
+            go.take(1);
+            if messages > 1 {
+                go.rig.tell(A, redeliver(&[id]));
+                go.take(6);
+            } else {
+                go.rig.tell(A, Ack { request_id: None, ..ack(&[id]) });
+                go.read();
+            }
+        }
+        assert!((2..12).all(|number| go.taken.contains(&number)), "it gets nothing but {:?}", go.taken);
+        assert!(go.taken[40..].contains(&2), "what it gives back still comes again");
     }
-    assert!(go.taken.contains(&3), "it gets nothing but that batch");
+}
+
+#[test]
+fn a_nack_of_a_paced_consumer_does_not_wait_if_there_is_no_new_entry() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[11]);
+    go.attach();
+    for _ in 0..3 {
+        go.take(7);
+        go.rig.tell(A, redeliver(&ids[11..]));
+        go.rig.settle();
+    }
+    assert_eq!(go.taken, [11; 3]);
 }
 
 #[test]

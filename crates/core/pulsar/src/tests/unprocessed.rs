@@ -222,27 +222,123 @@ fn gos_second_subscribe_crosses_no_delivery_if_it_is_slow_and_unannounced() {
     }
 }
 
-#[test]
-#[should_panic(expected = "its client drops this entry")]
-fn known_issue_gos_consumer_is_sent_nothing_until_it_has_acted_on_both_answers() {
+/// A consumer of Go's that has returned to a topic of three entries, and has been sent back with the answer.
+fn sent_back(kind: SubType) -> (Rig, pulsar_wire::Subscribe) {
     let mut rig = Rig::new();
-    rig.fill(1);
+    rig.fill(3);
     greet(&mut rig, A, "Pulsar-Go-v0.21.0");
-    let mut request = subscribe(SubType::Failover);
+    let mut request = subscribe(kind);
     if let [Command::Renamed(stats), ..] = &rig.ask(A, request.clone())[..] {
         request.consumer_name = stats.consumer_name.clone();
     }
     rig.crash();
     let heard = rig.ask(A, request.clone());
     assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_), ..]), "{heard:?}");
+    (rig, request)
+}
 
-    // For each answer, the client drops the entry in its hand and grants permits. These are for the first.
+#[test]
+fn gos_consumer_is_sent_nothing_until_it_has_acted_on_both_answers() {
+    for kind in [SubType::Exclusive, SubType::Failover, SubType::KeyShared] {
+        for (queue, wanted) in [(1, &[0][..]), (2, &[0, 1])] {
+            // For each answer, the client drops the entry in its hand and grants permits. These are for the first.
+            let (mut rig, request) = sent_back(kind);
+            rig.consume(A, request, queue);
+            rig.wait(900);
+            assert!(rig.received(A).is_empty(), "its client drops this entry");
+            rig.flow(A, queue);
+            assert_eq!(rig.received(A), wanted, "only one of the grants counts");
+        }
+    }
+}
+
+#[test]
+fn gos_shared_consumer_that_subscribes_twice_is_sent_nothing_until_it_has_acted_on_both_answers() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    rig.ask(A, subscribe(SubType::Shared));
+    rig.consume(A, subscribe(SubType::Shared), 10);
+    assert!(rig.received(A).is_empty(), "its client drops this entry");
+    rig.flow(A, 10);
+    assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
+fn gos_consumer_does_not_wait_if_its_first_grant_comes_before_the_second_answer() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    rig.tell(A, request);
+    rig.tell(A, Flow { consumer_id: 0, permits: 2 });
+    rig.settle();
+    rig.flow(A, 2);
+    rig.wait(100);
+    assert_eq!(rig.received(A), [0, 1]);
+}
+
+#[test]
+fn gos_consumer_is_served_in_the_end_if_it_has_no_queue_or_a_grant_never_comes() {
+    for (permits, patience, wanted) in [(1, 1000, &[0][..]), (2, 20_000, &[0, 1])] {
+        let (mut rig, request) = sent_back(SubType::Exclusive);
+        rig.consume(A, request, permits);
+        rig.wait(patience);
+        assert!(matches!(rig.heard(A)[..], [Command::Ping]), "its process may be paused");
+        rig.pong(A);
+        rig.wait(20);
+        assert_eq!(rig.received(A), wanted);
+        rig.flow(A, 1);
+        assert_eq!(rig.received(A), [u64::from(permits)]);
+    }
+}
+
+#[test]
+fn gos_queue_is_not_granted_twice_if_a_grant_for_an_earlier_owners_answer_is_a_little_late() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    rig.flow(A, 2);
+    rig.consume(A, request, 2);
+    rig.flow(A, 2);
+    rig.wait(100);
+    assert_eq!(rig.received(A), [0, 1]);
+}
+
+#[test]
+fn a_grant_for_an_answer_on_an_earlier_connection_is_awaited_but_not_for_long() {
+    for is_lost in [false, true] {
+        let (mut rig, request) = sent_back(SubType::Exclusive);
+        rig.disconnect(A);
+        greet(&mut rig, B, "Pulsar-Go-v0.21.0");
+        rig.consume(B, request, 2);
+        rig.wait(1000);
+        assert!(matches!(rig.heard(B)[..], [Command::Ping]), "its client may drop an entry");
+        if is_lost {
+            rig.pong(B);
+        } else {
+            rig.flow(B, 2);
+        }
+        rig.wait(20);
+        assert_eq!(rig.received(B), [0, 1]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "its client drops this entry")]
+fn known_issue_gos_consumer_is_sent_nothing_until_it_has_acted_on_an_earlier_owners_answer_too() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    // The grant for the answer before the crash comes only now.
+    rig.flow(A, 10);
     rig.consume(A, request, 10);
     rig.wait(150);
     assert!(rig.received(A).is_empty(), "its client drops this entry");
-    rig.flow(A, 10);
+}
+
+#[test]
+#[should_panic(expected = "its client may drop this entry")]
+fn known_issue_gos_consumer_without_a_queue_is_sent_nothing_until_it_has_acted_on_its_answers() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    // A call that waits grants its permit anew after each answer, whether or not the dispatcher has heard of that.
+    rig.flow(A, 1);
+    rig.consume(A, request, 1);
     rig.wait(150);
-    assert_eq!(rig.received(A), [0]);
+    assert!(rig.received(A).is_empty(), "its client may drop this entry");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::entries::Offset;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::subscription::{ACK_SET_WORDS_MAX, Appetite, Opening};
+use crate::subscription::{ACK_SET_WORDS_MAX, Appetite, Opening, PACED_QUEUE_MAX};
 use crate::topic::{Intake, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
@@ -25,9 +25,24 @@ pub fn flow(
 ) {
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
+    consumer.has_long_queue |= permits > PACED_QUEUE_MAX;
+    consumer.unheeded_answers = consumer.unheeded_answers.saturating_sub(1);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
     if (!consumer.welcomed && consumer.habits.starts_afresh_when_attached) || consumer.is_sent_back {
         return;
+    }
+    let is_last = consumer.unheeded_answers == 0;
+    // A consumer without a queue grants nothing for an answer, but one permit for each call.
+    let is_next_sure = permits > 1 && !consumer.may_have_lost_grants;
+    if !is_last {
+        consumer.second_attach.get_or_insert_default();
+    }
+    // A queue that is granted twice would overflow, and that blocks the thread which reads the client's connection.
+    let (now, may_repeat) = (cx.now.time, consumer.has_begun && permits > 1);
+    if let Some(second_attach) = &mut consumer.second_attach
+        && (second_attach.on_grant(is_last, is_next_sure, now) || (may_repeat && second_attach.is_quiet(now)))
+    {
+        return shard.agenda.wake(key.ledger);
     }
     // If its first permit has crossed the answer, a second comes before the pong. Only a new attach tells how many it means.
     if consumer.is_permit_in_doubt {
@@ -195,13 +210,15 @@ pub fn redeliver(
     let Some(key) = cx.shared.attachments.subscription_of(handle) else { return };
     let (subscription, chain) = shard.table.subscription(key);
     let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
-    let oldest = offsets.clone().min();
-    if let Some(pace) = &mut subscription.consumer(handle).pace {
-        pace.on_redeliver(offsets.clone());
-    }
+    let offsets: Vec<_> = offsets.collect();
+    let oldest = offsets.iter().min().copied();
+    let pace = subscription.consumer(handle).pace.as_mut().filter(|_| oldest.is_some());
+    let is_put_off = pace.is_some_and(|pace| pace.on_redeliver(&offsets));
     // A reader gives back only what it cannot decrypt, and will never ack that.
     subscription.consumer(handle).opening.take_if(|it| matches!(it, Opening::OneAtATime { .. }));
-    subscription.redeliver(handle, (!request.ids.is_empty()).then(|| offsets.collect()), request.epoch);
+    if !is_put_off {
+        subscription.redeliver(handle, (!request.ids.is_empty()).then_some(offsets), request.epoch);
+    }
     if let Some(offset) = oldest {
         readers::note_given_back(shard, key, handle, offset, cx);
     } else if request.ids.is_empty() {

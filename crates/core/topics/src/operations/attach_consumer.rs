@@ -36,10 +36,12 @@ pub fn admit_consumer(
     demand: Demand,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(SubscriptionKey, Consumer), Obstacle> {
-    let was_sent_back = shard.roster.get(attach.address).is_some_and(|handle| {
-        let key = cx.shared.attachments.subscription_of(handle);
-        key.is_some_and(|key| shard.table.subscription(key).0.consumer(handle).is_sent_back)
+    let earlier = shard.roster.get(attach.address).and_then(|handle| {
+        let consumer =
+            shard.table.subscription(cx.shared.attachments.subscription_of(handle)?).0.consumer(handle);
+        Some((consumer.is_sent_back, consumer.may_have_lost_grants))
     });
+    let was_sent_back = earlier.is_some_and(|(is_sent_back, _)| is_sent_back);
     // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
     detach::remove_attachment(shard, attach.address, cx);
     let (ranges, properties) = validate(attach, request)?;
@@ -117,6 +119,12 @@ pub fn admit_consumer(
     create::adopt_properties(shard, key, properties, cx);
     let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
     consumer.place = seeker;
+    if earlier.is_some() || request.mark.is_some() {
+        let who = (attach.address.attachment, request.subscription.as_str(), request.name.as_str());
+        consumer.unheeded_answers = cx.shared.unheeded.take(who);
+        consumer.may_have_lost_grants = consumer.unheeded_answers > 0
+            && earlier.is_none_or(|(_, may_have_lost_grants)| may_have_lost_grants);
+    }
     if request.kind != SubscriptionKind::Shared
         && (request.durable || reader.is_some())
         && cx.shared.connections.habits(attach.address.client).heeds_early_eviction
@@ -186,7 +194,10 @@ pub fn welcome_consumer(
         let second_attach = SecondAttach::new(cx.now.time, subscription.awaits_return());
         subscription.consumer(handle).second_attach = Some(second_attach.into());
     }
-    if subscription.consumer(handle).is_sent_back {
+    let consumer = subscription.consumer(handle);
+    consumer.unheeded_answers =
+        consumer.unheeded_answers.saturating_add(consumer.habits.attaches_twice.into());
+    if consumer.is_sent_back {
         cx.events.emit(address, Event::Evicted(None));
     }
     let answer = match subscription.consumer(handle) {

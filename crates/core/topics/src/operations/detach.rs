@@ -215,6 +215,10 @@ fn remove_consumers(
     let gone = subscription.detach(leaves);
     subscription.has_lost_consumer = true;
     cx.shared.stats.consumers -= gone.len();
+    for consumer in gone.iter().filter(|consumer| consumer.unheeded_answers > 0) {
+        let who = (consumer.address.attachment, subscription.name.as_str(), consumer.name.as_str());
+        cx.shared.unheeded.note(who, consumer.unheeded_answers);
+    }
     for consumer in &gone {
         let attached =
             cx.shared.attachments.remove(consumer.address, &mut shard.roster).expect("it is listed");

@@ -45,6 +45,12 @@ pub fn seek(
         return cx.events.emit(address, Event::Refused(request_id, refusal));
     }
     let subscription = shard.table.subscription(key).0;
+    let is_durable = subscription.durable;
+    if let SeekTarget::Entry(_) = target
+        && let Err(refusal) = seekers::check_queue(subscription.consumer(handle), is_durable)
+    {
+        return send_back(shard, key, address, request_id, refusal, cx);
+    }
     let asker = Asker::Client(address, request_id);
     let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);
     let rests_at = rests_at.filter(|&time| cx.now.time < time);
@@ -75,6 +81,21 @@ pub fn seek(
             refuse(RefusalKind::NotAllowed.because("a seek needs a message id or a publish time"));
         }
     }
+}
+
+/// Refuses the seek of a consumer whose client has dropped what the application had not taken, and hands over no more
+/// until it has reconnected.
+fn send_back(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    address: Address,
+    request_id: u64,
+    refusal: Refusal,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    detach::evict(shard, address, cx);
+    cx.events.emit(address, Event::Refused(request_id, refusal));
+    shard.agenda.wake(key.ledger);
 }
 
 /// Carries out a consumer's seek to an entry.
@@ -113,10 +134,7 @@ pub fn finish_search(
         Some((Asker::Client(address, request_id), _))
             if let Err(refusal) = seekers::check_search(shard, key, address, offset) =>
         {
-            // Its client has dropped what the application had not taken, and hands over no more until it has reconnected.
-            detach::evict(shard, address, cx);
-            cx.events.emit(address, Event::Refused(request_id, refusal));
-            shard.agenda.wake(key.ledger);
+            send_back(shard, key, address, request_id, refusal, cx)
         }
         Some((asker, _)) => move_cursor(shard, key, offset, &[], asker, cx),
         None => {

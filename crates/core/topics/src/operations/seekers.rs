@@ -15,7 +15,7 @@ use crate::entries::{Chain, Offset};
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
-use crate::subscription::Consumer;
+use crate::subscription::{Consumer, PACED_QUEUE_MAX};
 use crate::topic::{PLACE_BYTES, Place, Topic};
 
 /// Refuses a seek that could add a place to those of a namespace that has overdrawn their share.
@@ -87,6 +87,20 @@ pub fn check_search(
         )),
         _ => Ok(()),
     }
+}
+
+/// Refuses a consumer's seek to an id, if its queue could not be kept empty afterwards. A reader's need not be.
+pub fn check_queue(consumer: &Consumer, is_durable: bool) -> Result<(), Refusal> {
+    if consumer.habits.keeps_start_after_seek
+        && consumer.has_long_queue
+        && (is_durable || consumer.is_forgetful)
+    {
+        return Err(RefusalKind::NotAllowed.because(format!(
+            "after a seek to a message id, this consumer's client would discard messages whenever it reconnects; \
+             seek to a time, or give the consumer a queue of {PACED_QUEUE_MAX} at most"
+        )));
+    }
+    Ok(())
 }
 
 /// Ends a consumer whose subscription has gone back to `floor`, if that is before its start. An error is all that can tell its application.

@@ -12,6 +12,7 @@ mod licence;
 mod policies;
 mod stats;
 mod top_ten;
+mod unheeded;
 mod waitlist;
 
 use budget::Budget;
@@ -33,6 +34,7 @@ pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, Laggard, TopTen};
+use self::unheeded::Unheeded;
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
@@ -72,6 +74,7 @@ pub struct Shared {
     /// The steps that shards have taken to load their state, or to review their names.
     upkeep: Effort,
     pub(crate) leftovers: Leftovers,
+    pub(crate) unheeded: Unheeded,
     /// The size of the largest message that was too large for a consumer, and until when that consumer may return.
     outgrown: (usize, Time),
     /// For what clients must not be able to guess.
@@ -97,6 +100,7 @@ impl Shared {
             state_window: Budget::new(tuning.state_window_bytes),
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),
+            unheeded: Unheeded::default(),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),

@@ -34,10 +34,14 @@ pub struct Consumer {
     pub epoch: Option<u64>,
     /// Present until it has shown that its client is at that epoch, if that is in doubt.
     pub epoch_doubt: Option<Box<EpochDoubt>>,
-    /// Present if it keeps an order, and its client may attach it again unasked.
+    /// Present if its client may attach it again unasked, and it keeps an order or has been attached twice.
     pub second_attach: Option<Box<SecondAttach>>,
     /// Whether it is told to attach once more with the answer to this attach. Its permits then count for nothing.
     pub is_sent_back: bool,
+    /// How many answers to its attaches have had no grant yet, if its client may attach it again unasked.
+    pub unheeded_answers: u8,
+    /// Whether it has been away since one of those answers.
+    pub may_have_lost_grants: bool,
     /// The id to which it has last sought, if it is durable and its client discards what is before that.
     pub start: Option<Box<MessageId>>,
     /// Present if its client's queue must stay empty.
@@ -80,6 +84,8 @@ pub struct Consumer {
     pub appetite: Appetite,
     /// Whether it has ever granted more than one permit at a time.
     pub has_queue: bool,
+    /// Whether it has granted so many that it could not be paced.
+    pub has_long_queue: bool,
     /// Whether it has asked for any entry again.
     pub has_given_back: bool,
     /// The mark that the answer to its attach is to give it.
@@ -135,6 +141,8 @@ impl Consumer {
             epoch_doubt: None,
             second_attach: None,
             is_sent_back: false,
+            unheeded_answers: 0,
+            may_have_lost_grants: false,
             start: None,
             pace: None,
             awaited_pong: None,
@@ -157,6 +165,7 @@ impl Consumer {
             was_doubted: false,
             appetite: Appetite::Awaited(None),
             has_queue: false,
+            has_long_queue: false,
             has_given_back: false,
             new_mark: None,
             has_begun: false,

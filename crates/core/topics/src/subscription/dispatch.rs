@@ -33,13 +33,18 @@ const LIMITS_POLL: std::time::Duration = std::time::Duration::from_millis(100);
 impl Subscription {
     /// Sends as much as the consumers can take and is at hand, and asks for a read of what is not.
     pub fn dispatch(&mut self, round: &mut Round<impl Log, impl Events>) {
-        let mut is_any_leaving = false;
+        let (mut is_any_leaving, mut is_any_paced) = (false, false);
         for consumer in &mut self.consumers {
             is_any_leaving |= consumer.is_leaving;
+            is_any_paced |= consumer.pace.is_some();
             self.sharing.may_unpark |= consumer.permits.activate(round.pending);
             if let Some(second_attach) = &mut consumer.second_attach {
-                self.sharing.may_unpark |= second_attach.review(consumer.address.client, round);
+                self.sharing.may_unpark |=
+                    second_attach.review(consumer.address.client, &mut consumer.unheeded_answers, round);
             }
+        }
+        if is_any_paced {
+            (0..self.consumers.len()).for_each(|index| self.follow_pace(index, round));
         }
         if self.durable && self.cursor.floor() < round.expired_end {
             if round.may_expire {

@@ -5,28 +5,63 @@
 //! show that, since an application may ack late. Permits can: the client counts each message that it hands over or passes
 //! over, and grants that count whenever it reaches half of its queue. So each entry follows just so much padding that its
 //! last message completes a grant.
+//!
+//! A queue may double by itself, and the client then adds the growth to its count. That brings a grant which is larger
+//! than a step, but so does a batch that it passes over. More padding tells the two apart, since it draws another grant
+//! that has the size of the step as it now is.
+
+use std::time::Duration;
+
+use ledger::Time;
+use ledger::log::Log;
 
 use super::Subscription;
 use super::chunks::piece_of;
-use crate::api::Address;
+use super::round::Round;
+use crate::api::{Address, Events};
 use crate::entries::{CachedEntry, Offset, metadata_of};
 
 /// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
-const QUEUE_MAX: u32 = 1 << 17;
+pub const PACED_QUEUE_MAX: u32 = 1 << 17;
+/// A queue of one doubles at its first message, and grants that like a message. The client may discard the entry of its
+/// start, so it is watched for this many entries.
+const ENTRIES_WATCHED: u8 = 2;
+/// How long nothing follows such an entry, unless it is acked or one more permit comes.
+const DOUBLING_PATIENCE: Duration = Duration::from_secs(3);
+/// Nacks wait for new entries only until the consumer has been ready for one this long.
+const NACK_PATIENCE: Duration = Duration::from_secs(1);
+/// Further nacks do not wait.
+const NACKS_MAX: usize = 1024;
 
-/// What is known of one client's count.
+/// What is known of one client's queue.
 #[derive(Debug, Default)]
 pub struct Pace {
-    /// The length of its queue, which is its first grant.
+    /// Its length, which at first is its first grant.
     queue: Option<u32>,
-    /// The messages that it has been sent, with the padding, for which it has yet to grant permits.
+    /// For how many more entries a queue of one may double unseen.
+    watched: u8,
+    debt: Debt,
+    /// The entries that it has asked for again. Those go before new ones, and could take every turn. So they wait for half
+    /// a queue of new messages, which would be ahead of them if it were not paced.
+    nacks: Vec<Offset>,
+    /// How many new messages it has been sent since its nacks last had their turn.
+    advance: u32,
+    /// It has been sent no entry from here on.
+    unsent_from: Offset,
+}
+
+/// What a client has yet to grant permits for. It begins afresh whenever all is granted.
+#[derive(Debug, Default)]
+struct Debt {
+    /// The messages that it has been sent, with the padding.
     owed: u32,
     /// How many of those are padding.
     padding: u32,
     /// The entry that it may not have handed over yet.
     held: Option<Offset>,
-    /// Whether the part of that entry which was acked already is sure to bring its next grant.
-    is_grant_due: bool,
+    growth: Growth,
+    /// Since when it has been seen to owe nothing.
+    paid_since: Option<Time>,
     /// Whether that entry is encrypted. A client gives back no other without counting it.
     is_encrypted: bool,
     /// Whether it has asked for such an entry again.
@@ -35,46 +70,75 @@ pub struct Pace {
     is_overdue: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Growth {
+    #[default]
+    Unsuspected,
+    /// One grant was larger than a step.
+    Suspected,
+    /// The queue has grown to a length that only a new attach can tell.
+    Unknown,
+}
+
 impl Pace {
     /// Whether the consumer must be sent no further entry.
     pub fn is_holding(&self) -> bool {
-        self.held.is_some()
+        self.debt.held.is_some() || self.debt.growth != Growth::Unsuspected
     }
 
     /// Takes a grant. Returns how much of it is for real messages, and how much more padding must be sent. `None` if the
-    /// client's count cannot be followed, because its queue is too long or may have grown.
+    /// client's queue is too long.
     pub(super) fn on_grant(&mut self, permits: u32) -> Option<(u32, u32)> {
         let Some(queue) = self.queue else {
             self.queue = Some(permits);
-            return (permits <= QUEUE_MAX).then_some((permits, 0));
+            self.watched = if permits == 1 { ENTRIES_WATCHED } else { 0 };
+            return (permits <= PACED_QUEUE_MAX).then_some((permits, 0));
         };
-        // The client has passed over many messages at once, or has doubled a queue that began with one.
         let is_irregular = permits > self.step();
-        let is_explained = std::mem::take(&mut self.is_grant_due);
-        if is_irregular && !is_explained && queue.is_power_of_two() {
-            return None;
+        let padding = self.debt.padding.min(permits);
+        self.debt.padding -= padding;
+        let mut probe = 0;
+        match self.debt.growth {
+            Growth::Unsuspected if is_irregular => {
+                self.debt.growth = Growth::Suspected;
+                probe = self.add_padding(queue);
+            }
+            Growth::Suspected if is_irregular && permits == queue && 2 * queue <= PACED_QUEUE_MAX => {
+                self.debt.growth = Growth::Unsuspected;
+                self.debt.owed = self.debt.owed.saturating_add(queue);
+                self.queue = Some(2 * queue);
+            }
+            Growth::Suspected if is_irregular => self.debt.growth = Growth::Unknown,
+            Growth::Unsuspected | Growth::Suspected | Growth::Unknown => {}
         }
-        let padding = self.padding.min(permits);
-        self.padding -= padding;
-        self.owed = self.owed.saturating_sub(permits);
-        if self.owed == 0 {
-            *self = Self { queue: self.queue, ..Self::default() };
+        if self.debt.growth == Growth::Unknown {
+            return Some((permits - padding, 0));
         }
-        Some((permits - padding, if is_irregular && self.is_holding() { self.pad() } else { 0 }))
+        if self.watched > 0 && self.debt.held.is_some() && permits > self.debt.owed {
+            (self.queue, self.watched) = (Some(2), 0);
+        }
+        self.debt.owed = self.debt.owed.saturating_sub(permits);
+        if self.debt.owed == 0 && (self.watched == 0 || self.debt.held.is_none()) {
+            self.debt = Debt::default();
+        }
+        Some((permits - padding, if is_irregular { probe + self.pad() } else { 0 }))
     }
 
-    /// Notes an entry that is about to be sent, of which so many messages are `acked`, and returns how much padding must
-    /// go before it. A client queues nothing for a chunk that is not its message's last.
-    pub(super) fn on_send(&mut self, offset: Offset, entry: &CachedEntry, acked: u32) -> u32 {
-        self.owed = self.owed.saturating_add(entry.summary.messages());
+    /// Notes an entry that is about to be sent, and returns how much padding must go before it. A client queues nothing
+    /// for a chunk that is not its message's last. Only a shared subscription knows whether the entry `was_nacked`.
+    pub(super) fn on_send(&mut self, offset: Offset, entry: &CachedEntry, was_nacked: Option<bool>) -> u32 {
+        self.debt.owed = self.debt.owed.saturating_add(entry.summary.messages());
+        self.debt.paid_since = None;
         if piece_of(entry).is_some_and(|piece| !piece.is_last()) {
             return 0;
         }
-        self.is_encrypted = metadata_of(&entry.body).is_encrypted;
-        self.held = Some(offset);
-        let padding = self.pad();
-        self.is_grant_due = padding.saturating_add(acked) >= self.step();
-        padding
+        if !was_nacked.unwrap_or(offset < self.unsent_from) {
+            self.advance = self.advance.saturating_add(entry.summary.messages());
+        }
+        self.unsent_from = self.unsent_from.max(offset + 1);
+        self.debt.is_encrypted = metadata_of(&entry.body).is_encrypted;
+        self.debt.held = Some(offset);
+        self.pad()
     }
 
     /// The count at which the client grants permits.
@@ -84,27 +148,69 @@ impl Pace {
 
     /// Makes what is owed a whole number of grants, and returns how much padding that takes.
     fn pad(&mut self) -> u32 {
-        let padding = (self.step() - self.owed % self.step()) % self.step();
-        self.owed = self.owed.saturating_add(padding);
-        self.padding = self.padding.saturating_add(padding);
-        padding
+        self.add_padding((self.step() - self.debt.owed % self.step()) % self.step())
     }
 
-    /// Notes the entries that it asks for again. Its application may do that in the middle of a batch.
-    pub fn on_redeliver(&mut self, mut offsets: impl Iterator<Item = Offset>) {
-        self.is_given_back |= self.is_encrypted && offsets.any(|offset| self.held == Some(offset));
+    fn add_padding(&mut self, messages: u32) -> u32 {
+        self.debt.owed = self.debt.owed.saturating_add(messages);
+        self.debt.padding = self.debt.padding.saturating_add(messages);
+        messages
+    }
+
+    /// Notes the entries that it asks for again. Its application may do that in the middle of a batch. Returns whether they
+    /// are put off, until [`Subscription::follow_pace`] takes them back.
+    pub fn on_redeliver(&mut self, offsets: &[Offset]) -> bool {
+        let debt = &mut self.debt;
+        debt.is_given_back |= debt.is_encrypted && debt.held.is_some_and(|held| offsets.contains(&held));
+        let is_put_off = self.queue.is_some() && self.nacks.len() + offsets.len() <= NACKS_MAX;
+        if is_put_off {
+            self.nacks.extend(offsets);
+        }
+        is_put_off
     }
 }
 
 impl Subscription {
-    /// The consumers that have owed permits since the last call for an entry that they are done with, as after one that
-    /// they could not read. A new attach resets their count.
+    /// Ends the waits of a consumer that is paced. Call it at the start of each round.
+    pub(super) fn follow_pace(&mut self, index: usize, round: &mut Round<impl Log, impl Events>) {
+        let (now, is_all_sent) = (round.cx.now.time, self.oldest_unsent() >= round.chain.end());
+        let consumer = &mut self.consumers[index];
+        let Some(pace) = &mut consumer.pace else { return };
+        let paid_since = (pace.debt.owed == 0).then(|| *pace.debt.paid_since.get_or_insert(now));
+        if let Some((held, since)) = pace.debt.held.zip(paid_since).filter(|_| pace.watched > 0) {
+            if self.cursor.is_acked(held) || since + DOUBLING_PATIENCE <= now {
+                (pace.debt, pace.watched) = (Debt::default(), pace.watched - 1);
+                self.sharing.may_unpark = true;
+            } else {
+                round.wake_after(since + DOUBLING_PATIENCE - now);
+            }
+        }
+        if pace.nacks.is_empty() {
+            return;
+        }
+        if pace.advance >= pace.step()
+            || is_all_sent
+            || paid_since.is_some_and(|since| since + NACK_PATIENCE <= now)
+        {
+            pace.advance = 0;
+            let (handle, nacks) = (consumer.handle, std::mem::take(&mut pace.nacks));
+            self.redeliver(handle, Some(nacks), None);
+        } else {
+            round.wake_after(NACK_PATIENCE / 4);
+        }
+    }
+
+    /// The consumers whose counts have been in doubt since the last call, as when they owe permits for an entry that they
+    /// are done with because they could not read it. A new attach resets their count.
     pub fn review_paces(&mut self) -> Vec<Address> {
         let mut miscounted = Vec::new();
         for consumer in &mut self.consumers {
-            let Some(pace) = &mut consumer.pace else { continue };
-            let is_done = pace.held.is_some_and(|held| pace.is_given_back || self.cursor.is_acked(held));
-            if std::mem::replace(&mut pace.is_overdue, is_done) && is_done {
+            let Some(Pace { debt, .. }) = consumer.pace.as_deref_mut() else { continue };
+            let is_done = debt.held.map_or(debt.growth == Growth::Suspected, |held| {
+                debt.owed > 0 && (debt.is_given_back || self.cursor.is_acked(held))
+            });
+            let is_in_doubt = is_done || debt.growth == Growth::Unknown;
+            if std::mem::replace(&mut debt.is_overdue, is_in_doubt) && is_in_doubt {
                 miscounted.push(consumer.address);
             }
         }
