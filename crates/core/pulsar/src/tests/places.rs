@@ -988,11 +988,13 @@ fn gos_reader_that_asks_after_a_seek_to_a_time_does_not_get_the_batch_before() {
         let again = |id, start| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, start) };
         rig.ask(A, Seek { publish_time: Some(2), ..Seek::default() });
         rig.ask(A, again(2, start));
+        rig.flow(A, 100);
         // `HasNext` has taken the entry before for its start.
         assert_eq!(read(&mut rig, A, again(3, ids[1])), [2]);
         rig.crash();
         rig.ask(B, again(4, ids[1]));
         rig.ask(B, again(5, ids[1]));
+        rig.flow(B, 100);
         assert_eq!(read(&mut rig, B, again(6, ids[1])), [2]);
     }
 }
