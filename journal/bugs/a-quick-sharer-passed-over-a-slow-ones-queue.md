@@ -9,7 +9,11 @@ A consumer that is new has no place, and moves nothing. Java's client also disca
 
 **Rejected.** To begin always at the oldest unacked entry would be simpler. But a lone consumer discards the entry that it names without acking it, so each reconnection would repeat all since the one before.
 
-**What is left.** An unacked message before every place that is named does not come again, as with Pulsar. It may have been redelivered to the back of a queue. [One that is nacked later](a-nack-outlived-its-subscription.md) does.
+**An attempt that was undone.** A consumer's saved place has its first unacked entry, and a reader is told apart by its first subscribe. So we had every returning consumer go on from there. But a place has no gaps. With release 4.2.4, an
+Exclusive consumer that had acked 99 of 100 messages got 99 again after a crash, and would have at every reconnection for as long as it left the first one unacked. One that never acks would get its whole topic. The application has had each of those
+messages, so the subscription now goes back only if the consumer gives them back.
+
+**What is left.** An unacked message before every place that is named does not come again by itself, as with Pulsar. It may have been redelivered to the back of a queue. [One that is nacked later](a-nack-outlived-its-subscription.md) does.
 `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
 
 **Cost.** When the subscription goes back, what the quicker consumers had acked since that place comes again, and they reconnect once more.

@@ -11,10 +11,11 @@ is often gone before its receipt. With healthy disks an attach takes millisecond
 In the record, a shard that moved began it. During the fault, Java closed 19 connections that served four topics or more. Each ended within a tenth of a second of the answer to an attach whose owner the application had closed: a consumer or
 reader 15 times, matched by name, and a producer 4 times, matched by topic. So the cause was neither the keep-alive of 1 s nor the operation timeout of 5 s, and the case below uses the defaults of both.
 
-**Why it is not fixed.** No change was tried. These were weighed:
+**Why it is not fixed.** Two changes were tried and undone, and two more were weighed:
 
 - *Refusing or ignoring that one attach.* Nothing on the wire tells the broker which one has been closed.
-- *Answering an attach before its commit.* That would end the cycle. But the commit is also what shows that the broker still owns the shard, so a deposed owner could accept an attach. That would risk a wrong answer to spare a wait.
+- *Answering an attach after a barrier, and not a commit.* With that, all eight producers of the case below still had no receipt after 35 s.
+- *Answering a consumer's attach at once.* With that the case passed, in one run. But the commit is also what shows that the broker still owns the shard, and what makes a new subscription or a reader's place durable. So a deposed owner could accept an attach, and a crash could undo one. That would risk a wrong answer to spare a wait.
 - *A second commit in flight.* It would at best halve the time in which a close does harm.
 
 **What to do.** Give consumers, readers and producers that come and go a `PulsarClient` of their own, so that they share no connection with those that stay.

@@ -31,6 +31,12 @@ to find the epoch by. Each try needs 250 messages sent again, the epoch may be t
 its messages and leaves the epoch too high. To send a consumer that is known to be deaf one entry for each ack, without an epoch, would be safe. But it too begins only behind 250 messages, and never with a listener, and it would bring
 ten entries a second at the client's default pace of acks. So the stall stays.
 
+**Two attempts that were undone.** Both knew a pattern's consumers by `force_topic_creation`, and with both the case `clients/new-topic-after-timeout` passed. But each harmed a healthy consumer of release 4.2.4, without any fault.
+
+- *Sending all again without an epoch, once such a consumer has held entries for 10 s and never acked.* A consumer that was only slow to ack got its messages twice. To send only the oldest entry would double that one, in each of its topics.
+- *Never sending such a consumer an epoch.* A consumer that acked cumulatively, and asked for a redelivery 26 times, lost 4,118 of 20,000 messages. With epochs it lost one, when it read on 50 ms after each request, which its client carries out on
+  another thread, and none when it waited 500 ms.
+
 **Cost.** A deaf consumer waits up to 15 s. A healthy one that has permits to spare, and is that slow over its first ack after a reconnection or a takeover, gets its unacked messages once more.
 
 **Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`,

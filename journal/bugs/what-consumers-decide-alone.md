@@ -30,3 +30,7 @@ So an unload now spares a Java consumer that grants its permits singly and has o
 `clients/java-zero-queue-async`). A move cannot. To give the old permit back instead was rejected: a consumer that uses `receive` grants it again by itself, and if that came late, the hang would
 have become a loss. To carry permits across a crash, each would have to be stored before it is used,
 and one that was spent on a message which never arrived would still be missing. Use `receive`, or a queue. The case is `clients/java-zero-queue-async-through-a-crash`.
+
+We tried to lend one permit to a returning Java consumer that has granted none after some seconds. That case then passed. But an idle consumer that used `receive` dropped the message, and its cumulative ack lost it. So we also sent that message
+again at the consumer's next permit. Then `receive` lost nothing, but an idle consumer that used `receiveAsync` got the message twice, since it asks for the next before its ack has left. The two send the same bytes until then. That would have traded a
+stall for a repeat in consumers that were not even waiting, and was undone.
