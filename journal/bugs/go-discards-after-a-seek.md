@@ -50,4 +50,4 @@ application acks late. And the length of a very long queue is unknown if the see
 The pacing cannot end while the consumer lives. Any reconnection with a queue would move its start ID, however far the subscription has gone on, and what is before the new one would be discarded.
 
 **Tests.** `pulsar/src/tests/seekers.rs`, and the cases `topics/go-consumer-after-seek`, `topics/go-consumer-after-seek-through-a-crash`, `topics/go-consumers-after-seeks` and
-`topics/go-seekers-through-faults`. The tests in that file that begin with `known_issue` show what is left.
+`topics/go-seekers-through-faults`, which passed with releases 0.17 and 0.21. None of them uses TLS or a partition. The tests in that file that begin with `known_issue` show what is left.
