@@ -8,6 +8,8 @@ The consumer then subscribed again, and was told again.
 
 **Fix.** Those clients, and Python's and Node.js's with them, are not told (`trips_over_the_end`). They have no way to pass the news to an application, so nothing is lost.
 
+**Cost.** None.
+
 **What is left.** C++'s releases before 3.0 announce themselves just as Java's do, and Java needs the command. They are still told.
 
 **Tests.** `only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended`, and the case `admin/python-outlives-a-terminated-topic`.
