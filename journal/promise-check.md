@@ -309,10 +309,10 @@ and each attach took about as long. [Each time, the application had closed a con
 ## The check at 954f103
 
 All eleven scenarios ran at once with the seed 180584, on an overloaded machine. **No acknowledged message was lost, and no node crashed. One message was stored twice, and one consumer passed a message over.**
-Three findings were new, each seen once, and all are open.
+Three findings were new, and each was seen once.
 
 **32. A Java producer's second message was stored before its first, and again after it** (`stored-once`, `producer-order`, `receipt-id`, `seen-stays` and `subscription-order`, in `moves`; breaks B3, B6, B10, D4 and D12).
-[The client sent it ahead of its resends](bugs/java-sent-ahead-of-its-resends.md).
+[The client sent it ahead of its resends](bugs/java-sent-ahead-of-its-resends.md). That has been mended since.
 
 **33. A Go consumer skipped one message at a planned move** (`subscription-order`, in `storage`; breaks B4 and D18). The check puts it down to the client, but [the broker's forced second subscribe provokes it](bugs/go-acted-late-on-its-first-answer.md).
 

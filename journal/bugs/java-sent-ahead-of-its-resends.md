@@ -1,15 +1,25 @@
 # Java's producer sent a message ahead of its resends
 
-**This bug is open, and no fix has been tried.**
+**How it showed.** In one check of the promises, on an overloaded machine, a Java producer had its first two messages stored as 1, 0, 1. Under Pulsar's deduplication the same frames lost message 0.
+Its first attach had been answered, and a second later its broker had stopped cleanly and closed it. It wrote message 0 to the next owner *before* its attach, and that owner ignored it.
+After the attach it wrote message 1, and then resent 0 and 1.
 
-**How it showed.** In one check of the promises, on an overloaded machine, a Java producer with a generated name had its first two messages stored as 1, 0, 1. Its consumer got all three. Nothing was lost.
+**Cause.** When the client reads the answer to an attach, it queues a task that resends what is pending and makes the producer ready. If nothing is pending, that task does not check that its attach is still the latest.
+A starved client reads an eviction before it runs the task, and another thread begins to reconnect. The old task then makes the producer ready on the new connection. So its sends are written at once,
+and those without a receipt are written again when the new attach is answered. A send that comes before the broker has taken the attach was ignored, which left a gap. One that comes after the answer was stored, and so was its copy.
 
-**Cause.** The producer's first attach was answered, and a second later its broker stopped cleanly and closed it. The client told the application that the producer was ready only 0.7 s after that close,
-while it was reconnecting. It seems to have acted on the first answer that late. It wrote message 0 to the next owner *before* its attach, and that owner ignored it (`on_stray` in the crate `topics`).
-After the attach it wrote message 1, and then resent 0 and 1. The owner looks for resends only among what earlier attaches stored, so it stored all three. The first receipt was not the one that the client expected,
-so it closed the connection, but by then the entries were confirmed.
+**Fix.** This can only follow an attachment on which nothing was sent. So a Java producer that reconnects is trusted if its last attachment was on the same connection and did send. For any other:
 
-**What to try.** Close a connection that sends for a producer which it has never attached. The client would then resend everything in order. That does not help if the first early send follows the attach.
-Pulsar's deduplication is no way round it, since by its rule message 0 would be dropped for coming after 1.
+- If a send of its was ignored on this connection, its attach is refused once. The client then holds its sends until the next is answered. A send that meets an attach which is taken and not yet answered always had that effect.
+- Its first 1,024 sends are watched, until five to ten seconds after it has answered a ping (`deduplication/opening.rs`). One with the bytes of an earlier one is a copy or a twin, and pauses the producer, as too many unread receipts do.
+  When it has read its receipts it is sent away, and resends only what has none. Its next attach is trusted, so twins cost one reconnection and none is lost.
 
-**Test.** `known_issue_a_send_of_javas_that_overtakes_its_resends_is_stored_once`.
+No connection is closed, and other clients' stray sends are ignored as before.
+
+**Rejected.** To close a connection that sends for a producer which it has never attached does not cover sends that follow the attach, and interrupts that connection's consumers.
+To hold an eviction back until a ping is answered only narrows the race, since the client answers pings ahead of its queued tasks.
+
+**Cost.** One more attach, 100 ms later, for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
+The watch takes eight bytes for each send. It assumes that a client which answers a ping runs its queued tasks within five seconds.
+
+**Tests.** `pulsar/src/tests/early_sends.rs`, and with the stock client `producers/java-sends-before-its-answer`.

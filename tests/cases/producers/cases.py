@@ -1,6 +1,7 @@
 """Cases about receipts and deduplication."""
 
 import os
+import socket
 import threading
 import time
 
@@ -311,6 +312,43 @@ def receipt_of_a_resend_names_its_message(stage):
     ids = [tuple(map(int, client.acked[f"p:{index}"].split(":"))) for index in range(10)]
     expect(min(ids) >= (0, 0) and sorted(set(ids)) == ids, f"ten acknowledged messages were given the IDs {sorted(set(ids))}")
     return "ten receipts have ten rising IDs"
+
+
+@case
+def java_sends_before_its_answer(stage):
+    """A starved client reads its first answer together with its eviction, and takes itself for ready while it reconnects."""
+    network = stage.start(behind_network=True)
+    # As in a cluster, its lookups do not wait for its other connection.
+    client = stage.client("java", f"pulsar://127.0.0.1:{stage.port}")
+    client.do("create", "other", topic=TOPIC + "-other")
+    is_answered, may_hear, is_answered_again, has_sent = (threading.Event() for _ in range(4))
+
+    def passes(kind, fields):
+        if kind == wire.PRODUCER_SUCCESS and not is_answered.is_set():
+            is_answered.set()
+            may_hear.wait()
+        elif kind == wire.PRODUCER_SUCCESS:
+            is_answered_again.set()
+            has_sent.wait(3)
+        elif kind == wire.SEND and may_hear.is_set():
+            is_answered_again.wait()
+            has_sent.set()
+        return True
+
+    network.passes = passes
+    client.tell("create", "p", topic=TOPIC)
+    client.tell("send", "p", count=5)
+    require(is_answered.wait(30), "the producer was not attached")
+    stage.admin("PUT", "persistent/public/default/freight/unload")
+    client.do("send", "other", stall=0 if CONTROL else 2_000)
+    time.sleep(1)
+    for is_corked in 1, 0:
+        for each in network.sockets:
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)
+        may_hear.set()
+        time.sleep(0.1)
+    client.await_outcomes(6)
+    return expect_once_and_in_order(set(client.acked) - {"other:0"}, stage.read())
 
 
 def is_told_to_upgrade(client, version, **options):

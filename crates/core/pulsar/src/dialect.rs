@@ -129,6 +129,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
         hides_its_epoch: may_be_java,
+        sends_before_answer: may_be_java,
         doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
         forgets_its_only_permit: may_be_java,
         needs_quiet_before_eviction: may_be_java,

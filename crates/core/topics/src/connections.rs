@@ -42,10 +42,40 @@ struct Connection {
     paused: BTreeMap<PingNumber, Address>,
     /// If its attaches can overtake its sends, the producers that it has lost without closing them.
     detached: BTreeSet<Attachment>,
+    /// If it may send before an attach is answered, what is known of its producers that are not attached.
+    absent: BTreeMap<Attachment, Absence>,
     /// Since when it has owed the answer to a ping that a rival's attach waits for.
     probed_at: Option<Time>,
     /// If it may attach a consumer twice in a row, its lookups by the hash of their topic.
     looked_up: BTreeMap<u64, Lookups>,
+}
+
+/// What has happened on a connection since one of its producers was last attached there.
+#[derive(Debug, Default)]
+struct Absence {
+    /// The count of reconnections of that attachment, if it had sent something.
+    sent_at: Option<u64>,
+    has_strays: bool,
+}
+
+/// Whether a producer that asks to attach has waited for the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Patience {
+    Certain,
+    /// Its sends may yet cross the answer.
+    Doubtful,
+    /// It may be sending already, and what has come so far was dropped.
+    Lost,
+}
+
+impl Connection {
+    /// Ids rise, so the lowest is most likely of a producer that will not come back.
+    fn absence(&mut self, producer: Attachment) -> Option<&mut Absence> {
+        if self.absent.len() == DETACHED_MAX && !self.absent.contains_key(&producer) {
+            self.absent.pop_first();
+        }
+        self.habits.sends_before_answer.then(|| self.absent.entry(producer).or_default())
+    }
 }
 
 /// The lookups of one topic that have led a client to this lane, and that no attach has followed yet.
@@ -113,21 +143,42 @@ impl Connections {
         self.by_client.remove(&client);
     }
 
-    /// Notes that a producer which was allowed to send has been detached.
-    pub(crate) fn on_detached(&mut self, producer: Address) {
-        if let Some(connection) = self.by_client.get_mut(&producer.client)
-            && connection.habits.overtakes_sends
-            && connection.detached.len() < DETACHED_MAX
-        {
+    /// Notes that a producer which was allowed to send has been detached. If it did send, `sent_at` counts its reconnections.
+    pub(crate) fn on_detached(&mut self, producer: Address, sent_at: Option<u64>) {
+        let Some(connection) = self.by_client.get_mut(&producer.client) else { return };
+        if connection.habits.overtakes_sends && connection.detached.len() < DETACHED_MAX {
             connection.detached.insert(producer.attachment);
+        }
+        if let Some(absence) = connection.absence(producer.attachment) {
+            absence.sent_at = sent_at;
+        }
+    }
+
+    /// Notes that a send has been dropped, because its producer is not attached.
+    pub(crate) fn on_stray_send(&mut self, producer: Address) {
+        let connection = self.by_client.get_mut(&producer.client);
+        if let Some(absence) = connection.and_then(|it| it.absence(producer.attachment)) {
+            absence.has_strays = true;
+        }
+    }
+
+    /// Judges a producer's attach by what has come before it, and forgets that. A producer that has sent on its very last
+    /// attachment had acted on that answer, so its strays are of that attachment.
+    pub(crate) fn take_patience(&mut self, producer: Address, reconnections: u64) -> Patience {
+        let Some(connection) = self.by_client.get_mut(&producer.client) else { return Patience::Certain };
+        let absence = connection.absent.remove(&producer.attachment).unwrap_or_default();
+        match reconnections.checked_sub(1).filter(|_| connection.habits.sends_before_answer) {
+            Some(last) if absence.sent_at != Some(last) && absence.has_strays => Patience::Lost,
+            Some(last) if absence.sent_at != Some(last) => Patience::Doubtful,
+            Some(_) | None => Patience::Certain,
         }
     }
 
     /// Notes that the client itself has closed that producer, and has no more sends for it.
     pub(crate) fn on_producer_closed(&mut self, producer: Address) {
-        if let Some(connection) = self.by_client.get_mut(&producer.client)
-            && connection.detached.len() < DETACHED_MAX
-        {
+        let Some(connection) = self.by_client.get_mut(&producer.client) else { return };
+        connection.absent.remove(&producer.attachment);
+        if connection.detached.len() < DETACHED_MAX {
             connection.detached.remove(&producer.attachment);
         }
     }

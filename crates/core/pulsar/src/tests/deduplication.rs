@@ -132,20 +132,6 @@ fn a_send_that_is_dropped_for_its_number_is_given_no_other_message_s_id() {
 }
 
 #[test]
-#[should_panic(expected = "each is stored once, in order")]
-fn known_issue_a_send_of_javas_that_overtakes_its_resends_is_stored_once() {
-    let mut rig = Rig::new();
-    rig.connect(A, JAVA);
-    rig.produce(A, producer("p"));
-    rig.crash();
-    // The client takes itself for ready while it still reconnects, and then resends all that is pending.
-    rig.tell(A, send("p", 0));
-    rig.produce(A, again("p"));
-    rig.send_all(A, [1, 0, 1]);
-    assert!([0, 1].starts_with(&rig.stored()), "each is stored once, in order: {:?}", rig.stored());
-}
-
-#[test]
 fn nothing_is_a_resend_after_something_new() {
     let mut rig = Rig::new();
     rig.produce(A, producer("p"));

@@ -14,6 +14,7 @@ mod deaf;
 mod deduplication;
 mod delays;
 mod deletion;
+mod early_sends;
 mod encryption;
 mod failures;
 mod forged;

@@ -19,6 +19,9 @@ pub struct Habits {
     pub knows_late_receipts: bool,
     /// An attach may overtake sends that the same producer has queued for the connection.
     pub overtakes_sends: bool,
+    /// A producer that is evicted before it has sent anything may take itself for attached while it reconnects. It then
+    /// writes new sends at once, and again when its attach is answered.
+    pub sends_before_answer: bool,
     /// A consumer that attaches again just after a delivery may drop one message, and keep those that follow it.
     pub needs_quiet_before_eviction: bool,
     /// When its attach is answered, a consumer drops what it holds and grants its permits anew.

@@ -7,8 +7,8 @@
 //! Each name has a history: the fingerprints of those entries whose receipts its client may not have read.
 //! Clients resend in the order in which they first sent, before anything new. So the first sends of an
 //! attachment are looked for in the history, each further on than the last, and the first that is not there ends
-//! the comparing. Only Go's client also repeats sends within one attachment, for which see [`stragglers`],
-//! and answers pings without having taken its receipts, for which see [`doubt`].
+//! the comparing. Two clients also repeat sends within one attachment: see [`opening`] for Java's and [`stragglers`] for Go's,
+//! which also answers pings without having taken its receipts, for which see [`doubt`].
 //!
 //! Nothing is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
 //! shows that it has read the receipt, by answering a later ping or by closing for good. A name follows its producer
@@ -27,6 +27,7 @@ mod name;
 mod names;
 mod naming;
 mod numbers;
+mod opening;
 mod piece;
 mod review;
 mod saved;

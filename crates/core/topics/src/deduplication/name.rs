@@ -181,7 +181,7 @@ impl Name {
     pub(super) fn changing_bytes(&self) -> usize {
         let session = |it: &Session| {
             if it.doubt.is_none() {
-                return SESSION_BYTES;
+                return SESSION_BYTES + it.opening.as_ref().map_or(0, |it| it.bytes());
             }
             SESSION_BYTES + size_of::<Doubt>() + it.stragglers.as_ref().map_or(0, |it| it.bytes())
         };

@@ -61,6 +61,8 @@ pub enum Verdict {
     Impersonation,
     /// Its producer has too many unread receipts, and is paused from this send on. It must be pinged.
     Pause,
+    /// It may be a copy or a twin, and its producer is paused to find out. It must be pinged, unless it may resume at once.
+    Unclear,
     /// Its producer is paused, and will resend it.
     Ignored,
 }
@@ -178,6 +180,12 @@ impl Names {
     /// The producer's client may come to throw away its receipts, and still answer pings.
     pub fn doubt_pongs(&mut self, id: NameId) {
         self.edit(id, |name| name.session.as_mut().map(|session| _ = session.doubt.get_or_insert_default()));
+        self.settle();
+    }
+
+    /// The producer may send before it has read the answer to its attach, and then write those sends again.
+    pub fn watch_opening(&mut self, id: NameId) {
+        self.edit(id, |name| name.session.as_mut().map(|session| session.opening = Some(Box::default())));
         self.settle();
     }
 
@@ -314,6 +322,7 @@ impl Names {
             match original {
                 Some(offset) => Verdict::Resend(offset),
                 None if is_used => Verdict::UsedNumber,
+                None if session.may_repeat(stamp.fingerprint, stamp.sequence) => Verdict::Unclear,
                 None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
                     Verdict::New(stamp)
                 }
@@ -341,11 +350,16 @@ impl Names {
                 session.resends_from = Some(offset);
             }
             Verdict::Resend(offset) => session.resends_from = Some(offset + 1),
-            Verdict::Pause => session.stage = Stage::Paused,
+            Verdict::Pause | Verdict::Unclear => session.stage = Stage::Paused,
             Verdict::UsedNumber => session.used_numbers = session.used_numbers.saturating_add(1),
             Verdict::Copy | Verdict::Twin | Verdict::HangUp | Verdict::Impersonation | Verdict::Ignored => {}
         }
-        if name.count.is_some() {
+        let (is_watched, is_counted) = (session.opening.is_some(), name.count.is_some());
+        if is_watched && matches!(verdict, Verdict::New(_)) {
+            self.edit(id, |name| name.session.as_mut()?.opening.take_if(|it| it.note(stamp.fingerprint)));
+            self.settle();
+        }
+        if is_counted {
             self.edit_count(id, |count, session, unconfirmed| match verdict {
                 Verdict::New(_) if !is_forwarded => {
                     count.accept(metadata, body, session.expect("just looked at"), unconfirmed)
@@ -453,6 +467,11 @@ impl Names {
     /// Asks the name's producer to show that it has read all its receipts.
     pub fn ping(&mut self, id: NameId, connections: &mut Connections, events: &mut impl Events) {
         self.edit(id, |name| name.session.iter_mut().for_each(|session| session.ping(connections, events)));
+    }
+
+    /// Whether the name's producer has sent anything on this attachment.
+    pub fn has_sent(&self, id: NameId) -> bool {
+        self.get(id).and_then(|name| name.session.as_ref()).is_some_and(|session| session.has_sent)
     }
 
     /// Whether the sends of the name's producer are being ignored.

@@ -73,6 +73,11 @@ impl Numbers {
         sequence.part == Part::Whole && sequence.end <= self.complete_end
     }
 
+    /// Whether an entry with this number or a higher one has been counted. A chunk's may be its own message's.
+    pub fn has_reached(self, sequence: Sequence) -> bool {
+        sequence.end <= self.begun_end
+    }
+
     /// Whether the entry ends with the highest number so far.
     pub fn ends_with(self, sequence: Sequence) -> bool {
         sequence.end == self.complete_end

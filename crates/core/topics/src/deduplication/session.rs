@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use super::doubt::{Doubt, Pong};
+use super::fingerprint::Fingerprint;
 use super::history::{History, Stretches};
 use super::naming::Naming;
-use super::numbers::Numbers;
+use super::numbers::{Numbers, Sequence};
+use super::opening::Opening;
 use super::stragglers::Stragglers;
 use crate::api::{Address, Events};
 use crate::connections::{Connections, PingNumber};
@@ -20,7 +22,8 @@ pub enum Stage {
     /// Its attach has not been answered, so the name's receipts are still those of earlier producers.
     Attaching,
     Sending,
-    /// It had too many unread receipts. Its sends are ignored until it has read them all, and it must then resend.
+    /// It had too many unread receipts, or may have repeated a send. Its sends are ignored until it has read all its receipts,
+    /// and it must then resend.
     Paused,
 }
 
@@ -34,6 +37,8 @@ pub struct Session {
     pub resends_from: Option<Offset>,
     /// Present for a while after its attach has been repeated.
     pub stragglers: Option<Box<Stragglers>>,
+    /// Present for a while if it may have sent before it had read the answer to its attach.
+    pub opening: Option<Box<Opening>>,
     /// Present if its pongs cannot be believed at once.
     pub doubt: Option<Box<Doubt>>,
     /// The name's numbers, with those of the sends that are not confirmed yet.
@@ -67,6 +72,7 @@ impl Session {
             stage: Stage::Attaching,
             resends_from: None,
             stragglers: None,
+            opening: None,
             doubt: None,
             accepted: Numbers::default(),
             has_sent: false,
@@ -90,6 +96,13 @@ impl Session {
     /// How many of its receipts it is not known to have read.
     pub fn unread(&self) -> u64 {
         self.receipts - self.read
+    }
+
+    /// Whether a send may be the copy of one that this session has stored. Most are spared the search by their numbers.
+    pub fn may_repeat(&self, fingerprint: Fingerprint, sequence: Option<Sequence>) -> bool {
+        self.opening.as_ref().is_some_and(|opening| {
+            sequence.is_none_or(|it| self.accepted.has_reached(it)) && opening.contains(fingerprint)
+        })
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent.
@@ -168,7 +181,6 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
-    use super::super::fingerprint::Fingerprint;
     use super::super::history::Entry;
     use super::*;
     use crate::api::{Attachment, ClientId};

@@ -10,6 +10,7 @@ use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
     ProducerOptions, Refusal, RefusalKind, Role,
 };
+use crate::connections::Patience;
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
 use crate::shard::Shard;
@@ -98,6 +99,11 @@ pub fn admit_producer(
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
     }
+    let patience = cx.shared.connections.take_patience(address, request.reconnections);
+    if patience == Patience::Lost {
+        // Its next sends would be stored ahead of those that were dropped. After a refusal it waits for its answer.
+        return Err(RefusalKind::TryAgain.because("this producer has sent before it was attached").into());
+    }
     if let AccessGrant::ByForce = grant {
         detach::evict_producers(shard, ledger, cx);
         rivals::fence_queued(shard, ledger, cx);
@@ -112,6 +118,9 @@ pub fn admit_producer(
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
+    if patience == Patience::Doubtful {
+        topic.producers.names.watch_opening(name);
+    }
     let habits = cx.shared.connections.habits(client);
     let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();
     let rule = topic.producers.rule;

@@ -37,6 +37,7 @@ pub fn remove_attachment(
         Party::Producer(producer) => {
             cx.shared.attachments.remove(address, &mut shard.roster);
             let Topic { name, producers, attendance, .. } = &mut shard.table[ledger];
+            let sent_at = producers.names.has_sent(producer.name).then_some(producer.reconnections);
             // If Pulsar's rule has just been turned on, the name's number must stay.
             producers.rule = cx.shared.policies.rule_of(name);
             producers.remove(address, producer.name, cx.shared);
@@ -51,7 +52,7 @@ pub fn remove_attachment(
                 shard.pending.after_barrier(cx.log, Action::DropHeldReceipts(address));
             }
             if producer.welcomed {
-                cx.shared.connections.on_detached(address);
+                cx.shared.connections.on_detached(address, sent_at);
             }
             producer.welcomed
         }

@@ -49,7 +49,8 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             Party::Producer(producer) => {
                 shared.stats.producers -= 1;
                 if producer.welcomed {
-                    shared.connections.on_detached(address);
+                    let has_sent = shard.table[attached.ledger].producers.names.has_sent(producer.name);
+                    shared.connections.on_detached(address, has_sent.then_some(producer.reconnections));
                     shared.announce_eviction(address, next_address, events);
                 }
             }

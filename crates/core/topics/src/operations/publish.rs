@@ -144,6 +144,10 @@ pub fn publish(
         // On a new connection the client writes each pending send once.
         Verdict::HangUp => detach::hang_up(shard, address.client, cx),
         Verdict::Ignored => {}
+        Verdict::Unclear => {
+            topic.producers.names.ping(name, &mut cx.shared.connections, cx.events);
+            resume(shard, address, ledger, producer, cx);
+        }
         Verdict::Pause => {
             // Its socket cannot be left unread instead, because the answer to a ping comes behind its sends.
             topic.producers.names.ping(name, &mut cx.shared.connections, cx.events);

@@ -174,8 +174,10 @@ impl Shared {
 
     /// Takes a request whose sender is not attached. It becomes an errand if it can, and is answered at once if not.
     pub fn on_stray(&mut self, address: Address, request: Request, events: &mut impl Events) {
-        if let Request::Redeliver(_) = request {
-            self.errands.on_redeliver(address);
+        match request {
+            Request::Redeliver(_) => self.errands.on_redeliver(address),
+            Request::Send(..) => self.connections.on_stray_send(address),
+            _ => {}
         }
         let request = match self.errands.identity(address).cloned() {
             Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),

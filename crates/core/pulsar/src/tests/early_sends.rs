@@ -1,0 +1,124 @@
+//! Java's producer may take itself for attached while it reconnects. It then sends early, and again after the answer.
+
+use pulsar_wire::{Command, Producer, ServerError};
+
+use super::deduplication::{HOUSEKEEPING, JAVA, again, by_number};
+use super::rig::*;
+
+/// A producer is answered, and loses its owner before it has sent anything.
+fn sent_away_at_once(mut rig: Rig, version: &str) -> Rig {
+    rig.connect(A, version);
+    rig.produce(A, producer("p"));
+    rig.crash();
+    rig
+}
+
+fn attach(epoch: u64) -> Producer {
+    Producer { epoch, ..producer("p") }
+}
+
+/// The client reads all that comes and answers its pings. Returns the sequence IDs of its receipts, and whether it is evicted.
+fn read(rig: &mut Rig) -> (Vec<u64>, bool) {
+    let (mut receipts, mut is_evicted) = (Vec::new(), false);
+    rig.settle();
+    while let heard @ [_, ..] = &rig.heard(A)[..] {
+        for command in heard {
+            match command {
+                Command::SendReceipt(receipt) => receipts.push(receipt.sequence_id),
+                Command::Ping => rig.pong(A),
+                Command::CloseProducer(_) => is_evicted = true,
+                other => panic!("{other:?}"),
+            }
+        }
+        rig.settle();
+    }
+    (receipts, is_evicted)
+}
+
+fn write(rig: &mut Rig, numbers: impl IntoIterator<Item = u64>) -> (Vec<u64>, bool) {
+    numbers.into_iter().for_each(|number| rig.tell(A, send("p", number)));
+    read(rig)
+}
+
+#[test]
+fn a_send_of_javas_that_overtakes_its_resends_is_stored_once() {
+    for rig in [Rig::new(), by_number()] {
+        let mut rig = sent_away_at_once(rig, JAVA);
+        rig.tell(A, send("p", 0));
+        let answer = rig.ask(A, again("p"));
+        write(&mut rig, [1]);
+        assert_eq!((error_in(&answer), rig.stored()), (Some(ServerError::ServiceNotReady), vec![]));
+        // That send was on its way at the refusal, and costs one more.
+        assert_eq!(error_in(&rig.ask(A, attach(2))), Some(ServerError::ServiceNotReady));
+        rig.produce(A, attach(3));
+        assert_eq!(write(&mut rig, [0, 1]), (vec![0, 1], false));
+        assert_eq!(rig.stored(), [0, 1]);
+    }
+}
+
+#[test]
+fn sends_of_javas_that_cross_the_answer_to_its_attach_are_stored_once() {
+    // It writes again those whose receipts it has not read, and may write one more behind its own resend.
+    for (copies, is_confirmed) in
+        [&[0, 1, 2][..], &[1, 2], &[1]].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut rig = sent_away_at_once(Rig::new(), JAVA);
+        rig.produce(A, again("p"));
+        (0..2).for_each(|number| rig.tell(A, send("p", number)));
+        if is_confirmed {
+            (0..6).for_each(|_| rig.wait(HOUSEKEEPING));
+        }
+        assert_eq!(write(&mut rig, copies.to_vec()), (vec![0, 1], true));
+        rig.produce(A, attach(2));
+        assert_eq!(write(&mut rig, [2]), (vec![2], false));
+        assert_eq!(rig.stored(), [0, 1, 2]);
+    }
+}
+
+#[test]
+fn twins_that_could_be_such_copies_are_all_stored_for_one_more_attach() {
+    for has_answered_a_ping in [false, true] {
+        let mut rig = sent_away_at_once(Rig::tuned(|tuning| tuning.receipts_per_ping = 1), JAVA);
+        rig.produce(A, again("p"));
+        rig.tell(A, send("p", 7));
+        if has_answered_a_ping {
+            read(&mut rig);
+        }
+        assert!(write(&mut rig, [7, 7, 7]).1);
+        rig.tell(A, send("p", 7));
+        rig.produce(A, attach(2));
+        assert_eq!(write(&mut rig, [7; 4]), (vec![7; 4], false));
+        assert_eq!(rig.stored(), [7; 5]);
+    }
+}
+
+#[test]
+fn ordinary_strays_cost_no_attach() {
+    for version in [JAVA, "Pulsar-CPP-v4.1.0", "Pulsar-Go-v0.21.0", "Another client"] {
+        let mut rig = Rig::new();
+        rig.connect(A, version);
+        rig.produce(A, producer("p"));
+        if version == JAVA {
+            write(&mut rig, [0]);
+        }
+        rig.crash();
+        rig.tell(A, send("p", 1));
+        rig.produce(A, again("p"));
+        assert_eq!(write(&mut rig, [1]), (vec![1], false), "{version}");
+    }
+}
+
+#[test]
+fn the_watch_for_such_copies_ends_and_gives_its_memory_back() {
+    for (sends, millis) in [(1_024, 0), (1, HOUSEKEEPING)] {
+        let mut rig = sent_away_at_once(Rig::new(), JAVA);
+        rig.produce(A, again("p"));
+        write(&mut rig, 0..sends);
+        for _ in 0..4 {
+            rig.wait(millis);
+            read(&mut rig);
+        }
+        assert_eq!(write(&mut rig, [0]), (vec![0], false));
+        rig.name_bytes();
+    }
+}
