@@ -13,3 +13,16 @@ So the watch has nothing to decide. The change drops no send that was stored bef
 **Cost.** None.
 
 **Test.** `twins_that_a_paused_producer_sends_after_a_repeated_attach_double_no_chunk`.
+
+## Twins that were dropped by their number did the same
+
+**Symptom.** It was found by reading, and then shown by a test. Under Pulsar's deduplication, two chunks whose receipts were held were followed by three twins with a used sequence ID. The second chunk was stored twice.
+
+**Cause.** The same. The rule had dropped the first twin, so the newest fingerprint was the chunk's.
+
+**Fix.** Under that rule no fingerprint is forgotten for a twin. Twins share their ID, so the rule calls the second a duplicate anyway. With that, every send that the watch remembers and that leaves its producer
+attached and unpaused is stored, or is known as a resend.
+
+**Cost.** None.
+
+**Test.** `twins_that_are_dropped_by_their_number_behind_a_held_receipt_double_no_chunk`.

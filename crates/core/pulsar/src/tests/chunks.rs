@@ -686,6 +686,23 @@ fn twins_that_a_paused_producer_sends_after_a_repeated_attach_double_no_chunk() 
     assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, vec![10, 11, 12]));
 }
 
+#[test]
+fn twins_that_are_dropped_by_their_number_behind_a_held_receipt_double_no_chunk() {
+    let mut rig = super::deduplication::by_number();
+    greet(&mut rig, CAMERA, "Pulsar-Go-v0.21.0");
+    let attach = |epoch| pulsar_wire::Producer { epoch, ..producer("camera") };
+    rig.produce(CAMERA, attach(0));
+    rig.ask(CAMERA, send("camera", 0));
+    rig.produce(CAMERA, attach(1));
+    (10..12).for_each(|number| rig.tell(CAMERA, piece(number)));
+    (0..3).for_each(|_| rig.tell(CAMERA, send("camera", 0)));
+    rig.settle();
+    let heard = rig.heard(CAMERA);
+    assert!(matches!(heard[..], [.., Command::CloseProducer(_)]), "{heard:?}");
+    rig.ask(CAMERA, attach(2));
+    assert_eq!((resend_in_full(&mut rig), rig.stored()), (3, vec![0, 10, 11, 12]));
+}
+
 fn last_id(rig: &mut Rig) -> (i64, i64) {
     match &rig.ask(A, GetLastMessageId::default())[..] {
         [.., Command::GetLastMessageIdResponse(it)] => (it.last_message_id.ledger, it.last_message_id.entry),

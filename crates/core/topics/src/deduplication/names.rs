@@ -286,7 +286,7 @@ impl Names {
         stamp.sequence = stamp.sequence.map(|declared| name.complete(declared, metadata, body));
         // A paused producer's sends are not stored, so none is the original of a copy or the first of two twins.
         let name = if name.has_stragglers() && !self.is_paused(id) {
-            if let Some(verdict) = self.watch(id, stamp, metadata) {
+            if let Some(verdict) = self.watch(id, stamp, metadata, rule) {
                 return verdict;
             }
             &self.all[&id]
@@ -532,7 +532,7 @@ impl Names {
 
     /// The verdict on a send, if stragglers decide it.
     #[cold]
-    fn watch(&mut self, id: NameId, stamp: Stamp, metadata: &Metadata) -> Option<Verdict> {
+    fn watch(&mut self, id: NameId, stamp: Stamp, metadata: &Metadata, rule: Rule) -> Option<Verdict> {
         let objection = self.edit(id, |name| {
             let Session { stragglers, resends_from, .. } = name.session.as_deref_mut()?;
             // Only the twin of the newest entry can be saved. A chunk is no twin of its neighbour.
@@ -540,7 +540,8 @@ impl Names {
             let may_be_twin = follows_newest && metadata.chunk.is_none();
             let objection = stragglers.as_mut()?.watch(stamp.fingerprint, metadata.sequence_id, may_be_twin);
             stragglers.take_if(|it| it.are_over());
-            name.is_twin_refused = matches!(objection, Some(Objection::Twin));
+            // Pulsar's rule drops a twin anyway. It may have dropped the first too, so the newest entry may be another's.
+            name.is_twin_refused = matches!(objection, Some(Objection::Twin)) && rule == Rule::Bytes;
             objection
         });
         self.settle();
