@@ -1,10 +1,11 @@
 //! A whole lane, whose clients attach while their topic is being deleted, or grows.
 
+use message::{Body, Metadata};
 use metadata::at_once;
 use metadata::catalogue::deletions::{self, Start};
 use pulsar::Input;
-use pulsar_wire::{Command, PROTOCOL_VERSION, Producer, Schema, Subscribe};
-use records::TopicName;
+use pulsar_wire::{Command, Frame, PROTOCOL_VERSION, Producer, Schema, SendMessage, Subscribe};
+use records::{Change, Retention, TopicName};
 use topics::admin::{Outcome, Request, RequestId, Verb};
 
 use crate::rig::Rig;
@@ -101,5 +102,38 @@ fn only_statistics_take_the_lanes_word_that_a_shard_is_unused() {
         // Another broker may have claimed it, which only a claim of this lane's would show.
         assert_eq!(ask(verb.clone()), Outcome::NotNow, "{verb:?}");
         assert_eq!(ask(verb), Outcome::UnusedTopic);
+    }
+}
+
+#[test]
+fn a_new_partition_stores_no_repeat_before_its_owner_has_heard_of_the_growth() {
+    // A plain topic that an earlier version made may be named like a partition. It has no such policy, and must not wait.
+    for is_partition in [true, false] {
+        let mut rig = Rig::new(Default::default());
+        let client = rig.connect(PROTOCOL_VERSION);
+        rig.port.listener = Some(client);
+        let topic = format!("{TOPIC}-partition-{}", if is_partition { 1 } else { 20_270_105 });
+        at_once(async { Ok(metadata::catalogue::topics::create(&rig.meta, TOPIC, 2).await) }).unwrap();
+        rig.meta.set_retention(TOPIC, Some(Retention { deduplication: Some(true), ..Default::default() }));
+        rig.tick(None);
+        let hear_of = |rig: &mut Rig, count| {
+            rig.input(Input::Cluster(lane::Input::Change(Change::Partitions(TOPIC.into(), Some(count)))))
+        };
+        hear_of(&mut rig, 1);
+
+        let producer = Producer { topic, producer_name: Some("p".into()), ..Default::default() };
+        rig.send(client, producer);
+        (0..4).for_each(|_| rig.tick(None));
+        if is_partition && rig.port.heard.is_empty() {
+            hear_of(&mut rig, 2);
+            (0..4).for_each(|_| rig.tick(None));
+        }
+        for payload in [b"first", b"again"] {
+            let body = Body::compose(&Metadata { producer_name: "p", ..Default::default() }, payload);
+            rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
+        }
+        rig.tick(None);
+        let is_stored = |it: &&Command| matches!(it, Command::SendReceipt(it) if it.message_id.entry >= 0);
+        assert_eq!(rig.port.heard.iter().filter(is_stored).count(), if is_partition { 1 } else { 2 });
     }
 }

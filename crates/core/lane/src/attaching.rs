@@ -5,7 +5,8 @@
 //! has admitted it, so that the catalogue lists every topic that a shard has. So does one to a topic that a deletion
 //! holds. The first producers of a watched topic
 //! then wait for a moment more, so that its consumers come first. A new subscription on the first partition of a topic that
-//! has grown waits until the added partitions have bookmarks for it. All of them wait in their shard's `Waitlist`.
+//! has grown waits until the added partitions have bookmarks for it. A producer of an added partition waits until the lane
+//! has heard of the growth, if its deduplication depends on that. All of them wait in their shard's `Waitlist`.
 
 use ledger::{Now, ShardId, Time};
 use records::catalogue::{Admission, Answer, Refusal, SchemaUse};
@@ -67,7 +68,7 @@ impl<P: Protocol> Attaching<'_, P> {
             let open = self.shards.table.get(shard).and_then(OwnedShard::open);
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
             let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));
-            if is_known && !is_held && attach.schema.is_none() {
+            if is_known && !is_held && attach.schema.is_none() && !self.may_lack_its_rule(attach) {
                 self.pass(shard, waiting, None);
             } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
                 self.shards.withdraw(shard, attach.address, self.now, self.out);
@@ -116,7 +117,10 @@ impl<P: Protocol> Attaching<'_, P> {
         for waiting in owned.waitlist.take_arriving(is_answered) {
             let Attach { address, request_id, .. } = waiting.attach;
             match &answer {
-                Answer::Admitted { version, watchers } => {
+                Answer::Admitted { is_partition: true, .. } if self.may_lack_its_rule(&waiting.attach) => {
+                    self.hold(shard, waiting, Wait::Shard);
+                }
+                Answer::Admitted { version, watchers, .. } => {
                     self.catalogue.head_starts.begin(&waiting.attach.topic, *watchers, self.now.time);
                     self.pass(shard, waiting, *version);
                 }
@@ -162,6 +166,12 @@ impl<P: Protocol> Attaching<'_, P> {
             self.shards.turn_away(shard, overdue, self.now, self.out);
             self.release(shard, unasked);
         }
+    }
+
+    /// Whether a producer's repeats would be stored only because the lane may not have heard that its topic has grown.
+    fn may_lack_its_rule(&self, attach: &Attach) -> bool {
+        matches!(attach.role, Role::Producer(_))
+            && self.shards.shared.policies.rule_awaits_growth(&attach.topic)
     }
 
     /// Hands an admitted attach to its topic, unless it must let others go first.

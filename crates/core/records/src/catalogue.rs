@@ -118,6 +118,8 @@ pub enum Answer {
         version: Option<SchemaVersion>,
         /// Zero unless the topic is new.
         watchers: u32,
+        /// Whether it is one of a topic's partitions, and not merely named like one.
+        is_partition: bool,
     },
     /// The topics that are selected.
     Topics(TopicList),

@@ -30,11 +30,12 @@ pub async fn answer(store: &impl CatalogueStore, question: Question) -> Result<A
 async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answer, Failure> {
     let topic = &admission.topic;
     let register = async {
-        let rule = topics::admit(store, &admission).await?.compatibility();
-        let Some((schema, usage)) = &admission.schema else { return Ok(None) };
-        schemas::admit(store, topic, schema, *usage, rule).await.map(Some)
+        let (policies, is_partition) = topics::admit(store, &admission).await?;
+        let Some((schema, usage)) = &admission.schema else { return Ok((None, is_partition)) };
+        let version = schemas::admit(store, topic, schema, *usage, policies.compatibility()).await?;
+        Ok::<_, Failure>((Some(version), is_partition))
     };
     let count = async { if admission.is_new { watchers::count(store, topic).await } else { Ok(0) } };
-    let (version, watchers) = tokio::try_join!(register, count)?;
-    Ok(Answer::Admitted { version, watchers })
+    let ((version, is_partition), watchers) = tokio::try_join!(register, count)?;
+    Ok(Answer::Admitted { version, watchers, is_partition })
 }

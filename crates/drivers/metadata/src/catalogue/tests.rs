@@ -25,7 +25,10 @@ fn store() -> MemoryStore {
 
 async fn admits(store: &MemoryStore, topic: &str, may_create: bool) -> bool {
     let admission = Admission { topic: topic.into(), is_new: false, may_create, schema: None };
-    answer(store, Question::Admit(admission)).await == Ok(Answer::Admitted { version: None, watchers: 0 })
+    matches!(
+        answer(store, Question::Admit(admission)).await,
+        Ok(Answer::Admitted { version: None, watchers: 0, .. })
+    )
 }
 
 async fn listed(store: &MemoryStore, namespace: &str) -> Vec<String> {

@@ -143,13 +143,14 @@ pub async fn partitions(store: &impl CatalogueStore, topic: &str, may_create: bo
 }
 
 /// Checks that clients may attach to a topic, and lists it if it is new. Returns the policies in force.
-pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result<Policies, Failure> {
+/// Also says whether it is a partition.
+pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result<(Policies, bool), Failure> {
     let Admission { topic, may_create, .. } = admission;
     if let Some((parent, index)) = partition_of(topic)
         && let Standing { record: Some(count), policies, .. } = Standing::settled(store, parent).await?
         && index < count.value
     {
-        return Ok(policies);
+        return Ok((policies, true));
     }
     loop {
         let standing = Standing::settled(store, topic).await?;
@@ -169,7 +170,7 @@ pub async fn admit(store: &impl CatalogueStore, admission: &Admission) -> Result
             None => return Err(missing(topic)),
         };
         if exists {
-            return Ok(standing.policies);
+            return Ok((standing.policies, false));
         }
     }
 }
