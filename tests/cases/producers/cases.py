@@ -455,23 +455,30 @@ def eighty_photos_on_stalled_disks(stage):
 
 
 @case
-def twins(stage):
-    """Of twenty messages with one ID and content, ten are stored and acknowledged, and then the connection breaks."""
+def twins(stage, count=20):
+    """Of twenty messages with one ID, content and millisecond, half are stored and acknowledged, and then the connection breaks."""
     network = stage.start(behind_network=True)
-    client = stage.client("java")
-    client.do("create", "warm", topic=TOPIC + "-warm")
-    client.do("send", "warm", count=50_000, same=1, sequence=7)
-    client.await_outcomes(50_000)
+    client = stage.client("java", has_fixed_clock=True)
     client.do("create", "p", topic=TOPIC)
     sends = []
-    network.passes = lambda kind, fields: kind != wire.SEND or sends.append(1) or len(sends) <= 10
-    client.do("send", "p", count=20, same=1, **({} if CONTROL else {"sequence": 7}))
-    client.await_outcomes(50_010)
+
+    def passes(kind, fields):
+        # A pong would show that the receipts have been read.
+        return kind != wire.PING and (kind != wire.SEND or sends.append(1) or len(sends) <= count // 2)
+
+    network.passes = passes
+    client.do("send", "p", count=count, same=1, **({} if CONTROL else {"sequence": 7}))
+    client.await_outcomes(count // 2)
     network.cut()
-    client.await_outcomes(50_020)
+    client.await_outcomes(count)
     stored = len(stage.read())
-    expect(stored >= 20, f"{stored} of 20 acknowledged messages are stored")
-    return "all 20 are stored"
+    expect(stored >= count, f"{stored} of {count} acknowledged messages are stored")
+    return f"all {count} are stored"
+
+
+@case
+def lone_twin(stage):
+    return twins(stage, count=2)
 
 
 @case

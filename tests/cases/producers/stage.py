@@ -33,8 +33,8 @@ def in_background(function, *arguments):
 class Client:
     """One program, with one stock client in it."""
 
-    def __init__(self, kind, url, log, operation_millis=30_000):
-        command = [*COMMANDS.get(kind, [PROGRAMS / f"{kind}-producers"]), url, operation_millis]
+    def __init__(self, kind, url, log, operation_millis=30_000, has_fixed_clock=False):
+        command = [*COMMANDS.get(kind, [PROGRAMS / f"{kind}-producers"]), url, operation_millis, *["fixed-clock"] * has_fixed_clock]
         self.process = subprocess.Popen(
             list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, text=True, bufsize=1
         )
