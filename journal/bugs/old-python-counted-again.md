@@ -12,7 +12,22 @@ no sequence ID yet, its first attach counts as a reconnection.
 **Cost.** An application with such a release that repeats one of its very first IDs, before its client has answered a ping and sent again, has it stored twice.
 
 **What is left.** If the name has published before, the lazy producer's first messages have IDs that are used, and are dropped. An application that restarts and repeats its messages sends the same frames, and that is what the
-rule is for. An attach does not say that it is lazy, so to spare them would double the messages of every such application. Likewise a release before 3.0 sends the same greeting as Java's of that time, whose repeats must be dropped,
-so its recount is not spared.
+rule is for. An attach does not say that it is lazy, so to spare them would double the messages of every such application.
 
-**Tests.** `a_release_of_python_s_that_gives_only_its_number_may_count_again_too`, and the two after it, of which the second is expected to fail.
+**Tests.** `a_release_of_python_s_that_gives_only_its_number_may_count_again_too`, `a_lazy_producer_of_an_old_python_s_loses_nothing_when_it_counts_again_at_its_first_attach`, and for what is left
+`known_issue_a_lazy_producer_of_an_old_python_s_loses_nothing_under_a_name_that_has_published`.
+
+## Releases before 3.0
+
+**How it showed.** With Python's releases 2.5.2, 2.6.1, 2.6.3 and 2.10.2, a broker was restarted before a producer's first receipt. Each lost 100 of 300 acknowledged messages. With the fix, each lost none and doubled none.
+
+**Cause.** They announce the same bare number as Java's client of that time, and were taken for it. And before 2.6.3 an attach does not count its reconnections.
+
+**Fix.** From 2.6 on both clients list their features, and from 2.8 on Java's lists one that C++'s lacks. A release 2.x whose list lacks it is taken to count as C++'s does. So is any release before 2.6.3,
+and each of its attaches is taken for a reconnection. That spares numbers only until the name's producer has answered a ping behind a timely receipt, and sent again.
+
+**Cost.** Java's releases before 2.8 are taken for C++'s, and bear the cost above. Before 2.6.3, a program that ends before that point and is run again has its repeats stored. Its frames are those of a producer that reconnects
+and counts again, so a broker must double the one or lose the other.
+
+**Tests.** `a_release_of_python_s_before_3_0_is_told_from_java_s_by_its_features`, `an_early_python_loses_nothing_if_it_reconnects_before_it_has_taken_a_receipt`, and for the cost
+`known_issue_the_repeat_of_a_short_lived_program_of_an_early_release_is_dropped`.

@@ -20,6 +20,8 @@ const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
 /// A lazy producer of a partition no longer numbers a message before its first attach is answered.
 const FIRST_CPP_THAT_AWAITS_ITS_COUNT: [u32; 3] = [3, 4, 1];
+/// A producer's attach counts its reconnections.
+const FIRST_CPP_WITH_EPOCHS: [u32; 3] = [2, 6, 3];
 
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -120,12 +122,20 @@ pub fn habits_of(connect: &Connect) -> Habits {
     // Older releases of the clients for Java and C++ announce nothing but their number.
     let is_old = dialect == Dialect::Unknown && release(&connect.client_version).count() >= 2;
     let may_be_java = dialect == Dialect::Java || is_old;
-    // Java's client has given its name since 3.0, and C++'s since 3.2.
-    let is_old_cpp = is_old && release(&connect.client_version).next() == Some(3);
+    // Java's client has given its name since 3.0, and C++'s since 3.2. Both list their features since 2.6, and since 2.8
+    // Java's has one that C++'s lacks.
+    let lacks_javas_feature =
+        connect.feature_flags.as_ref().is_some_and(|flags| !flags.broker_entry_metadata);
+    let major = release(&connect.client_version).next();
+    let hides_reconnections =
+        is_old && major == Some(2) && release(&connect.client_version).lt(FIRST_CPP_WITH_EPOCHS);
+    let is_old_cpp =
+        hides_reconnections || (is_old && (major == Some(3) || (major == Some(2) && lacks_javas_feature)));
     Habits {
         counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
         numbers_before_attaching: is_old_cpp
             || (dialect == Dialect::Cpp && cpp_release(connect).lt(FIRST_CPP_THAT_AWAITS_ITS_COUNT)),
+        hides_reconnections,
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
         hides_its_epoch: may_be_java,

@@ -54,6 +54,9 @@ pub struct FeatureFlags {
     /// The client answers an [`AuthChallenge`].
     #[prost(bool, tag = "1")]
     pub auth_refresh: bool,
+    /// The client can read a message that a broker has put metadata before.
+    #[prost(bool, tag = "2")]
+    pub broker_entry_metadata: bool,
     /// The broker tells pattern consumers of new topics, so they need not poll.
     #[prost(bool, tag = "4")]
     pub topic_watchers: bool,

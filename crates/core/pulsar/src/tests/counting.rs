@@ -1,7 +1,7 @@
 //! Pulsar's rule drops what an application numbers twice, and nothing that a client numbers by itself.
 
 use message::{Body, Metadata, append_numbered_to_batch};
-use pulsar_wire::{Frame, Producer};
+use pulsar_wire::{Connect, FeatureFlags, Frame, Producer};
 
 use super::deduplication::{HOUSEKEEPING, again, by_number};
 use super::rig::*;
@@ -528,6 +528,52 @@ fn a_release_of_python_s_that_gives_only_its_number_may_count_again_too() {
         fail_over(&mut rig, 0);
         assert_eq!(rig.send_frames(A, [numbered(0, 0), numbered(1, 0)]), [true, is_spared], "{version}");
     }
+}
+
+/// A release from 2.6 to 2.11. Only Java's, from 2.8 on, says that it can read a broker's metadata.
+fn attached_as_release_2(broker_entry_metadata: bool) -> Rig {
+    let mut rig = by_number();
+    let flags = FeatureFlags { auth_refresh: true, broker_entry_metadata, ..Default::default() };
+    let (client_version, feature_flags) = ("2.10.2".into(), Some(flags));
+    rig.greet(A, &Connect { client_version, protocol_version: 19, feature_flags, ..Default::default() });
+    rig.produce(A, producer("p"));
+    rig
+}
+
+#[test]
+fn a_release_of_python_s_before_3_0_is_told_from_java_s_by_its_features() {
+    for is_java in [false, true] {
+        let mut rig = attached_as_release_2(is_java);
+        fail_over(&mut rig, 0);
+        assert_eq!(rig.send_frames(A, [numbered(0, 0), numbered(1, 0)]), [true, !is_java]);
+    }
+}
+
+/// A producer of a release that does not count its reconnections has some messages stored. Its name then attaches again,
+/// and a message comes with the first one's number. Returns whether that is stored.
+fn stores_a_number_again_after_an_uncounted_attach(messages: usize) -> bool {
+    let mut rig = attached("2.5.2");
+    for nth in 0..messages {
+        rig.tell(A, numbered(nth, nth as u64));
+        rig.settle();
+        answer_pings(&mut rig);
+    }
+    rig.crash_after_checkpoint();
+    rig.produce(A, producer("p"));
+    rig.send_frames(A, [numbered(messages, 0)]) == [true]
+}
+
+#[test]
+fn an_early_python_loses_nothing_if_it_reconnects_before_it_has_taken_a_receipt() {
+    assert!(stores_a_number_again_after_an_uncounted_attach(1));
+    assert!(!stores_a_number_again_after_an_uncounted_attach(3), "the recount is over");
+}
+
+/// These are the first frames of the test above.
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_the_repeat_of_a_short_lived_program_of_an_early_release_is_dropped() {
+    assert!(!stores_a_number_again_after_an_uncounted_attach(1), "the repeat is stored");
 }
 
 /// Sends one message to a partition, and says whether it has become the entry with this number.

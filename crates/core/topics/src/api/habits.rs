@@ -13,6 +13,8 @@ pub struct Habits {
     pub counting: Counting,
     /// A producer of a partition may number messages before its first attach is answered, and then counts again.
     pub numbers_before_attaching: bool,
+    /// A producer that counts again does so at an attach that looks like its first.
+    pub hides_reconnections: bool,
     /// A resend has another publish time than its original, but the same version of its schema.
     pub restamps_resends: bool,
     /// A producer never gives two sends one number, so it takes no late receipt for another send's.
