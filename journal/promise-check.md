@@ -317,7 +317,7 @@ Three findings were new, and each was seen once.
 **33. A Go consumer skipped one message at a planned move** (`subscription-order`, in `storage`; breaks B4 and D18). The check puts it down to the client, but [the broker's forced second subscribe provokes it](bugs/go-acted-late-on-its-first-answer.md).
 
 **34. A send of Go's never completed** (`recovers`, in `moves`; breaks B12, D36 and D90). An exclusive producer was fenced as it reconnected. One pending send failed, as it should. Another had been made 17 ms earlier,
-never reached the wire, and had no callback in three minutes. The cause seems to lie in the client. It has not been reproduced.
+never reached the wire, and had no callback in three minutes. [The client had forgotten its open batch](bugs/go-forgot-its-open-batch.md), which the broker now gives it time to close.
 
 The other findings match [known issues](../README.md#known-issues). Most were sorted by their errors and faults, and not traced one by one.
 

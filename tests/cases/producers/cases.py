@@ -428,6 +428,30 @@ def go_frees_its_name(stage):
     return "the name is free"
 
 
+@case
+def go_is_fenced_with_an_open_batch(stage, delay=500):
+    """While an exclusive producer is cut off, another has the topic, and the first one's application sends once more."""
+    network = stage.start(behind_network=True)
+    client, other = stage.client("go"), stage.client("go")
+    client.do("create", "p", topic=TOPIC, access="Exclusive", timeout=5_000, **({} if CONTROL else {"batch": 1, "delay": delay}))
+    is_asked, may_attach = threading.Event(), threading.Event()
+    network.cut(lambda kind, fields: kind != wire.PRODUCER or is_asked.is_set() or is_asked.set() or may_attach.wait())
+    require(is_asked.wait(60), "the producer did not reconnect")
+    other.do("create", "q", topic=TOPIC, access="WaitForExclusive")
+    client.do("send", "p")
+    may_attach.set()
+    # Only a producer that has given up fails a send at once.
+    probes = iter(range(1, 10**9))
+    require(wait_until(lambda: client.do("send", "p", first=next(probes)) or client.failed, 60, 0.5), "the producer was not fenced")
+    expect(wait_until(lambda: "p:0" in client.failed, 10), "a send has neither failed nor succeeded in twice its timeout")
+    return "the send has failed"
+
+
+@case
+def go_is_fenced_with_a_long_batch(stage):
+    return go_is_fenced_with_an_open_batch(stage, delay=600_000)
+
+
 # Overload
 
 

@@ -1,10 +1,10 @@
-//! What a whole lane does about the lookups and the subscribes of a consumer of Go's that reconnects.
+//! What a whole lane does about the lookups and the attaches of a consumer or a producer of Go's that reconnects.
 
 use lane::ClientId;
 use message::{Body, Metadata};
 use pulsar_wire::{
-    AckId, Command, Flow, Frame, Lookup, LookupOutcome, PROTOCOL_VERSION, Producer, Seek, SendMessage,
-    SubType, Subscribe,
+    AccessMode, AckId, CloseProducer, Command, Flow, Frame, Lookup, LookupOutcome, PROTOCOL_VERSION,
+    Producer, Seek, SendMessage, SubType, Subscribe,
 };
 
 use crate::rig::Rig;
@@ -152,5 +152,34 @@ fn gos_consumer_may_unsubscribe_right_after_its_seek_unless_another_has_a_part_i
         rig.settle(None);
         let heard = &rig.port.heard;
         assert_eq!(matches!(heard[..], [Command::Success(_)]), !(before || after), "{heard:?}");
+    }
+}
+
+#[test]
+fn a_producer_of_gos_that_is_refused_for_good_has_a_second_to_close_its_batch() {
+    let exclusive = Producer { access_mode: AccessMode::Exclusive.into(), ..producer() };
+    let fenced = Producer { topic_epoch: Some(0), epoch: 1, ..exclusive.clone() };
+    let missing = Producer { topic: "t-partition-0".into(), ..producer() };
+    for (version, attach, is_late) in [
+        (GO, fenced.clone(), true),
+        (GO, missing, true),
+        (GO, producer(), false),
+        ("Pulsar-Java-v4.2.4", fenced, false),
+    ] {
+        let mut rig = Rig::new(Default::default());
+        let client = rig.connect_as(version, PROTOCOL_VERSION);
+        rig.port.listener = Some(client);
+        for attach in [exclusive.clone(), exclusive.clone(), attach] {
+            rig.send(client, CloseProducer::default());
+            rig.tick(None);
+            rig.send(client, attach);
+            rig.tick(None);
+        }
+        rig.port.heard.clear();
+        rig.send(client, CloseProducer::default());
+        (0..3).for_each(|_| rig.tick(None));
+        assert_eq!(rig.port.heard.is_empty(), is_late, "{version}");
+        rig.tick(None);
+        assert!(matches!(rig.port.heard[..], [Command::Success(_)]), "{:?}", rig.port.heard);
     }
 }

@@ -84,7 +84,16 @@ impl<C: Clients> Wire<'_, C> {
             let close = close(to.attachment, urls(subscribing.lane_address.as_deref(), uses_tls));
             self.0.send(to.client, &close, None);
         }
+        self.note_refusal(to, error_code(refusal.kind));
         Command::error(request_id, error_code(refusal.kind), refusal.message)
+    }
+
+    fn note_refusal(&mut self, to: Address, error: ServerError) {
+        if let Attachment::Producer(id) = to.attachment
+            && let Some(giving_up) = self.1.get_mut(to.client).and_then(|session| session.giving_up.as_mut())
+        {
+            giving_up.on_refusal(id, error);
+        }
     }
 }
 
@@ -203,6 +212,7 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
             }
             Response::AttachRefused(attachment, request_id, refusal) => {
                 self.note_answer(Address { client, attachment }, request_id);
+                self.note_refusal(Address { client, attachment }, catalogue_error_code(refusal));
                 Command::error(request_id, catalogue_error_code(refusal), refusal.to_string())
             }
             Response::Refused(request_id, refusal) => {

@@ -11,6 +11,7 @@ mod authorisation;
 mod dialect;
 mod events;
 mod expected;
+mod giving_up;
 mod port;
 mod requests;
 mod returning;

@@ -10,11 +10,12 @@ use pulsar_wire::{
     ServerError, Success,
 };
 use topics::admin::{Outcome, RequestId};
-use topics::{Attachment, Event, Events, Habits, RefusalKind, Request};
+use topics::{Address, Attachment, Event, Events, Habits, RefusalKind, Request};
 
 use crate::authorisation::Judgement;
 use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again};
 use crate::events::{Wire, url};
+use crate::giving_up::LateCloses;
 use crate::port::{Clients, Input};
 use crate::requests::{Parsed, parse};
 use crate::sessions::{KeepAlive, KeySource, Session, Silence, Tokens};
@@ -27,6 +28,7 @@ pub struct Server {
     /// Present if clients must show tokens.
     tokens: Option<Tokens>,
     keep_alive: KeepAlive,
+    late_closes: LateCloses,
     message_bytes_max: usize,
     /// Limits the log lines that clients can cause.
     log_rate: LogRate,
@@ -39,6 +41,7 @@ impl Server {
             sessions: ClientTable::default(),
             tokens: token_keys.map(Tokens::new),
             keep_alive: KeepAlive::new(Duration::from_secs(config.tuning.keep_alive_seconds.get().into())),
+            late_closes: LateCloses::default(),
             message_bytes_max: config.tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE),
             log_rate: LogRate::default(),
             lane: Lane::new(config, now),
@@ -84,6 +87,11 @@ impl Server {
             match silence {
                 Silence::Ping => self.lane.ping(client, &mut Wire(out, &mut self.sessions)),
                 Silence::Close => self.close(client, out),
+            }
+        }
+        while let Some((client, request_id)) = self.late_closes.pop_due(lane_time) {
+            if self.sessions.get_mut(client).is_some() {
+                out.send(client, &Success { request_id }.into(), None);
             }
         }
         for closed in self.lane.flush(&mut Wire(out, &mut self.sessions)) {
@@ -170,6 +178,22 @@ impl Server {
         }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
+        if let Some(giving_up) = &mut session.giving_up {
+            match &parsed {
+                Parsed::Attach(attach) => {
+                    if let Attachment::Producer(id) = attach.address.attachment {
+                        giving_up.take(id);
+                    }
+                }
+                Parsed::Request(
+                    Address { attachment: Attachment::Producer(id), .. },
+                    Request::Close(request_id),
+                ) if giving_up.take(*id) => {
+                    return self.late_closes.push(client, *request_id, now.time);
+                }
+                _ => {}
+            }
+        }
         let may_be_forgotten = session.returning.as_mut().is_some_and(|returning| match &parsed {
             Parsed::Lookup { request_id, topic, is_search } => {
                 returning.on_lookup(*request_id, topic, *is_search);
@@ -242,6 +266,7 @@ impl Server {
         let size_max = session.size_max as u32;
         session.subscribing = ignores_try_again(connect).then(Box::default);
         session.unanswered = (dialect == Dialect::Cpp).then(Box::default);
+        session.giving_up = (dialect == Dialect::Go).then(Box::default);
         session.returning = (dialect == Dialect::Go).then(Box::default);
         self.lane.client_identified(
             client,

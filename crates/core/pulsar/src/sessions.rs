@@ -9,6 +9,7 @@ use pulsar_wire::Command;
 use security::TokenKeys;
 
 use crate::authorisation::{Authorisation, Judgement};
+use crate::giving_up::GivingUp;
 use crate::returning::Returning;
 use crate::subscribing::Subscribing;
 use crate::unanswered::Unanswered;
@@ -31,6 +32,8 @@ pub struct Session {
     pub subscribing: Option<Box<Subscribing>>,
     /// Present if its client can forget a consumer that subscribes again too soon.
     pub returning: Option<Box<Returning>>,
+    /// Present if a producer that is refused for good forgets its open batch.
+    pub giving_up: Option<Box<GivingUp>>,
     /// Present if its client may take a request for done when the connection ends under it.
     pub unanswered: Option<Box<Unanswered>>,
     /// Why its producers are refused, if they are.
@@ -68,6 +71,7 @@ impl Session {
             commands: 0,
             subscribing: None,
             returning: None,
+            giving_up: None,
             unanswered: None,
             bar_to_publishing: None,
             size_max: 0,
