@@ -11,5 +11,8 @@ the IDs 5 to 9 in one batch before the upgrade. Its next run was told 5, and its
 
 The other IDs are only in the entry itself, and the state no longer says where that is once its receipt has been read. So where the retention has taken the entry, no fix is possible:
 a last batch of 5 alone leaves the same state as one of 5 to 9, and after it the IDs 7 to 9 must be stored. `a_batch_is_stored_although_one_from_before_the_upgrade_could_have_held_its_numbers` shows that.
-Where the entry is still there, a new owner could search the topic backwards for each such name before it answers an attach. That has not been tried. It would hold up the producers of every topic under the policy
-at its first takeover, for as long as it takes to read back to the oldest name.
+
+**An attempt, where the entry is still there.** A new owner replayed a topic under the policy from its oldest entry, if some name had a number and no count, and completed that name's last batch.
+The test of the open bug then passed. But the saved state does not say which client a name had, so Java's names set it off too, and it does not say where to stop. A topic of 20 MB with one Java producer needed 79 reads
+before its shard was served, instead of 2, and needed them again at the next takeover. A saved mark could end the repetition, but the upgrade would still stall each shard for as long as it takes to read all that it keeps,
+and for good if one old entry cannot be read. To look back only so far misses the names that have been quiet for longer. So the attempt was dropped: it would stall every such cluster, to spare one batch's repeat for each name, once.
