@@ -20,6 +20,6 @@ No connection is closed, and other clients' stray sends are ignored as before.
 To hold an eviction back until a ping is answered only narrows the race, since the client answers pings ahead of its queued tasks.
 
 **Cost.** One more attach, 100 ms later, for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
-The watch takes eight bytes for each send. It assumes that a client which answers a ping runs its queued tasks within five seconds.
+The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
 **Tests.** `pulsar/src/tests/early_sends.rs`, and with the stock client `producers/java-sends-before-its-answer`.

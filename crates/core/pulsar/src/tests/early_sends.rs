@@ -109,6 +109,21 @@ fn ordinary_strays_cost_no_attach() {
 }
 
 #[test]
+fn the_watch_for_such_copies_keeps_every_send_whose_receipt_may_be_unread_and_few_others() {
+    let bytes = [JAVA, "Another client"].map(|version| {
+        let mut rig = sent_away_at_once(Rig::new(), version);
+        rig.produce(A, again("p"));
+        (0..1_000).for_each(|number| _ = write(&mut rig, [number]));
+        rig.name_bytes()
+    });
+    assert!(bytes[0] < bytes[1] + 1_024, "{bytes:?}");
+
+    let mut rig = sent_away_at_once(Rig::new(), JAVA);
+    rig.produce(A, again("p"));
+    assert_eq!(write(&mut rig, (0..1_000).chain(0..1_000)), (Vec::from_iter(0..1_000), true));
+}
+
+#[test]
 fn the_watch_for_such_copies_ends_and_gives_its_memory_back() {
     for (sends, millis) in [(1_024, 0), (1, HOUSEKEEPING)] {
         let mut rig = sent_away_at_once(Rig::new(), JAVA);

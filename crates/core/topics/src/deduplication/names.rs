@@ -356,7 +356,10 @@ impl Names {
         }
         let (is_watched, is_counted) = (session.opening.is_some(), name.count.is_some());
         if is_watched && matches!(verdict, Verdict::New(_)) {
-            self.edit(id, |name| name.session.as_mut()?.opening.take_if(|it| it.note(stamp.fingerprint)));
+            let unread = session.unread() as usize + name.unconfirmed as usize;
+            self.edit(id, |name| {
+                name.session.as_mut()?.opening.take_if(|it| it.note(stamp.fingerprint, unread))
+            });
             self.settle();
         }
         if is_counted {

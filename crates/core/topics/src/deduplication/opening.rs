@@ -3,17 +3,22 @@
 //! Such a client writes new sends at once, and when it reads the answer to its attach, it writes all that have no receipt
 //! again. A copy has the bytes of a twin. So the producer is paused at either: with its receipts read, it resends only a twin.
 
+use std::collections::VecDeque;
+
 use super::fingerprint::Fingerprint;
 
 /// A client that holds its default of 1,000 sends has to read its connection before it can write more.
 const WATCHED_SENDS: usize = 1_024;
+/// A send whose receipt has been read is not written again, unless that write was queued already. So a few of those stay.
+const KEPT_SENDS: usize = 32;
 /// Between the first and the second housekeeping after it has read the answer, the client has had seconds to write its copies.
 const HOUSEKEEPINGS: u8 = 2;
 
-/// What one attachment has stored so far.
+/// The latest of the sends that one attachment has stored.
 #[derive(Debug, Default)]
 pub struct Opening {
-    stored: Vec<Fingerprint>,
+    stored: VecDeque<Fingerprint>,
+    count: usize,
     housekeepings: u8,
 }
 
@@ -23,10 +28,13 @@ impl Opening {
         self.stored.contains(&fingerprint)
     }
 
-    /// Remembers a send that is to be stored. Returns whether the watch is over.
-    pub fn note(&mut self, fingerprint: Fingerprint) -> bool {
-        self.stored.push(fingerprint);
-        self.stored.len() >= WATCHED_SENDS
+    /// Remembers a send that is to be stored, while so many earlier ones have `unread` receipts or none.
+    /// Returns whether the watch is over.
+    pub fn note(&mut self, fingerprint: Fingerprint, unread: usize) -> bool {
+        self.stored.drain(..self.stored.len().saturating_sub(unread.max(KEPT_SENDS - 1)));
+        self.stored.push_back(fingerprint);
+        self.count += 1;
+        self.count >= WATCHED_SENDS
     }
 
     /// Call it at each housekeeping, once the client has shown that it has read the answer. Returns whether the watch is over.
