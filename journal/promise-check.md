@@ -334,16 +334,18 @@ In `storm`, one reader of pulsar-rs also got its last two entries again after a 
 
 ## The checks at 3ebacfa
 
-The check as it was at `e6206ed` ran with the seed 900396, and the present one with 839179 and 811513, on an overloaded machine.
+The check as it was at `e6206ed` ran with the seed 900396, and the present one with 839179, 811513 and 487870, on an overloaded machine.
 **No topic lost an acknowledged message or stored one twice, and no node crashed. But one subscription lost 8,045 messages.** Findings 32 to 34 did not come again, and two were new.
 
 **35. A Go consumer was sent twice its queue, stalled, and then passed over 8,045 messages** (`at-least-once`, `subscription-order` and `recovers`, in `moves` with 839179; breaks B4, B8, D8 and D18).
 It returned after a planned move, and was [made to subscribe twice](bugs/go-subscribed-twice.md). Both answers brought a grant of a whole queue, and the owner counted both. The thread that reads the connection blocked on the full queue,
 ahead of the receipt for which the application was waiting. The client gave the connection up after two keep-alive intervals, [went on reading it](bugs/go-read-a-closed-connection.md), and a cumulative ack passed the gap.
 The check puts this down to the client, but the client was not starved, and the second grant was the broker's doing. About one in a hundred of Go's returns had both grants counted. Only this one had a backlog that overflowed its queue.
+[It has since been mended](bugs/go-granted-its-queue-twice.md).
 
 **36. A topic's count of partitions fell from four to three** (`no-fatal-error`, in `mixed` with 900396; breaks D24). A broker was paused while the topic grew, and woke while etcd had no quorum. Such a broker gives the count that it last saw.
 The tap does not record that answer, but a Go consumer then subscribed to three partitions anew, which it does only when the count falls. It forgot its old consumers without closing them, and 17 acks on the fourth partition failed. Nothing was lost.
+[It has since been mended](bugs/a-partition-count-fell.md).
 
 Four known issues showed in forms that README.md did not name, and now does.
 
@@ -358,10 +360,27 @@ The other findings match [known issues](../README.md#known-issues). Errors, fals
 |---|---|
 | A late receipt acknowledged two of Python's sends before they were synced, and under the IDs of others, as in finding 1. | B1, B2 |
 | Topics stalled under the five faults of finding 6. | B11 |
-| Python made answers up when its connection broke. | D16, D17 |
+| Python made answers up when its connection broke. Once a firewall had dropped the true one. | D16, D17 |
 | Seeks failed as their topics changed owner, and Python's questions when their broker was cut off or their shard was stuck. | D24 |
 | Go's seeks back to a time failed, left their readers without messages until they were closed, or missed the part of a batch before their start. | B12, D16, D24, D36, D90 |
-| Python's pattern consumer gave up a new topic whose lookup, connection or subscribe had timed out. Once the subscribe succeeded just too late and was closed, which the check counts as broken. | B12, D1, D22, D35, D36 |
+| Pattern consumers gave up a new topic whose lookup, connection or subscribe had timed out. Once Python's subscribe succeeded just too late and was closed, which the check counts as broken. | B12, D1, D22, D35, D36 |
 | Readers of pulsar-rs repeated their queues after a broken connection, or began again because their drawn names looked chosen. Its streams ended. | D25 |
 
 The record with finding 35 took over ten minutes to judge, since each lost message was looked for among all deliveries. Those are now indexed, and the verdicts are the same.
+
+## The check at f18268e
+
+Four scenarios ran with the seed 697492, with up to six times as many runnable threads as cores. This build had neither fix for findings 35 and 36, and neither came again.
+**No topic lost an acknowledged message or stored one twice, and no node crashed. One reader missed one message.** Most causes in the last table came again. Two findings were new, and both are open.
+
+**37. A Go reader missed a message when its broker was killed** (`reader-gap-free`, in `storm`; breaks B4 and D5). [Its client queued an entry of a connection that it had closed](bugs/go-read-a-closed-connection.md), as in finding 25,
+but this time a failed write had closed it, and a fifth of a second was enough.
+
+**38. Java's subscribe to a pattern failed while its broker had no etcd** (`no-fatal-error`, in `mixed` and `moves`; breaks D24). [Such a broker refuses to list topics](bugs/a-list-of-topics-was-refused.md).
+
+In `tls`, three of Java's producers took 32 s to open for the first time, which fails B11. Nothing in that process opened for its first 30 s, while Python's and Go's clients opened within two. So it seems to have been starved as it started.
+
+**The check misjudged two cases.** Judged again, both records differ in these alone.
+
+- `sequence-rule` judged the answer to a Python producer's reconnection as if it were for the next producer, which the application had begun to open meanwhile. It now goes by the producer that asked.
+- `seek-answered` did not see a seek that Python had sent between its subscribe and the answer to that. The broker had carried it out.

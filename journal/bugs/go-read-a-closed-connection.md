@@ -10,6 +10,11 @@ still handled up to three seconds later. Exactly the ten messages of the applica
 not from an earlier attach on the same connection, and a new attach would have begun with the first unacked entry. The log does not say which connection this consumer had, so that link is an inference.
 The move and the question are not needed: the test has neither, and fails at `e6206ed` too.
 
+**A failed write does the same, without a long stall.** In [finding 37](../promise-check.md#the-check-at-f18268e) a broker was killed, and the client closed the connection when it could not write an ack. A reader then emptied its queue,
+which dropped entry 36, and rightly asked to go on after 35. But it was given entry 37 of the old connection, 219 ms after that had arrived. [Asked once more](go-reader-drops-an-entry.md) where to go on, it named 37, and so never got 36.
+Its client discards all that comes before the ID that it has named, so the broker cannot send 36 then. Not to ask again would leave this reader with only a wrong order, but would cost every reader that is behind an entry at each reconnection.
+The test has a consumer, since a reader has no interceptor with which to hold the thread up.
+
 **Nothing mends it afterwards.** The messages were sent rightly, and are inside the client before anything goes wrong. No command reaches them, and the thread may wake at any later time, so no wait of the new owner is long enough.
 To refuse the cumulative ack does not help either. The client remembers that ack, and drops every earlier message that comes again. Its next ack then covers them.
 

@@ -258,6 +258,21 @@ fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth(
     assert_eq!(count(other, "t", later), Some(3));
 }
 
+/// Java's client gives that error to the application that subscribes to a pattern.
+#[test]
+#[should_panic(expected = "the list is refused")]
+fn known_issue_a_list_of_topics_outlasts_a_short_loss_of_the_store() {
+    let port = &mut Port::default();
+    let server = &mut server(port);
+    let client = ClientId(1);
+    let list = pulsar_wire::GetTopicsOfNamespace { namespace: "public/default".into(), ..Default::default() };
+    batch(server, port, [Input::ClientOpened(client), Input::Client(client, Connect::default().into())]);
+    batch(server, port, [Input::Cluster(lane::Input::Change(Change::Following(false)))]);
+    batch(server, port, [Input::Client(client, list.into())]);
+    let is_refusal = |it: &Command| matches!(it, Command::Error(it) if it.message.contains("metadata store"));
+    assert!(!port.sent.iter().any(is_refusal), "the list is refused");
+}
+
 #[test]
 fn one_namespaces_held_requests_leave_room_for_anothers() {
     let attach =
