@@ -37,6 +37,11 @@ ten entries a second at the client's default pace of acks. So the stall stays.
 - *Never sending such a consumer an epoch.* A consumer that acked cumulatively, and asked for a redelivery 26 times, lost 4,118 of 20,000 messages. With epochs it lost one, when it read on 50 ms after each request, which its client carries out on
   another thread, and none when it waited 500 ms.
 
+**After a seek.** The client completes a seek just before it subscribes again, so a redelivery that the application asks for at once can fall into the gap. That made 4 of 600 random sequences deaf, and it was the same at `e6206ed`.
+Such a consumer is not doubted, because an application that replays often acks late or never, and would get its messages twice with no fault at all. To make every consumer subscribe twice after a seek would close the gap,
+but Java [drops its connection](java-dropped-its-connection-for-a-closed-consumer.md) if it is closed meanwhile. Neither was built.
+`known_issue_a_java_consumer_that_asks_for_a_redelivery_just_after_its_seek_gets_its_messages` shows it.
+
 **Cost.** A deaf consumer waits up to 15 s. A healthy one that has permits to spare, and is that slow over its first ack after a reconnection or a takeover, gets its unacked messages once more.
 
 **Test.** `a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once`, `a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message`,

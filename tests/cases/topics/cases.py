@@ -210,6 +210,35 @@ def reader_behind_a_batch(site):
 
 
 @case
+def reader_asks_after_an_id_without_its_partition(site):
+    """The ID is the receipt of a producer that was opened on the partition itself. Control: on the whole topic."""
+    cluster, partition = Cluster(site), f"{TOPIC}-partition-0"
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    client = cluster.python_client()
+    last = client.create_producer(TOPIC if CONTROL else partition).send(b"0")
+    answer = client.create_reader(partition, last).has_message_available()
+    return not answer, f"after the last message, the answer was {answer}"
+
+
+@case
+def java_reader_of_partitions_keeps_its_order_after_seeks(site):
+    """Readers with a queue of three seek to the earliest message again and again. Control: they are made anew instead."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    return java(cluster, "order-after-seeks")
+
+
+@case
+def go_has_next_at_latest(site):
+    return go(Cluster(site), "has-next-at-latest")
+
+
+@case
+def go_reader_seeks_twice(site):
+    return go(Cluster(site), "reader-seeks-twice")
+
+
+@case
 def inclusive_reader_asks_after_a_move(site):
     """An inclusive reader has read all there is when its topic is unloaded. Control: it is not inclusive."""
     cluster = Cluster(site)

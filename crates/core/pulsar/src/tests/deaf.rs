@@ -34,6 +34,20 @@ fn a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once() {
 }
 
 #[test]
+#[should_panic(expected = "it stays deaf")]
+fn known_issue_a_java_consumer_that_asks_for_a_redelivery_just_after_its_seek_gets_its_messages() {
+    let mut rig = Rig::new();
+    rig.fill(1);
+    attach_java(&mut rig, 0);
+    rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    rig.wait(1000);
+    rig.heard(A);
+    // Its client raises the epoch while this is unanswered, and discards all that follows.
+    attach_java(&mut rig, 0);
+    assert!(is_evicted_within(&mut rig, 200), "it stays deaf");
+}
+
+#[test]
 fn a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message() {
     let mut rig = Rig::new();
     attach_java(&mut rig, 0);
