@@ -384,3 +384,5 @@ In `tls`, three of Java's producers took 32 s to open for the first time, which 
 
 - `sequence-rule` judged the answer to a Python producer's reconnection as if it were for the next producer, which the application had begun to open meanwhile. It now goes by the producer that asked.
 - `seek-answered` did not see a seek that Python had sent between its subscribe and the answer to that. The broker had carried it out.
+
+After those changes the self-test still made all 101 of its expected findings. Three more scenarios then ran at `f18268e` with the seed 572688, and showed only causes from the last table.
