@@ -12,5 +12,9 @@ In a trial, 4,862 single bits were flipped in the header and the used pages of `
 
 **Cost.** Two syncs for each change of the metadata, which is not on the path of a publish or an ack, and twice the space. Both files are on one disk. A file from an earlier build that is damaged before its first start under this one has no copy yet, and is refused.
 To go back to a backup, replace the whole directory, since the newer of the two files counts.
+If the copy must be written afresh and the disk has no room for it, the process does not start until it has.
 
-**Tests.** `standalone_starts_although_a_byte_of_its_metadata_is_damaged` and `the_newer_file_of_a_store_counts_and_the_copy_of_another_store_does_not`.
+**What that fix got wrong.** The copy can be the wrong one: after an earlier build has run without it, or if an operator puts back only `metadata`. Its contents then replaced that file for good, and without a word
+if the file was merely older. The shards stopped, as after any restore, but the file that matched their messages was gone. It now stays as `metadata.replaced`, and the log says so. To use it, give it back its name and delete the copy. A shard that has been opened under the wrong one then also needs `cluster accept-loss`, after which a trial had its messages again.
+
+**Tests.** `the_file_that_the_copy_replaces_is_kept`, `standalone_starts_although_a_byte_of_its_metadata_is_damaged` and `the_newer_file_of_a_store_counts_and_the_copy_of_another_store_does_not`.

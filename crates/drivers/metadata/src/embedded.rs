@@ -151,6 +151,7 @@ fn open_both(path: &Path) -> Result<([File; 2], Contents), Fatal> {
     match (first, second) {
         (Ok((first, contents)), Ok((second, same))) if contents == same => Ok(([first, second], contents)),
         (first, Ok((second, contents))) if first.as_ref().ok().is_none_or(|it| contents.follow(&it.1)) => {
+            keep(&path);
             Ok(([replace(path, first.err(), &contents)?, second], contents))
         }
         (Ok((first, contents)), second) => Ok(([first, replace(copy, second.err(), &contents)?], contents)),
@@ -170,6 +171,19 @@ fn read(path: &Path) -> Result<Result<(File, Contents), Failure>, Fatal> {
         let contents = load(&database)?;
         Ok((File { path: path.to_owned(), database }, contents))
     }))
+}
+
+/// The copy that replaces this file may be the wrong one, after a run of an earlier build or half a restore.
+fn keep(path: &Path) {
+    let kept = path.with_added_extension("replaced");
+    let _ = std::fs::remove_file(&kept);
+    if std::fs::hard_link(path, &kept).is_ok() {
+        tracing::warn!(
+            "{} is damaged or older than its copy; it is kept as {}",
+            path.display(),
+            kept.display()
+        );
+    }
 }
 
 fn replace(path: PathBuf, damage: Option<Failure>, contents: &Contents) -> Result<File, Fatal> {
@@ -312,6 +326,22 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_file_that_the_copy_replaces_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("metadata");
+        drop(open(&path, 1).unwrap());
+        let backup = std::fs::read(&path).unwrap();
+        marked(&path);
+        for displaced in [&b"something else"[..], &backup] {
+            std::fs::write(&path, displaced).unwrap();
+            assert!(has_mark(&open(&path, 1).unwrap()));
+        }
+        let kept = dir.path().join("metadata.replaced");
+        assert!(kept.exists(), "it has gone");
+        assert!(!has_mark(&open(&kept, 1).unwrap()));
     }
 
     #[test]

@@ -724,6 +724,30 @@ fn a_reader_keeps_its_place_however_many_others_leave_and_they_shut_out_only_new
 }
 
 #[test]
+fn a_seek_that_needs_a_place_waits_while_a_takeover_has_overdrawn_their_share() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    for id in 0..200 {
+        rig.ask(C, stranger(id));
+        rig.disconnect(C);
+    }
+    let held = rig.shared.budgets.stats().fixed_bytes;
+    rig.crash_to(|tuning| tuning.budgets.fixed_bytes = held * 3 / 2);
+    rig.greet(A, &Connect { client_version: GO.into(), protocol_version: 21, ..Connect::default() });
+    rig.consume(A, Subscribe { durable: Some(true), ..stranger(0) }, 0);
+    let seek = Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() };
+    assert_eq!(error_in(&rig.ask(A, seek.clone())), Some(ServerError::ConsumerBusy));
+    let outcome = run(&mut rig, Verb::Bookmark { name: "billing".into(), partitions: 1..2 });
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+    rig.produce(B, producer("new"));
+    rig.wait(7 * 3_600_000);
+    let mut answer = rig.ask(A, seek);
+    rig.wait(10_000);
+    answer.extend(rig.heard(A));
+    assert!(answer.iter().any(|it| matches!(it, Command::Success(_))), "{answer:?}");
+}
+
+#[test]
 fn gos_reader_gets_one_entry_at_a_time_until_its_application_has_taken_one() {
     let mut rig = rig_for(GO);
     let ids = rig.fill(5);
