@@ -104,7 +104,7 @@ impl Links {
         let link = self.by_id.get_mut(&id)?;
         link.waiting_since = None;
         match (&reply, env.nodes.get_mut(&link.node)) {
-            (Reply::Read(results), Some(node)) => node.reads_ended(link.class, results.len()),
+            (Reply::Read(results), Some(node)) => node.reads_ended(link.class, results.len(), env.now.time),
             (Reply::CopiedPart(_, copied), Some(node)) => node.copy_ended(copied.fence.shard),
             _ => {}
         }
@@ -145,7 +145,7 @@ impl Links {
         self.by_node.get_mut(&link.node).expect("a link is listed under its node")[link.class as usize] =
             None;
         if let Some(node) = env.nodes.get_mut(&link.node) {
-            node.reads_ended(link.class, usize::MAX);
+            node.reads_ended(link.class, usize::MAX, env.now.time);
         }
         if link.class == Class::Write {
             if env.nodes.get(&link.node).is_some_and(|node| node.occupant().is_some()) {

@@ -154,7 +154,8 @@ impl Timeouts {
         2 * self.slow()
     }
 
-    /// A node that is itself behind gets no hedged read until this long, when the first may have been lost.
+    /// A node that is itself behind gets no hedged read until this long, when the first may have been lost. It gets none
+    /// while all holders are that far behind and still answering.
     pub fn hedge_anyway(self) -> Duration {
         3 * self.slow()
     }

@@ -60,6 +60,8 @@ pub struct Node {
     behind_at: Option<Time>,
     /// By class: when each read that it has not answered was asked, oldest first.
     reads_out: [VecDeque<Time>; 3],
+    /// By class: when a read last ended.
+    read_ended_at: [Option<Time>; 3],
     /// The size of the part of a copy that each shard has on its way here, and when that stops counting.
     copies_out: Vec<(ShardId, usize, Time)>,
 }
@@ -134,7 +136,8 @@ impl Node {
     }
 
     /// This many reads of the class were answered, or were lost with their connection.
-    pub fn reads_ended(&mut self, class: Class, count: usize) {
+    pub fn reads_ended(&mut self, class: Class, count: usize, now: Time) {
+        self.read_ended_at[class as usize] = Some(now);
         let out = &mut self.reads_out[class as usize];
         out.drain(..count.min(out.len()));
     }
@@ -147,6 +150,11 @@ impl Node {
     /// For how long its oldest unanswered read of the class has waited.
     pub(super) fn read_delay(&self, class: Class, now: Time) -> Duration {
         self.reads_out[class as usize].front().map_or(Duration::ZERO, |&asked| now - asked)
+    }
+
+    /// Whether it has answered a read of the class `within` this time.
+    pub(super) fn is_answering(&self, class: Class, within: Duration, now: Time) -> bool {
+        self.read_ended_at[class as usize].is_some_and(|at| now - at < within)
     }
 
     pub(super) fn send_copy(&mut self, part: u64, copy: Copy, bytes: usize, lapses_at: Time) {
@@ -248,6 +256,7 @@ impl Nodes {
                     slow_until: Time::default(),
                     behind_at: None,
                     reads_out: Default::default(),
+                    read_ended_at: Default::default(),
                     copies_out: Vec::new(),
                 };
                 self.by_name.insert_sorted(name, node);

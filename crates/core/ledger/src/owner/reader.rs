@@ -33,6 +33,27 @@ struct Outstanding {
     stranded: Option<(Time, Names)>,
 }
 
+impl Outstanding {
+    /// Whether `awaited` is still answering reads that were asked no later than this one, and no other holder is much
+    /// quicker. Asking again would then only lengthen the queues, and each read in them would be asked again in turn.
+    fn is_in_line(&self, awaited: &NodeName, waited: Duration, holders: &[Holder], env: &Env) -> bool {
+        let is_behind = |name: &NodeName, by: Duration| {
+            env.nodes.get(name).is_some_and(|node| {
+                node.is_answering(self.class, env.timeouts.hedge_anyway(), env.now.time)
+                    && node.read_delay(self.class, env.now.time) >= by
+            })
+        };
+        let may_help =
+            |name: &&NodeName| !self.denied.contains(name) && read_health(name, env) != Health::Down;
+        is_behind(awaited, waited)
+            && holders
+                .iter()
+                .map(|holder| &holder.node)
+                .filter(may_help)
+                .all(|name| is_behind(name, waited / 2))
+    }
+}
+
 /// Where the reader looks up who holds an entry.
 #[derive(Clone, Copy)]
 pub(super) struct Generations<'a> {
@@ -170,7 +191,9 @@ impl Reader {
             let is_backlog = read.class == Class::Backlog;
             let wait = if is_backlog { env.timeouts.hedge_backlog() } else { env.timeouts.hedge() };
             let may_yet_answer = |(holder, asked): &(NodeName, Time)| {
-                now - *asked < env.timeouts.hedge_anyway() && read_health(holder, env) != Health::Down
+                read_health(holder, env) != Health::Down
+                    && (now - *asked < env.timeouts.hedge_anyway()
+                        || read.is_in_line(holder, now - *asked, &holders, env))
             };
             let is_hedge = read.awaited.as_ref().is_some_and(may_yet_answer);
             let node = env.nodes.address(name).expect("a connected node is known");

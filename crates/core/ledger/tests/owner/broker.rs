@@ -42,18 +42,18 @@ impl Broker {
     }
 
     pub fn on_storage(&mut self, from: &Seat, reply: Reply) {
-        let events = &mut self.events;
+        let (events, now) = (&mut self.events, self.env.now.time);
         match (&mut self.phase, reply) {
             (Phase::TakingOver(takeover), Reply::FencedPart(reply)) => takeover.on_fenced(from, reply),
             (Phase::TakingOver(takeover), Reply::CopiedPart(part, reply)) => {
                 takeover.on_copied(from, part, reply)
             }
             (Phase::Serving(log), Reply::Read(results)) => {
-                self.env
-                    .nodes
-                    .get_mut(&from.node)
-                    .unwrap()
-                    .reads_ended(ledger::protocol::Class::Tail, results.len());
+                self.env.nodes.get_mut(&from.node).unwrap().reads_ended(
+                    ledger::protocol::Class::Tail,
+                    results.len(),
+                    now,
+                );
                 results.into_iter().for_each(|result| log.on_read(&from.node, result, events));
             }
             (Phase::Serving(log), Reply::Appended(replies)) => {

@@ -254,6 +254,20 @@ impl Cluster {
         }
     }
 
+    /// The node answers the oldest of the broker's reads that are being held, if there is one.
+    pub fn serve_one_read(&mut self, broker: Name, node: Name) {
+        let read = self.in_flight.iter_mut().find_map(|(from, to, message)| match message {
+            Message::Request(Request::Read(reads)) if (*from, *to) == (broker, node) && !reads.is_empty() => {
+                Some(reads.remove(0))
+            }
+            _ => None,
+        });
+        if let Some(read) = read {
+            self.serve(broker, node, Request::Read(vec![read]));
+            self.run();
+        }
+    }
+
     /// To whom the messages of this kind that are being held back are addressed, in the order of their sending.
     pub fn held(&self, kind: Kind) -> Vec<Name> {
         self.in_flight.iter().filter(|(_, _, message)| kind(message)).map(|&(_, to, _)| to).collect()

@@ -241,6 +241,31 @@ fn a_read_is_hedged_to_a_holder_that_is_behind_only_after_three_seconds() {
 }
 
 #[test]
+fn a_read_stays_in_a_long_queue_only_while_that_moves_and_holds_it() {
+    for case in ["all are busy", "it is silent", "it has lost the read"] {
+        let mut cluster = with_three_entries_closed();
+        let favourite = first_asked(&mut cluster);
+        let others: Vec<_> = NODES.into_iter().filter(|&node| node != favourite).collect();
+        cluster.run();
+        cluster.hold_only(READS, "old", &NODES);
+        (0..200).for_each(|_| cluster.read("old", 1, 0));
+        cluster.wait(400);
+        cluster.read("old", 1, 1);
+        for tenth in 0..31 {
+            let serving = if case == "it is silent" { &others[..] } else { &NODES };
+            serving.iter().for_each(|node| cluster.serve_one_read("old", node));
+            if tenth == 25 && case == "it has lost the read" {
+                cluster.connect("old", favourite);
+            }
+            cluster.wait(100);
+        }
+        cluster.release("old", &others);
+        let was_hedged = cluster.take_read("old").contains(&"y".into());
+        assert_eq!(was_hedged, case != "all are busy", "{case}");
+    }
+}
+
+#[test]
 fn a_read_whose_holder_has_died_or_denied_it_goes_on_at_once_even_to_one_that_is_behind() {
     for has_died in [true, false] {
         let (mut cluster, favourite, others) = with_every_holder_behind();

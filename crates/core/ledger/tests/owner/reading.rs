@@ -6,7 +6,7 @@ use ledger::protocol::{Class, ReadResult, Span};
 use ledger::{GenerationId, ShardId};
 use storage_engine::MemoryDisk;
 
-use crate::cluster::{Cluster, Name, TOPIC};
+use crate::cluster::{Cluster, Name, READS, TOPIC};
 
 const NODES: [Name; 3] = ["a", "b", "c"];
 
@@ -67,6 +67,30 @@ fn holders_that_are_all_behind_are_not_asked_over_and_over() {
     cluster.release("old", &NODES);
     assert_eq!(cluster.take_read("old"), ["x"]);
     assert_eq!(reads_served(&cluster) - before, 3);
+}
+
+/// See `journal/bugs/reads-in-a-long-queue-were-asked-again.md`. Each holder answers 200 reads in 20 s.
+#[test]
+fn reads_that_wait_in_long_queues_do_not_crowd_out_the_next_ones() {
+    let mut cluster = with_x_closed();
+    cluster.hold_only(READS, "old", &NODES);
+    (0..200).for_each(|_| cluster.read("old", 1, 0));
+    cluster.wait(100);
+    let mut answered = Vec::new();
+    for _ in 0..6 {
+        let mut count = 0;
+        for _ in 0..200 {
+            NODES.into_iter().for_each(|node| cluster.serve_one_read("old", node));
+            // Each answer makes room in the lane's budget for another read.
+            for _ in cluster.take_read("old") {
+                cluster.read("old", 1, 0);
+                count += 1;
+            }
+            cluster.wait(100);
+        }
+        answered.push(count);
+    }
+    assert!(answered.iter().all(|&count| count >= 200), "reads answered in each 20 s: {answered:?}");
 }
 
 #[test]
