@@ -9,7 +9,11 @@ application's own message with that ID for a repeat.
 **Fix.** If a producer of this family has used nothing but that one number, and then sends a 1 that an earlier run has used, its application has begun at 0. The number is given back (`note_repeat` in
 `deduplication/count.rs`). A message may use it again, and the next run is told the last ID without it.
 
-**Cost.** No format changes. An application that resumes after its last ID, sends exactly one message and then goes back to 1 has that message stored twice when it comes to it again. A repeat that is dropped by its
+The first form of this took any used 1 for such a sign. So an application that numbers from 1, and whose list had grown by exactly one message, had that message stored again each time that it went through the list, or after its client
+had resent the 1. Now only a producer's first repeat counts. After it the count forgets where the earlier runs ended, which its gaps then say as well, so that the next owner knows it too.
+
+**Cost.** No format changes. An application that resumes after its last ID, sends exactly one message and then goes back to 1 has that message stored twice when it comes to it again. So does one that repeats from 1 and adds exactly one
+message, if its broker dies within 80 ms of dropping the 1 and that is then resent. A repeat that is dropped by its
 number now leads to a commit of the shard's state, as a stored message does.
 
 **What remains.** No broker can mend it wholly, since nothing in a frame says who chose its ID.
@@ -21,5 +25,5 @@ number now leads to a commit of the shard's state, as a stored message does.
 
 Number messages from 1.
 
-**Tests.** `python_loses_nothing_when_each_run_repeats_its_messages_from_zero`, the two that follow it, and the case `producers/python-repeats-from-zero`.
+**Tests.** `python_loses_nothing_when_each_run_repeats_its_messages_from_zero`, the three that follow it, and the case `producers/python-repeats-from-zero`.
 `known_issue_python_s_repeat_of_the_sequence_id_zero_costs_no_other_message` is expected to fail.

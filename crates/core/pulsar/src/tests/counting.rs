@@ -666,6 +666,24 @@ fn python_s_first_message_after_resuming_is_dropped_when_it_is_repeated() {
     assert_eq!(rig.send_frames(A, frames), [true, false, false, false, true, false, false, false]);
 }
 
+#[test]
+fn python_s_only_new_message_is_stored_once_however_often_its_run_goes_back_to_one() {
+    for (first, is_cut) in [(1, false), (1, true), (4, false), (4, true)] {
+        let mut rig = attached(PYTHON);
+        rig.send_all(A, 0..4);
+        run_from_zero(&mut rig, 1, 0);
+        // A 4 that comes first stands for the 0.
+        rig.send_frames(A, [numbered(9, first)]);
+        for pass in 1..4 {
+            let stored = rig.send_frames(A, (1..5).map(|id| numbered(10 * pass + id as usize, id)));
+            assert_eq!(stored, [false, false, false, pass == 1], "{first}, {is_cut}, {pass}");
+            if is_cut {
+                assert_eq!(fail_over(&mut rig, 100), 4);
+            }
+        }
+    }
+}
+
 /// The application sends 0, 0 and 1. One that sends 0, 1 and 1 makes the same frames, and wants the last dropped.
 #[test]
 #[should_panic(expected = "the new message is dropped")]

@@ -32,6 +32,7 @@ struct Gaps {
     /// Whether the gaps may hold numbers that are used, as those inside an encrypted batch are.
     is_vague: bool,
     /// Where the numbers of the name's earlier producers end, with those inside their batches, unless they came out of order.
+    /// It is 0 once the producer has repeated one of them, if the gaps begin no earlier.
     earlier_end: u64,
     given_up: Option<GivenUp>,
     /// The state ledger knows of no gap that begins here or later.
@@ -130,7 +131,7 @@ impl Gaps {
 
     /// Opens the numbers again that have been taken since the earlier producers'.
     fn reopen(&mut self) {
-        self.ranges = Vec::from_iter(Some(self.earlier_end..u64::MAX));
+        self.ranges = Vec::from_iter(Some(std::mem::take(&mut self.earlier_end)..u64::MAX));
         self.touch(0);
     }
 
@@ -277,12 +278,16 @@ impl Count {
     ///
     /// Python's client takes the number 0 for none, and gives that message the next of its own count. So if a producer
     /// has used only that one and goes on with 1, its application has begun at 0, and has yet to use the other.
+    /// Only its first repeat can show that.
     pub fn note_repeat(&mut self, number: u64, unconfirmed: u32) {
         let Gaps { ref ranges, earlier_end, .. } = self.accepted;
         let has_used_one = ranges.len() == 1 && self.accepted.open_end().checked_sub(1) == Some(earlier_end);
         if self.counting == Counting::Recounting && number == 1 && earlier_end > 1 && has_used_one {
             self.accepted.reopen();
             self.zero_ends_in = Some(unconfirmed);
+        } else if number < earlier_end && earlier_end <= self.confirmed.open_end() {
+            (self.accepted.earlier_end, self.confirmed.earlier_end) = (0, 0);
+            self.confirmed.touch(0);
         }
         for gaps in [&mut self.confirmed, &mut self.accepted] {
             if gaps.recount != Recount::UnderWay && std::mem::take(&mut gaps.is_vague) {
@@ -295,7 +300,7 @@ impl Count {
     pub fn take_end_without_zero(&mut self) -> Option<u64> {
         self.zero_ends_in.take_if(|entries| *entries == 0)?;
         self.confirmed.reopen();
-        Some(self.confirmed.earlier_end)
+        Some(self.confirmed.open_end())
     }
 
     /// What it takes.

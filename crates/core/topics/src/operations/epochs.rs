@@ -14,7 +14,6 @@ use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{Consumer, EpochDoubt, Subscription};
-use crate::topic::Topic;
 
 /// How long a doubted consumer may hold entries without acking any.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -26,17 +25,15 @@ pub fn doubt(subscription: &Subscription, consumer: &Consumer, end: Offset) -> O
     let epoch = consumer.epoch.filter(|_| consumer.habits.hides_its_epoch)?;
     let is_cleared =
         subscription.last_doubted.as_deref().is_some_and(|it| it.0 == consumer.name && it.1 == epoch);
-    let unfinished = subscription.cursor.floor() + u64::from(consumer.taken.is_some());
-    let patience = if unfinished < end { PATIENCE } else { PATIENCE_WITHOUT_BACKLOG };
-    let may_be_deaf = subscription.awaits_return() || (consumer.has_returned && !consumer.was_doubted);
-    (may_be_deaf && !is_cleared).then(|| Box::new(EpochDoubt { new_from: end, patience, silent_since: None }))
+    let patience = if subscription.cursor.floor() < end { PATIENCE } else { PATIENCE_WITHOUT_BACKLOG };
+    (subscription.awaits_return() && !is_cleared)
+        .then(|| Box::new(EpochDoubt { new_from: end, patience, silent_since: None }))
 }
 
 /// Evicts the doubted consumers that have been silent for too long.
 pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let mut silent = Vec::new();
-    let Topic { subscriptions, places, .. } = &mut shard.table[ledger];
-    for subscription in subscriptions.iter_mut() {
+    for subscription in shard.table[ledger].subscriptions.iter_mut() {
         let (id, Some(handle)) = (subscription.id, subscription.active()) else { continue };
         let holds_any = subscription.cursor.floor() < subscription.oldest_unsent();
         let consumer = subscription.consumer(handle);
@@ -48,10 +45,6 @@ pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, im
             && consumer.permits.total() > 0
         {
             silent.push((SubscriptionKey { ledger, id }, consumer.address));
-            // A subscription that is not durable ends with the eviction.
-            if let Some(place) = consumer.place.and_then(|reader| places.get_mut(reader)) {
-                place.nacks.was_doubted = true;
-            }
             subscription.last_doubted = Some(Box::new((consumer.name.clone(), epoch)));
         }
     }
