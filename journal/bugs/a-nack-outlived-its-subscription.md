@@ -13,11 +13,14 @@ Both are mended by the consumer's saved place, whose floor is its first unacked 
 its acks have passed what it had taken. The retention keeps what is above it, and a nack that names no entry takes the subscription back there. So does a subscribe with a higher epoch than this owner has heard, which tells of a nack that
 was never sent. A return to the same owner does not prolong the wait, and no format has changed.
 
-Such a consumer could also [go deaf](java-hid-its-epoch.md) for good, by a nack during its subscribe, since only durable ones were doubted. It is now doubted too, once for each return.
+**An attempt that was undone.** Such a consumer can also [go deaf](java-hid-its-epoch.md) by a nack during its subscribe, until it reconnects or nacks again. It was doubted as a durable one is, and evicted if it acked nothing for 10 s after a return.
+That cured the stall, but lost messages of healthy consumers. A slow one comes back from the eviction naming the message that it holds, and its client then discards that message when its nack or its ack timeout falls due. Releases 2.10.6, 3.0.7
+and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, also got its messages again. A deaf consumer and a slow one send the same frames, so neither is evicted, and
+`known_issue_a_java_consumer_without_durability_that_nacks_while_it_returns_gets_its_messages` is expected to fail.
 
 **What is left.** These still do not come again, and `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
 
-- The client itself discards the entry that it names as its start, whatever a broker sends.
+- The client itself discards the entry that it names as its start, or a batch up to the message that it names, whatever a broker sends.
 - A message that the consumer does not give back after its return. Many such consumers never ack, and they send the same bytes. To go back for them would repeat the whole topic at each reconnection.
 - One that is given back over two minutes after the return, unless the subscription is shared and the entry is still kept. A longer wait would let consumers that never ack hold the retention.
 - One whose nack falls due between two owners, or just before a crash. The client does not repeat it, and a place does not save the epoch.
@@ -26,9 +29,9 @@ Such a consumer could also [go deaf](java-hid-its-epoch.md) for good, by a nack 
 A subscription that saves all its acks is a durable one.
 
 **Cost.** A batch comes whole, with those of its messages that had been acked. A message that was acked after its nack comes again too. A place has no gaps, so an Exclusive or Failover consumer that nacks
-within two minutes of a return gets all that it had taken since its first unacked message, or since an ack that was lost. Its acks are saved as often as a durable consumer's. If it acks nothing for 10 s after a return, it may be evicted once.
+within two minutes of a return gets all that it had taken since its first unacked message, or since an ack that was lost. Its acks are saved as often as a durable consumer's.
 Ledgers may be trimmed two minutes later.
 
 **Tests.** `what_a_sharer_gives_back_after_its_return_comes_again_and_nothing_else`, `a_delayed_entry_that_is_acked_and_given_back_is_lent_only_once`, `what_an_ordered_consumer_gives_back_after_its_returns_comes_again`,
-`an_ordered_consumer_that_nacks_while_it_returns_is_asked_again_and_gets_its_message`, `retention_waits_for_a_nack_that_falls_due_after_a_return`, and the cases `topics/java-nacks-without-durability` and
-`topics/java-nacks-in-order-without-durability`.
+`a_higher_epoch_at_a_return_stands_for_a_nack_that_was_never_sent`, `an_ordered_consumer_without_durability_is_not_evicted_for_being_slow`, `retention_waits_for_a_nack_that_falls_due_after_a_return`, and the cases `topics/java-nacks-without-durability`,
+`topics/java-nacks-in-order-without-durability` and `topics/java-nacks-slowly-without-durability`.

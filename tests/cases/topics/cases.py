@@ -608,6 +608,13 @@ def java_nacks_in_order_without_durability(site):
 
 
 @case
+def java_nacks_slowly_without_durability(site):
+    """An Exclusive consumer takes a message after an unload, and its nack falls due 25 s later. Control: there is no unload."""
+    cluster = Cluster(site)
+    return java(cluster, "nacks-slowly-without-durability", unload=cluster.unload)
+
+
+@case
 def java_acks_part_of_a_batch(site):
     """A consumer acks a list that holds half a batch, and waits for the receipt. Control: it acks by index, as newer releases do by default."""
     return java(Cluster(site), "acks-part-of-a-batch")

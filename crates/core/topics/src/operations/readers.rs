@@ -299,7 +299,6 @@ impl<'a> Arrival<'a> {
         let is_ordered =
             matches!(self.request.kind, SubscriptionKind::Exclusive | SubscriptionKind::Failover);
         consumer.has_returned = is_ordered && earlier.is_some();
-        consumer.was_doubted = earlier.is_some_and(|it| it.was_doubted);
         let place = Place {
             asked: discards_since.is_none().then_some(start),
             request_id: self.attach.request_id,
@@ -315,7 +314,7 @@ impl<'a> Arrival<'a> {
             is_drained: discards_since.is_some() || consumer.is_sent_back,
             was_refused: false,
             discards_since,
-            nacks: Nacks { awaited, epoch: self.request.epoch, was_doubted: false },
+            nacks: Nacks { awaited, epoch: self.request.epoch },
             charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
         };
         // A commit for every attempt could make each take longer than its client waits, while the disks are slow.

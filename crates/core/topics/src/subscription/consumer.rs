@@ -79,8 +79,6 @@ pub struct Consumer {
     pub is_forgetful: bool,
     /// Whether it is an Exclusive or Failover consumer that is not durable, and has been attached before.
     pub has_returned: bool,
-    /// Whether it is such a one, and returns because its epoch was in doubt.
-    pub was_doubted: bool,
     pub appetite: Appetite,
     /// Whether it has ever granted more than one permit at a time.
     pub has_queue: bool,
@@ -162,7 +160,6 @@ impl Consumer {
             place: None,
             is_forgetful: false,
             has_returned: false,
-            was_doubted: false,
             appetite: Appetite::Awaited(None),
             has_queue: false,
             has_long_queue: false,

@@ -66,8 +66,6 @@ pub struct Nacks {
     pub awaited: Option<(Offset, Duration)>,
     /// The last epoch that it has named. A higher one tells of a nack that never arrived.
     pub epoch: Option<u64>,
-    /// Whether it has been evicted because that epoch was in doubt.
-    pub was_doubted: bool,
 }
 
 /// One topic's places.
