@@ -13,6 +13,9 @@ Both are mended by the consumer's saved place, whose floor is its first unacked 
 its acks have passed what it had taken. The retention keeps what is above it, and a nack that names no entry takes the subscription back there. So does a subscribe with a higher epoch than this owner has heard, which tells of a nack that
 was never sent. A return to the same owner does not prolong the wait, and no format has changed.
 
+Releases before 3.0 are sent the entry that they name, and never ack it. After a nack had taken such a consumer back, its floor stopped at that entry, and a nack after its next return repeated all that it had acked since, however
+long ago. A floor at that entry is now taken to say nothing (`a_nack_of_an_old_javas_brings_back_nothing_for_the_sake_of_an_earlier_start`).
+
 **An attempt that was undone.** Such a consumer can also [go deaf](java-hid-its-epoch.md) by a nack during its subscribe, until it reconnects or nacks again. It was doubted as a durable one is, and evicted if it acked nothing for 10 s after a return.
 That cured the stall, but lost messages of healthy consumers. A slow one comes back from the eviction naming the message that it holds, and its client then discards that message when its nack or its ack timeout falls due. Releases 2.10.6, 3.0.7
 and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, also got its messages again. A deaf consumer and a slow one send the same frames, so neither is evicted, and
@@ -24,7 +27,7 @@ and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, al
 - A message that the consumer does not give back after its return. Many such consumers never ack, and they send the same bytes. To go back for them would repeat the whole topic at each reconnection.
 - One that is given back over two minutes after the return, unless the subscription is shared and the entry is still kept. A longer wait would let consumers that never ack hold the retention.
 - One whose nack falls due between two owners, or just before a crash. The client does not repeat it, and a place does not save the epoch.
-- One that an Exclusive or Failover consumer had since its seek to an ID, if it acks singly. Its client never acks the entry at that ID, so the floor says nothing.
+- One that an Exclusive or Failover consumer had since its seek to an ID, or in a release before 3.0 since an earlier return, if it acks singly. Its client never acks the entry at that ID, so the floor says nothing.
 
 A subscription that saves all its acks is a durable one.
 

@@ -203,6 +203,23 @@ fn a_nack_brings_back_nothing_that_was_acked_in_order_or_sought_past_or_read_by_
     assert_eq!(give_all_back(&mut rig), [2]);
 }
 
+/// Such a release is sent the entry that it names, and discards that without an ack.
+#[test]
+fn a_nack_of_an_old_javas_brings_back_nothing_for_the_sake_of_an_earlier_start() {
+    let mut rig = rig_for("2.10.6");
+    let ids = rig.fill(6);
+    resume(&mut rig, SubType::Exclusive, 1, None);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 2, Some(ids[1]));
+    assert_eq!(give_all_back(&mut rig), [0, 1, 2, 3, 4, 5]);
+    take(&mut rig, A, &ids[..1]);
+    take(&mut rig, A, &ids[2..5]);
+    rig.wait(100);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 3, Some(ids[4]));
+    assert_eq!(give_all_back(&mut rig), [4, 5]);
+}
+
 /// Attaches an Exclusive consumer of Java's that is not durable, and that has raised its epoch to `epoch`.
 fn resume_with_epoch(rig: &mut Rig, nth: u64, start: Option<MessageId>, epoch: u64) -> Vec<u64> {
     let request = sharer(SubType::Exclusive, "billing", (1 << 50) + nth, start);

@@ -194,10 +194,12 @@ impl<'a> Arrival<'a> {
     fn unacked_from(&self, topic: &Topic) -> Option<Offset> {
         let place = self.place_of_consumer(topic).filter(|_| !self.is_forgetful)?;
         // Its client never acks the entry that it discards at its start, so a floor that is still there says nothing.
-        let is_stuck = matches!(place.asked, Some(StartAt::Id(_)))
-            && place.reason != StartReason::Taken
-            && place.floor == place.origin;
-        (!is_stuck).then(|| place.floor.max(topic.entries.chain.start().offset))
+        let chain = &topic.entries.chain;
+        let is_at =
+            |id: MessageId| [place.origin, chain.offset_from(id.ledger, id.entry)].contains(&place.floor);
+        let is_stuck =
+            place.reason != StartReason::Taken && matches!(place.asked, Some(StartAt::Id(id)) if is_at(id));
+        (!is_stuck).then(|| place.floor.max(chain.start().offset))
     }
 
     /// Whether it names the entry before the one that a seek to a time has led it to. Its client takes that for its start
