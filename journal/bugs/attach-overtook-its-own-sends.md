@@ -63,5 +63,7 @@ The first three rows above still give none.
 
 **What remains.** A copy still costs the connection if the next sequence ID is no higher, since it may be a twin, which would take the next receipt for its own. So the cycle of closes above can still
 hold up thousands of producers whose IDs do not rise (`known_issue_a_copy_costs_go_no_connection_although_its_sequence_ids_do_not_rise`). The simulator's clients still write in order.
+The second and third parts of the fix are stalls of their own, which `known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection` and
+`known_issue_a_paused_producer_of_gos_goes_on_soon_in_an_overdrawn_namespace` show. Without them, messages would be stored twice or out of order.
 
 **Tests.** `crates/core/pulsar/src/tests/stragglers.rs`.

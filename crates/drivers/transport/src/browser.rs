@@ -161,6 +161,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a neighbour's name passes")]
+    fn known_issue_a_private_name_that_nobody_has_given_the_node_is_refused() {
+        let hosts = Hosts::new(["pulsar"]);
+        assert!(!hosts.include("neighbour.internal:8080"), "a neighbour's name passes");
+    }
+
+    #[test]
     fn only_our_own_pages_and_links_to_them_pass() {
         let passes = |method: Method, pairs: &[(&'static str, &'static str)]| {
             let pairs = pairs.iter().chain(&[("host", "10.0.0.7:8080")]);

@@ -121,6 +121,16 @@ fn a_producer_whose_sends_were_dropped_must_come_back_on_a_new_connection() {
 }
 
 #[test]
+#[should_panic(expected = "the connection is closed")]
+fn known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection() {
+    let mut rig = reconnected(Rig::new());
+    rig.produce(A, Producer { producer_id: 1, ..producer("q") });
+    rig.with(|topics, cx| topics.refuse_send(PRODUCER, cx));
+    rig.ask(A, attach(2));
+    assert!(rig.shared.hang_up.is_empty(), "the connection is closed");
+}
+
+#[test]
 fn producers_that_their_client_closes_never_cost_it_the_connection() {
     let mut rig = reconnected(Rig::new());
     for producer_id in 1..5_000 {
@@ -394,6 +404,17 @@ fn a_paused_producer_goes_on_in_an_overdrawn_namespace() {
         }
         assert_eq!(rig.stored(), Vec::from_iter(0..bursts * 64));
     }
+}
+
+#[test]
+#[should_panic(expected = "it has waited for a minute")]
+fn known_issue_a_paused_producer_of_gos_goes_on_soon_in_an_overdrawn_namespace() {
+    let mut rig = overdrawn();
+    write(&mut rig, 0..70);
+    // It answers every ping, and its connection carries one other command for each housekeeping.
+    let goes_on =
+        answer_pings(&mut rig) || (0..60_000 / HOUSEKEEPING).any(|_| pass_housekeeping(&mut rig, 1));
+    assert!(goes_on || rig.stored().len() == 70, "it has waited for a minute");
 }
 
 #[test]
