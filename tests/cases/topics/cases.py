@@ -348,6 +348,16 @@ def go_reads_a_closed_connection(site):
 
 
 @case
+def go_slow_reader_of_a_closed_connection(site):
+    return go(Cluster(site), "slow-reader-of-a-closed-connection")
+
+
+@case
+def go_quick_reader_of_a_closed_connection(site):
+    return go(Cluster(site), "quick-reader-of-a-closed-connection")
+
+
+@case
 def go_reader_seeks_back(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))
