@@ -38,6 +38,7 @@ A consumer that is not durable is paced too. It then names the same ID at each a
 **Cost.** It gets one entry for each round trip: with the default queue, 1,300 single messages a second on a busy machine, or 38,000 in batches of 70 with a short queue. Each entry takes 3 KB more on the wire with the default queue. The client's own count of received messages includes the empty ones,
 and from release 0.19 it logs a warning, "all filtered", for each batch of them.
 A queue that scales by itself logs a warning for each message of that further padding, and may pause for 10 s when it reaches its limit; what it has not acked then comes again. A nack waits behind new messages, as it would in a queue.
+With a fixed queue of one and an application that acks late, it pauses twice for 3 s after each reconnection. It makes no progress while those come faster.
 An entry that it cannot decrypt holds up the later ones. No other consumer is affected, and one that subscribes anew after its seek is as fast as before. The protocol is stretched by the padding and by a longer mark.
 
 **What failed.** To send a queue that scales by itself away at each growth would itself cause the loss, since the first doubling looks like a message that was handed over. To stop pacing it at its first large grant lost 29 to 43 of 2,000 messages

@@ -320,6 +320,54 @@ fn a_grant_for_an_answer_on_an_earlier_connection_is_awaited_but_not_for_long() 
 }
 
 #[test]
+fn gos_shared_consumer_that_subscribes_twice_does_not_wait_for_a_grant_that_was_lost_with_a_connection() {
+    let mut rig = Rig::new();
+    greet(&mut rig, A, "Pulsar-Go-v0.21.0");
+    rig.ask(A, subscribe(SubType::Shared));
+    rig.disconnect(A);
+    greet(&mut rig, B, "Pulsar-Go-v0.21.0");
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    rig.fill(1);
+    assert_eq!(rig.received(B), [0]);
+}
+
+#[test]
+fn gos_consumer_does_not_wait_for_a_grant_that_has_crossed_its_seek() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    rig.flow(A, 10);
+    rig.ask(A, request.clone());
+    rig.ask(A, Seek { publish_time: Some(0), ..Seek::default() });
+    rig.flow(A, 10);
+    rig.consume(A, request, 10);
+    rig.wait(200);
+    assert_eq!(rig.received(A), [0, 1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "its client may not listen yet")]
+fn known_issue_an_old_consumer_of_gos_is_not_closed_just_after_its_answer() {
+    let mut rig = Rig::new();
+    greet(&mut rig, A, "Pulsar-Go-v0.19.0");
+    rig.ask(A, subscribe(SubType::Shared));
+    super::operator::run(&mut rig, Verb::Unload);
+    let heard = rig.heard(A);
+    assert!(!matches!(heard[..], [Command::CloseConsumer(_)]), "its client may not listen yet");
+}
+
+#[test]
+fn gos_consumer_without_a_queue_does_not_wait_longer_for_each_reconnection_that_it_has_slept_through() {
+    let (mut rig, request) = sent_back(SubType::Exclusive);
+    // Its application is busy through several reconnections, and then calls with a short deadline.
+    (0..9).for_each(|_| drop(rig.ask(A, request.clone())));
+    for _ in 0..4 {
+        rig.flow(A, 1);
+        rig.wait(400);
+    }
+    assert_eq!(rig.received(A), [0]);
+}
+
+#[test]
 #[should_panic(expected = "its client drops this entry")]
 fn known_issue_gos_consumer_is_sent_nothing_until_it_has_acted_on_an_earlier_owners_answer_too() {
     let (mut rig, request) = sent_back(SubType::Exclusive);

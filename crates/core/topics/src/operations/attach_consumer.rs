@@ -28,6 +28,9 @@ pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
     }
 }
 
+/// For so many earlier answers at most a grant is awaited. A consumer without a queue heeds none, so its count would only grow.
+const EARLIER_ANSWERS_MAX: u8 = 3;
+
 /// Checks a consumer, and finds or creates its subscription.
 pub fn admit_consumer(
     shard: &mut Shard,
@@ -39,9 +42,9 @@ pub fn admit_consumer(
     let earlier = shard.roster.get(attach.address).and_then(|handle| {
         let consumer =
             shard.table.subscription(cx.shared.attachments.subscription_of(handle)?).0.consumer(handle);
-        Some((consumer.is_sent_back, consumer.may_have_lost_grants))
+        Some((consumer.is_sent_back, consumer.unheeded_answers, consumer.may_have_lost_grants))
     });
-    let was_sent_back = earlier.is_some_and(|(is_sent_back, _)| is_sent_back);
+    let was_sent_back = earlier.is_some_and(|(is_sent_back, ..)| is_sent_back);
     // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
     detach::remove_attachment(shard, attach.address, cx);
     let (ranges, properties) = validate(attach, request)?;
@@ -121,9 +124,11 @@ pub fn admit_consumer(
     consumer.place = seeker;
     if earlier.is_some() || request.mark.is_some() {
         let who = (attach.address.attachment, request.subscription.as_str(), request.name.as_str());
-        consumer.unheeded_answers = cx.shared.unheeded.take(who);
-        consumer.may_have_lost_grants = consumer.unheeded_answers > 0
-            && earlier.is_none_or(|(_, may_have_lost_grants)| may_have_lost_grants);
+        // The attachment that this one replaces knows best. What is noted may be from a connection that broke long ago.
+        let noted = cx.shared.unheeded.take(who);
+        let (_, answers, may_be_lost) = earlier.unwrap_or((false, noted, true));
+        consumer.unheeded_answers = answers.min(EARLIER_ANSWERS_MAX);
+        consumer.may_have_lost_grants = answers > 0 && may_be_lost;
     }
     if request.kind != SubscriptionKind::Shared
         && (request.durable || reader.is_some())

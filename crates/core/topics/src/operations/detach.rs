@@ -218,7 +218,7 @@ fn remove_consumers(
     cx.shared.stats.consumers -= gone.len();
     for consumer in gone.iter().filter(|consumer| consumer.unheeded_answers > 0) {
         let who = (consumer.address.attachment, subscription.name.as_str(), consumer.name.as_str());
-        cx.shared.unheeded.note(who, consumer.unheeded_answers);
+        cx.shared.unheeded.note(consumer.address, who, consumer.unheeded_answers);
     }
     for consumer in &gone {
         let attached =

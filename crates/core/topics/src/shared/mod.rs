@@ -177,6 +177,7 @@ impl Shared {
         match request {
             Request::Redeliver(_) => self.errands.on_redeliver(address),
             Request::Send(..) => self.connections.on_stray_send(address),
+            Request::Flow(_) => self.unheeded.on_stray_grant(address),
             _ => {}
         }
         let request = match self.errands.identity(address).cloned() {

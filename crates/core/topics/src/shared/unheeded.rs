@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::api::Attachment;
+use crate::api::{Address, Attachment};
 
 /// So many consumers are remembered. One that has been closed for good stays until others have pushed it out.
 const REMEMBERED_MAX: usize = 4096;
@@ -16,23 +16,41 @@ const REMEMBERED_MAX: usize = 4096;
 /// A consumer's id within its client, its subscription's name and its own.
 pub type Who<'a> = (Attachment, &'a str, &'a str);
 
-/// How many answers each has left unheeded, by a hash of who it is.
+/// How many answers each has left unheeded.
 #[derive(Debug, Default)]
 pub struct Unheeded {
-    recent: BTreeMap<u64, u8>,
-    older: BTreeMap<u64, u8>,
+    recent: Notes,
+    older: Notes,
+}
+
+#[derive(Debug, Default)]
+struct Notes {
+    /// By a hash of who it is.
+    answers: BTreeMap<u64, u8>,
+    /// That hash, by the address that it has left.
+    leavers: BTreeMap<Address, u64>,
 }
 
 impl Unheeded {
-    pub fn note(&mut self, who: Who, answers: u8) {
-        if self.recent.len() >= REMEMBERED_MAX / 2 {
+    pub fn note(&mut self, address: Address, who: Who, answers: u8) {
+        if self.recent.answers.len().max(self.recent.leavers.len()) >= REMEMBERED_MAX / 2 {
             self.older = std::mem::take(&mut self.recent);
         }
-        self.recent.insert(FxBuildHasher.hash_one(who), answers);
+        let key = FxBuildHasher.hash_one(who);
+        self.recent.answers.insert(key, answers);
+        self.recent.leavers.insert(address, key);
+    }
+
+    /// Counts a grant that has crossed its consumer's eviction, as when that seeks at once.
+    pub fn on_stray_grant(&mut self, address: Address) {
+        let mut notes = [&mut self.recent, &mut self.older].into_iter();
+        if let Some(answers) = notes.find_map(|it| it.answers.get_mut(it.leavers.get(&address)?)) {
+            *answers = answers.saturating_sub(1);
+        }
     }
 
     pub fn take(&mut self, who: Who) -> u8 {
         let key = FxBuildHasher.hash_one(who);
-        self.recent.remove(&key).or(self.older.remove(&key)).unwrap_or(0)
+        self.recent.answers.remove(&key).or(self.older.answers.remove(&key)).unwrap_or(0)
     }
 }
