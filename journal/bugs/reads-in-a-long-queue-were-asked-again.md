@@ -18,7 +18,8 @@ In the same scenario, with the budget full, the lane then delivered 147,000 entr
 
 **Rejected.** Never to ask a node twice on one link is simpler, but a link that falls silent between two answers is found out only by a further request.
 
-**Cost.** While all of its holders are seconds behind, a read can wait for one that is up to twice as far behind as the best. No format changed.
+**Cost.** While all of its holders are seconds behind, a read can wait for one that is up to twice as far behind as the best. If it then moves on, it joins the end of another queue. No format changed.
 
 **Test.** `reads_that_wait_in_long_queues_do_not_crowd_out_the_next_ones` keeps 200 reads in flight against holders that each answer 200 in 20 s. Without the fix, successive spans of 20 s complete 200, 91, 91, 50, 41 and 49.
 `a_read_stays_in_a_long_queue_only_while_that_moves_and_holds_it` shows that a silent holder or a lost read still costs only three seconds.
+`a_read_leaves_a_queue_that_moves_after_twice_the_delay_of_the_other_holders` and `a_read_that_later_ones_have_overtaken_is_hedged_although_every_holder_is_answering` bound the wait at a holder that is slow, or that answers out of order.

@@ -2,13 +2,13 @@
 
 use ledger::log::{Log, LogEvent};
 use ledger::meta::Cause;
-use ledger::protocol::{Class, ReadResult, Span};
+use ledger::protocol::{Class, ReadResult, Request, Span};
 use ledger::reconcile::Question;
 use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, StorageState};
 use metadata::{at_once, seats};
 use storage_engine::MemoryDisk;
 
-use crate::cluster::{Cluster, META, Name, READS, SWAPS, TOPIC};
+use crate::cluster::{Cluster, META, Message, Name, READS, SWAPS, TOPIC};
 
 const NODES: [Name; 3] = ["a", "b", "c"];
 
@@ -263,6 +263,66 @@ fn a_read_stays_in_a_long_queue_only_while_that_moves_and_holds_it() {
         let was_hedged = cluster.take_read("old").contains(&"y".into());
         assert_eq!(was_hedged, case != "all are busy", "{case}");
     }
+}
+
+/// Adds to each holder's queue a read that nobody waits for.
+fn lengthen_queues(cluster: &mut Cluster) {
+    let reads =
+        [1, 2, 3].map(|id| cluster.log("old").read(Span { ledger: LedgerId(id), ..span(0..1) }, Class::Tail));
+    cluster.run();
+    reads.into_iter().for_each(|read| cluster.log("old").cancel_read(read));
+}
+
+#[test]
+fn a_read_leaves_a_queue_that_moves_after_twice_the_delay_of_the_other_holders() {
+    for (tenths, expected) in [(36, vec![]), (44, vec!["y"])] {
+        let mut cluster = with_three_entries_closed();
+        let favourite = first_asked(&mut cluster);
+        let others: Vec<_> = NODES.into_iter().filter(|&node| node != favourite).collect();
+        cluster.run();
+        cluster.take_read("old");
+        cluster.hold_only(READS, "old", &NODES);
+        for _ in 0..100 {
+            let read = cluster.log("old").read(span(0..1), Class::Tail);
+            cluster.run();
+            cluster.log("old").cancel_read(read);
+        }
+        cluster.read("old", 1, 1);
+        for tenth in 0..tenths {
+            lengthen_queues(&mut cluster);
+            // The others answer each read after two seconds.
+            let serving = if tenth < 20 { &[favourite][..] } else { &NODES };
+            serving.iter().for_each(|node| cluster.serve_one_read("old", node));
+            cluster.wait(100);
+        }
+        cluster.release("old", &others);
+        assert_eq!(cluster.take_read("old"), expected, "after {tenths} tenths of a second");
+    }
+}
+
+#[test]
+fn a_read_that_later_ones_have_overtaken_is_hedged_although_every_holder_is_answering() {
+    let mut cluster = with_three_entries_closed();
+    let favourite = first_asked(&mut cluster);
+    let others: Vec<_> = NODES.into_iter().filter(|&node| node != favourite).collect();
+    cluster.run();
+    cluster.take_read("old");
+    cluster.hold_only(READS, "old", &others);
+    let is_for_y = |message: &Message| match message {
+        Message::Request(Request::Read(reads)) => reads.iter().any(|read| read.span.entries.start == 1),
+        _ => false,
+    };
+    cluster.hold_only(is_for_y, "old", &[favourite]);
+    (0..100).for_each(|_| lengthen_queues(&mut cluster));
+    cluster.take_read("old");
+    cluster.read("old", 1, 1);
+    for _ in 0..31 {
+        cluster.wait(100);
+        lengthen_queues(&mut cluster);
+        others.iter().for_each(|node| cluster.serve_one_read("old", node));
+    }
+    cluster.release("old", &others);
+    assert!(cluster.take_read("old").contains(&"y".into()));
 }
 
 #[test]
