@@ -619,9 +619,9 @@ def java_nacks_in_order_without_durability(site):
 
 @case
 def java_nacks_slowly_without_durability(site):
-    """An Exclusive consumer takes a message after an unload, and its nack falls due 25 s later. Control: there is no unload."""
-    cluster = Cluster(site)
-    return java(cluster, "nacks-slowly-without-durability", unload=cluster.unload)
+    """An Exclusive consumer takes a message after its broker is killed, and its nack falls due 25 s later. Control: it is not killed."""
+    cluster = Cluster(site, "--set", "broker:balance=false")
+    return java(cluster, "nacks-slowly-without-durability", kill=lambda: cluster.end(cluster.owner()))
 
 
 @case
