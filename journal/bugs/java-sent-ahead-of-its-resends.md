@@ -22,4 +22,8 @@ To hold an eviction back until a ping is answered only narrows the race, since t
 **Cost.** One more attach, 100 ms later, for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
 The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
+**What is left.** A task of the client's that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.
+The frames of the first begin as those of every ordinary unload, so to cover it would refuse each busy producer once more at each. A longer watch would only move the other two limits.
+`known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_is` shows all three.
+
 **Tests.** `pulsar/src/tests/early_sends.rs`, and with the stock client `producers/java-sends-before-its-answer`.

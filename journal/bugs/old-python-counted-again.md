@@ -21,13 +21,19 @@ rule is for. An attach does not say that it is lazy, so to spare them would doub
 
 **How it showed.** With Python's releases 2.5.2, 2.6.1, 2.6.3 and 2.10.2, a broker was restarted before a producer's first receipt. Each lost 100 of 300 acknowledged messages. With the fix, each lost none and doubled none.
 
-**Cause.** They announce the same bare number as Java's client of that time, and were taken for it. And before 2.6.3 an attach does not count its reconnections.
+**Cause.** They announce the same bare number as Java's client of that time, and were taken for it. And before 2.6.2 an attach does not count its reconnections.
 
-**Fix.** From 2.6 on both clients list their features, and from 2.8 on Java's lists one that C++'s lacks. A release 2.x whose list lacks it is taken to count as C++'s does. So is any release before 2.6.3,
+**Fix.** From 2.6 on both clients list their features, and from 2.8 on Java's lists one that C++'s lacks. A release 2.x whose list lacks it is taken to count as C++'s does. So is any release before 2.6.2,
 and each of its attaches is taken for a reconnection. That spares numbers only until the name's producer has answered a ping behind a timely receipt, and sent again.
 
-**Cost.** Java's releases before 2.8 are taken for C++'s, and bear the cost above. Before 2.6.3, a program that ends before that point and is run again has its repeats stored. Its frames are those of a producer that reconnects
-and counts again, so a broker must double the one or lose the other.
+**A bug of that fix.** It took Java's releases before 2.8 for C++'s, and every attach before 2.6.3 for a reconnection. So a program that ended before that point and was run again had its repeats stored.
+The frames of stock releases from 2.4.2 to 2.7.5 show four ways to tell more. Without credentials, Java's greeting has empty ones and C++'s has none. Java's attach always says whether it encrypts, and C++'s of that time never does.
+C++'s 2.6.2 counts its reconnections already. And an attach with the request ID 0 is its client's first.
 
-**Tests.** `a_release_of_python_s_before_3_0_is_told_from_java_s_by_its_features`, `an_early_python_loses_nothing_if_it_reconnects_before_it_has_taken_a_receipt`, and for the cost
+**Cost.** Before 2.6.2, a short-lived program of C++'s or Python's still has its repeats stored, except for its first producer or partition. Its frames are those of a producer that reconnects
+and counts again, so a broker must double the one or lose the other. Java's releases before 2.8 that show a token are still taken for C++'s, whose greeting is the same, and bear the cost of the first section.
+
+**Tests.** `a_release_of_python_s_before_3_0_is_told_from_java_s_by_its_features`, `an_early_python_loses_nothing_if_it_reconnects_before_it_has_taken_a_receipt`,
+`the_repeat_of_a_short_lived_program_is_dropped_if_its_attach_cannot_be_a_reconnection`, `an_early_release_of_java_s_is_known_by_its_empty_credentials`, and for the cost
+`known_issue_an_early_repeat_of_an_old_java_s_that_shows_a_token_is_dropped` and
 `known_issue_the_repeat_of_a_short_lived_program_of_an_early_release_is_dropped`.

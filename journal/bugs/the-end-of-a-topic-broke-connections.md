@@ -10,6 +10,6 @@ The consumer then subscribed again, and was told again.
 
 **Cost.** None.
 
-**What is left.** C++'s releases before 3.0 announce themselves just as Java's do, and Java needs the command. They are still told.
+**What is left.** Java's releases before 2.8 that show a token [greet just as C++'s do](old-python-counted-again.md), so they are not told either.
 
 **Tests.** `only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended`, and the case `admin/python-outlives-a-terminated-topic`.

@@ -21,7 +21,7 @@ const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
 /// A lazy producer of a partition no longer numbers a message before its first attach is answered.
 const FIRST_CPP_THAT_AWAITS_ITS_COUNT: [u32; 3] = [3, 4, 1];
 /// A producer's attach counts its reconnections.
-const FIRST_CPP_WITH_EPOCHS: [u32; 3] = [2, 6, 3];
+const FIRST_CPP_WITH_EPOCHS: [u32; 3] = [2, 6, 2];
 
 /// A family of clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -127,10 +127,12 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let lacks_javas_feature =
         connect.feature_flags.as_ref().is_some_and(|flags| !flags.broker_entry_metadata);
     let major = release(&connect.client_version).next();
-    let hides_reconnections =
-        is_old && major == Some(2) && release(&connect.client_version).lt(FIRST_CPP_WITH_EPOCHS);
+    // Without credentials, Java's sends empty ones, and C++'s sends none.
+    let may_be_cpp_2 =
+        is_old && major == Some(2) && connect.auth_data.as_ref().is_none_or(|it| !it.is_empty());
+    let hides_reconnections = may_be_cpp_2 && release(&connect.client_version).lt(FIRST_CPP_WITH_EPOCHS);
     let is_old_cpp =
-        hides_reconnections || (is_old && (major == Some(3) || (major == Some(2) && lacks_javas_feature)));
+        hides_reconnections || (may_be_cpp_2 && lacks_javas_feature) || (is_old && major == Some(3));
     Habits {
         counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
         numbers_before_attaching: is_old_cpp

@@ -552,15 +552,57 @@ fn a_release_of_python_s_before_3_0_is_told_from_java_s_by_its_features() {
 /// A producer of a release that does not count its reconnections has some messages stored. Its name then attaches again,
 /// and a message comes with the first one's number. Returns whether that is stored.
 fn stores_a_number_again_after_an_uncounted_attach(messages: usize) -> bool {
-    let mut rig = attached("2.5.2");
+    stores_a_number_again("2.5.2", messages, Producer { request_id: 1, ..producer("p") })
+}
+
+fn stores_a_number_again(version: &str, messages: usize, attach: Producer) -> bool {
+    let mut rig = by_number();
+    rig.now.wall.0 = 0;
+    rig.connect(A, version);
+    rig.produce(A, attach.clone());
     for nth in 0..messages {
         rig.tell(A, numbered(nth, nth as u64));
         rig.settle();
         answer_pings(&mut rig);
     }
     rig.crash_after_checkpoint();
-    rig.produce(A, producer("p"));
+    rig.produce(A, attach);
     rig.send_frames(A, [numbered(messages, 0)]) == [true]
+}
+
+#[test]
+fn the_repeat_of_a_short_lived_program_is_dropped_if_its_attach_cannot_be_a_reconnection() {
+    let later = || Producer { request_id: 1, ..producer("p") };
+    assert!(!stores_a_number_again("2.5.2", 1, Producer { encrypted: Some(false), ..later() }), "Java's");
+    assert!(!stores_a_number_again("2.5.2", 1, producer("p")), "its client's first request");
+    assert!(!stores_a_number_again("2.6.2", 1, later()), "this release counts its reconnections");
+}
+
+#[test]
+fn an_early_release_of_java_s_is_known_by_its_empty_credentials() {
+    for version in ["2.5.2", "2.7.5"] {
+        assert!(!stores_a_repeat_after_a_reconnection(version, b""), "{version}");
+    }
+}
+
+/// A release before 2.8 reconnects before it has answered a ping, and then brings a used number.
+fn stores_a_repeat_after_a_reconnection(version: &str, token: &'static [u8]) -> bool {
+    let mut rig = by_number();
+    let feature_flags = Some(FeatureFlags { auth_refresh: true, ..Default::default() });
+    let (client_version, auth_data) = (version.into(), Some(token.into()));
+    rig.greet(
+        A,
+        &Connect { client_version, protocol_version: 15, feature_flags, auth_data, ..Default::default() },
+    );
+    rig.produce(A, producer("p"));
+    fail_over(&mut rig, 0);
+    rig.send_frames(A, [numbered(0, 0), numbered(1, 0)]) == [true, true]
+}
+
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_an_early_repeat_of_an_old_java_s_that_shows_a_token_is_dropped() {
+    assert!(!stores_a_repeat_after_a_reconnection("2.7.5", b"token"), "the repeat is stored");
 }
 
 #[test]

@@ -137,3 +137,32 @@ fn the_watch_for_such_copies_ends_and_gives_its_memory_back() {
         rig.name_bytes();
     }
 }
+
+/// How often the message 1 is stored, if the client writes so many sends early and its copy comes so much later.
+fn stored_with_a_late_copy(early_sends: u64, millis: u64) -> usize {
+    let mut rig = sent_away_at_once(Rig::new(), JAVA);
+    rig.produce(A, again("p"));
+    (0..early_sends).for_each(|number| rig.tell(A, send("p", number)));
+    for _ in 0..8 * u64::from(millis > 0) {
+        rig.wait(millis);
+        read(&mut rig);
+    }
+    write(&mut rig, [1]);
+    rig.stored().iter().filter(|&&it| it == 1).count()
+}
+
+#[test]
+#[should_panic(expected = "stored [2, 2, 2] times")]
+fn known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_is() {
+    // Its task for the first answer runs only after a second attachment, which has sent, has ended too.
+    let mut rig = sent_away_at_once(Rig::new(), JAVA);
+    rig.produce(A, again("p"));
+    write(&mut rig, [0]);
+    rig.crash();
+    rig.produce(A, attach(2));
+    write(&mut rig, [1, 1]);
+    let after_two = rig.stored().iter().filter(|&&it| it == 1).count();
+
+    let counts = [after_two, stored_with_a_late_copy(1_025, 0), stored_with_a_late_copy(2, HOUSEKEEPING)];
+    assert!(counts == [1; 3], "it is stored {counts:?} times");
+}

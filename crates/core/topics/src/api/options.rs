@@ -47,6 +47,8 @@ pub struct ProducerOptions {
     pub encrypts: bool,
     /// How often it says that it has reconnected.
     pub reconnections: u64,
+    /// Whether it may reconnect without saying so, if its client has that habit.
+    pub may_hide_reconnection: bool,
     /// Whether it tolerates other producers.
     pub access: Access,
     /// The epoch at which it last had exclusive access. Without such access it only shows that the producer returns.

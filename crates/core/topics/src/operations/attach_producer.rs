@@ -124,7 +124,8 @@ pub fn admit_producer(
     let habits = cx.shared.connections.habits(client);
     let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();
     let rule = topic.producers.rule;
-    let reconnections = request.reconnections.max(habits.hides_reconnections.into());
+    let reconnections =
+        request.reconnections.max((habits.hides_reconnections && request.may_hide_reconnection).into());
     topic.producers.names.begin_count(name, habits.counting, reconnections, may_have_begun, rule);
     shard.writer.touch(topic.ledger, cx.now);
     cx.shared.stats.producers += 1;
