@@ -20,6 +20,7 @@ No connection is closed, and other clients' stray sends are ignored as before.
 To hold an eviction back until a ping is answered only narrows the race, since the client answers pings ahead of its queued tasks.
 
 **Cost.** One more attach, 100 ms later, for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
+So does a busy one whose first attach after an unload is turned away. An exclusive producer is that much more likely to lose its topic to a standby, which wins most such races anyway.
 The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
 **What is left.** A task of the client's that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.

@@ -183,3 +183,31 @@ fn a_producer_of_gos_that_is_refused_for_good_has_a_second_to_close_its_batch() 
         assert!(matches!(rig.port.heard[..], [Command::Success(_)]), "{:?}", rig.port.heard);
     }
 }
+
+#[test]
+fn a_producer_of_gos_is_closed_although_an_attach_that_it_had_given_up_was_refused_for_good() {
+    let exclusive = Producer { access_mode: AccessMode::Exclusive.into(), ..producer() };
+    let mut rig = Rig::new(Default::default());
+    let (client, successor) = (rig.connect_as(GO, PROTOCOL_VERSION), rig.connect_as(GO, PROTOCOL_VERSION));
+    for _ in 0..2 {
+        rig.send(client, exclusive.clone());
+        rig.tick(None);
+        rig.send(client, CloseProducer::default());
+        rig.tick(None);
+    }
+    // The refusal of the first waits for the storage nodes.
+    rig.port.listener = Some(client);
+    rig.send(client, Producer { topic_epoch: Some(0), request_id: 1, ..exclusive.clone() });
+    rig.send(client, Producer { request_id: 2, ..exclusive.clone() });
+    rig.tick(None);
+    let heard = std::mem::take(&mut rig.port.heard);
+    assert!(matches!(heard[..], [Command::Error(_), Command::ProducerSuccess(_)]), "{heard:?}");
+    rig.send(client, CloseProducer::default());
+    (0..8).for_each(|_| rig.tick(None));
+
+    rig.port.listener = Some(successor);
+    rig.port.heard.clear();
+    rig.send(successor, exclusive);
+    rig.tick(None);
+    assert!(matches!(rig.port.heard[..], [Command::ProducerSuccess(_)]), "{:?}", rig.port.heard);
+}

@@ -185,10 +185,11 @@ impl Server {
                         giving_up.take(id);
                     }
                 }
+                // The refusal may be of an attach that the client has given up, and a later one may have succeeded.
                 Parsed::Request(
-                    Address { attachment: Attachment::Producer(id), .. },
+                    address @ Address { attachment: Attachment::Producer(id), .. },
                     Request::Close(request_id),
-                ) if giving_up.take(*id) => {
+                ) if giving_up.take(*id) && !self.lane.has_route(*address) => {
                     return self.late_closes.push(client, *request_id, now.time);
                 }
                 _ => {}

@@ -106,6 +106,11 @@ impl Lane {
         self.shards.on_request(address, request, &self.cluster.env, out);
     }
 
+    /// Whether a producer or consumer at this address is attached, or waits to be.
+    pub fn has_route(&self, address: Address) -> bool {
+        self.shards.routes.get(address).is_some()
+    }
+
     /// Finds the lane that serves a topic. The answer is a [`Response::Lookup`](crate::Response::Lookup). The lookup
     /// `is_search` if it follows a [`Referral::Search`](crate::Referral::Search).
     pub fn look_up(
