@@ -386,3 +386,24 @@ In `tls`, three of Java's producers took 32 s to open for the first time, which 
 - `seek-answered` did not see a seek that Python had sent between its subscribe and the answer to that. The broker had carried it out.
 
 After those changes the self-test still made all 101 of its expected findings. Three more scenarios then ran at `f18268e` with the seed 572688, and showed only causes from the last table.
+
+## The checks after f18268e
+
+Thirty scenarios ran, five for each seed: 252041, 491132, 996058 and 362922 at `c948b67`, and 677659 and 403364 at `ccdd703`. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to eight times as many runnable threads as cores.
+**No topic lost an acknowledged message or stored one twice, and no node crashed.** Findings 35 to 37 did not come again, and no Java reader got a message twice. Finding 38 did come again.
+
+The records were also searched for what the check's limits let pass: a dozen attaches in ten seconds, waits of over 8 s, and attaches that stayed silent. Not every wait under a fault was traced. That search found two stalls, and both are open.
+
+**39. A Java producer with the default settings waited 24 to 37 s longer after an outage** (in `storage` with 677659, and in `mixed` with 252041, 491132 and 362922). In the one that was traced, it had been refused while the disks were full.
+Its first attach that could succeed was [refused too, for sends that had crossed its eviction](bugs/java-sent-ahead-of-its-resends.md), and its backoff had grown by then. The fix for early sends brought this in.
+
+**40. Producers that repeated an ID under Pulsar's deduplication were sent away again and again for 15 s**, until etcd was back (in `etcd` with 491132, and for shorter times under other faults). Go's client lost its connection some thirty times by it.
+The storage nodes had just restarted, and a topic grew 1.5 s before etcd was killed. By the timing and the code, the broker had heard of that and its seats had not, so [they gave no word on the limits](bugs/deduplication-not-heard.md). It has no expected failure of its own.
+
+Three verdicts were not in the table for `3ebacfa`.
+
+- `carries-on-without-etcd` failed in `etcd` with 491132. Java's process was starved as it started, and first used its probes' topics 4 s after etcd had lost its quorum. They waited to be created, and had not been served before.
+- `recovers` failed for one message in that run, since a Python consumer [held a batch of which another had acked a part](bugs/a-begun-batch-was-never-acked.md).
+- `recovers` failed in `storm` with 996058 for a Go consumer that had sought back 20 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at 80 messages a second, and never paused for a second.
+
+Every other verdict has a cause from that table.

@@ -12,6 +12,9 @@ holds the lease on the limits. Without that it can neither drop the send nor sto
 **Cost.** A producer that repeats an ID reconnects again and again while its owner has the word of neither etcd nor two seats. When etcd was cut off, paused or stopped for 10 to 14 s, such a producer waited for at most 1.9 s. The request is answered with an error while two
 seats of a shard are down. A cluster that has this policy asks etcd once a second for each lane, as one with limits does. No format changes.
 
+The seats give no word if a limit has changed, or a topic has grown, and only they or only the owner have heard of it. Such a producer then waits until etcd is back, and Go's client loses its whole connection
+several times a second. [The promise check](../promise-check.md#the-checks-after-f18268e) saw that last for 15 s.
+
 **A restore.** A restore of etcd brought the policy back as the backup had it, and it then dropped new messages with lower IDs. Nothing says which policy has changed since a backup,
 so it is now suspended everywhere, as the other limits are, until it is turned on again or `retention confirm` is run. To turn it on therefore writes the namespace's retention too, whose revision says
 whether that was after the restore. A suspended rule treats a repeat as one without a lease does. To store the repeat instead would double messages in every namespace that still wants the policy.

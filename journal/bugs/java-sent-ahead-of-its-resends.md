@@ -23,6 +23,10 @@ To hold an eviction back until a ping is answered only narrows the race, since t
 So does a busy one whose first attach after an unload is turned away. An exclusive producer is that much more likely to lose its topic to a standby, which wins most such races anyway.
 The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
+The extra attach comes a whole step of the client's backoff later, which is 100 ms only at first. If sends crossed an eviction and the next attaches were refused, as while the disks are full, the first attach that could succeed is refused too.
+[The promise check](../promise-check.md#the-checks-after-f18268e) saw producers with the default settings wait 24 to 37 s longer for it. This is open, and `known_issue_ordinary_strays_cost_java_no_attach_after_an_outage` shows it.
+Since a client waits for its answer after any refusal, each refusal could forget the ignored sends. That has not been tried.
+
 **What is left.** A task of the client's that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.
 The frames of the first begin as those of every ordinary unload, so to cover it would refuse each busy producer once more at each. A longer watch would only move the other two limits.
 `known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_is` shows all three.

@@ -109,6 +109,21 @@ fn ordinary_strays_cost_no_attach() {
 }
 
 #[test]
+#[should_panic(expected = "it is not refused once more")]
+fn known_issue_ordinary_strays_cost_java_no_attach_after_an_outage() {
+    let mut rig = Rig::new();
+    rig.connect(A, JAVA);
+    rig.produce(A, producer("p"));
+    write(&mut rig, [0]);
+    rig.crash();
+    rig.tell(A, send("p", 1));
+    // Any refusal stands for the outage here. The client has read it, and so waits for its next answer.
+    let refused = Producer { initial_subscription: Some("s".repeat(100_000)), ..attach(1) };
+    assert!(error_in(&rig.ask(A, refused)).is_some());
+    assert_eq!(error_in(&rig.ask(A, attach(2))), None, "it is not refused once more");
+}
+
+#[test]
 fn the_watch_for_such_copies_keeps_every_send_whose_receipt_may_be_unread_and_few_others() {
     let bytes = [JAVA, "Another client"].map(|version| {
         let mut rig = sent_away_at_once(Rig::new(), version);
