@@ -1,6 +1,6 @@
-# Three faults inside Python's and C++'s client, which no broker can avoid
+# Four faults inside Python's and C++'s client, which no broker can avoid
 
-Two showed when ordinary applications were run through moves, crashes and broken connections, and one in the client's own tests.
+Three showed when ordinary applications were run through moves, crashes and broken connections, and one in the client's own tests.
 
 ## A dead letter was garbled
 
@@ -44,3 +44,15 @@ from the first in nothing else either, so a broker that dropped the one kind wou
 **What to do.** Use one reader for each partition.
 
 **Test.** `topics/python-asks-partitions-through-a-crash` is expected to fail.
+
+## An unsubscribe from several partitions ended its process
+
+**How it showed.** Python 3.13 crashed once, in a run with TLS and faults on an overloaded machine. The faulting address was in the loop by which a consumer of several topics unsubscribes from each. It needs neither TLS nor a fault.
+
+**Cause.** The client sends each request, and only then says what is to be done with the answer. If the last answer has come in between, the calling thread deals with it at once, and so clears the table that it is still walking through.
+
+**Why no broker can mend it.** A late answer makes that rarer. But the thread may be held up for any time, and sends nothing when it goes on.
+
+**What to do.** Close the consumer, and delete the subscription through the admin API.
+
+**Test.** `topics/python-unsubscribes-partitions` is expected to fail, by chance.

@@ -13,3 +13,4 @@ The consumer then subscribed again, and was told again.
 **What is left.** Java's releases before 2.8 that show a token [greet just as C++'s do](old-python-counted-again.md), so they are not told either.
 
 **Tests.** `only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended`, and the case `admin/python-outlives-a-terminated-topic`.
+`known_issue_an_old_java_s_that_shows_a_token_is_told_that_its_topic_has_ended` is expected to fail.

@@ -660,6 +660,62 @@ def python_asks_partitions_through_a_crash(site):
     return has_lived, "it lived" if has_lived else f"its process ended with status {process.returncode}"
 
 
+UNSUBSCRIBER = """
+import os, subprocess, sys, pulsar
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+client = pulsar.Client(sys.argv[1], logger=pulsar.FileLogger(pulsar.LoggerLevel.Error, os.devnull))
+client.subscribe(sys.argv[2], "first").close()
+with subprocess.Popen(["timeout", "10", sys.executable, "-c", "while True: pass"], stdout=subprocess.DEVNULL) as rival:
+    os.nice(10)
+    while rival.poll() is None:
+        client.subscribe(sys.argv[2], "audit").unsubscribe()
+os._exit(0)
+"""
+
+
+@case
+def python_unsubscribes_partitions(site):
+    """A thread that is short of processor time subscribes and unsubscribes for ten seconds. Control: the topic has no partitions."""
+    cluster = Cluster(site)
+    if not CONTROL:
+        cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    status = subprocess.run(["timeout", "90", sys.executable, "-c", UNSUBSCRIBER, cluster.url, TOPIC]).returncode
+    require(status != 1, "the client raised an error")
+    return status == 0, f"its process ended with status {status}" if status else "it lived"
+
+
+@case
+def python_seeks_partitions(site):
+    """Readers of a partitioned topic seek back while messages are still arriving. Control: the topic has no partitions."""
+    cluster = Cluster(site)
+    if not CONTROL:
+        cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    client = cluster.python_client()
+    producer = client.create_producer(TOPIC)
+    for number in numbers(9):
+        producer.send(number.encode())
+    end = time.monotonic() + 15
+    while time.monotonic() < end:
+        reader = client.create_reader(TOPIC, pulsar.MessageId.earliest)
+        reader.read_next(30_000)
+        reader.seek(pulsar.MessageId.earliest)
+        for number in numbers(9):
+            with contextlib.suppress(pulsar.Timeout):
+                if reader.read_next(10_000).data().decode() == number:
+                    continue
+            return False, f"a replay was wrong: {number} did not come in its turn"
+        if reader.has_message_available():
+            return False, "a replay was wrong: it never ended"
+        reader.close()
+    return True, "every replay was right"
+
+
+@case
+def go_seeks_while_it_reconnects(site):
+    cluster = Cluster(site)
+    return go(cluster, "seeks-while-it-reconnects", unload=lambda: cluster.http("PUT", f"/admin/v2/{path_of(TOPIC)}/unload"))
+
+
 @case
 def seek_at_a_deposed_owner(site):
     return interrupted_seek(site, lambda cluster, owner: cluster.tell([owner], signal.SIGCONT))

@@ -119,6 +119,23 @@ fn only_a_client_that_knows_the_command_is_told_that_its_topic_has_ended() {
 }
 
 #[test]
+#[should_panic(expected = "it is not told")]
+fn known_issue_an_old_java_s_that_shows_a_token_is_told_that_its_topic_has_ended() {
+    let mut rig = Rig::new();
+    let connect = pulsar_wire::Connect {
+        client_version: "2.7.5".into(),
+        protocol_version: 17,
+        feature_flags: Some(Default::default()),
+        auth_data: Some(b"token".to_vec().into()),
+        ..Default::default()
+    };
+    rig.greet(B, &connect);
+    rig.consume(B, subscribe(SubType::Shared), 10);
+    assert_eq!(run(&mut rig, Verb::Terminate), Outcome::Done);
+    assert!(matches!(rig.heard(B)[..], [Command::ReachedEndOfTopic(_)]), "it is not told");
+}
+
+#[test]
 fn a_peek_finds_an_entry_by_its_id_or_its_place_among_the_unacked() {
     let mut rig = Rig::new();
     rig.consume(A, subscribe(SubType::Shared), 0);

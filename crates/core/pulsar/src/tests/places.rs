@@ -1001,6 +1001,25 @@ fn an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_
 }
 
 #[test]
+#[should_panic(expected = "at None of None")]
+fn known_issue_a_reader_that_returns_with_the_last_message_is_told_at_once_that_it_is_at_the_end() {
+    for (size, index, is_at_end) in
+        [(None, None, true), (Some(3), Some(2), true), (Some(3), Some(1), false), (Some(3), None, false)]
+    {
+        let mut rig = rig_for(PYTHON);
+        let last = rig.fill_with(2, |_, it| it.batch_size = size)[1];
+        let request = |id, start| Subscribe { subscription: "reader-3fa91c07be".into(), ..nth(id, start) };
+        read(&mut rig, A, request(1, MessageId::EARLIEST));
+        rig.crash();
+        rig.ask(B, request(2, MessageId { batch_index: index, ..last }));
+        let heard = rig.ask(B, pulsar_wire::GetLastMessageId::default());
+        let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+        let read_through = answer.mark_delete_position.unwrap().entry;
+        assert_eq!(read_through == last.entry, is_at_end, "at {index:?} of {size:?}");
+    }
+}
+
+#[test]
 fn an_inclusive_reader_is_not_sent_what_it_has_taken_of_a_batch() {
     let mut rig = rig_for(JAVA);
     let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
