@@ -15,10 +15,10 @@ which dropped entry 36, and rightly asked to go on after 35. But it was given en
 Its client discards all that comes before the ID that it has named, so the broker cannot send 36 then. Not to ask again would leave this reader with only a wrong order, but would cost every reader that is behind an entry at each reconnection.
 A cipher that changes nothing can hold a reader's thread up, and that shows two forms.
 
-- **The application has not taken the late entries. That has a cure, which is not in the product.** They fill the queue that the refusal had emptied, so the reader names one of them. With release 0.17 it got message 52 in place of 10. From 0.20 it
-  [subscribes once more](go-subscribed-twice.md), which put that right unless the entries came later still. A reader that has been sent nothing has no other cause to name a higher start, so an owner was built that refuses it for as long as its start rises.
-  With its queue empty again, it named what its application had taken, and passed over nothing. That change to `check_drained` came too late to be reviewed.
-- **The application has taken one. That is open**, and is finding 37. The same cure was run against it, and the reader still got 50 in place of 10, since it names what it took however often it is asked.
+- **The application has not taken the late entries. That is mended.** They fill the queue that the refusal had emptied, so the reader names one of them. With release 0.17 it got message 52 in place of 10. From 0.20 it
+  [subscribes once more](go-subscribed-twice.md), which put that right unless the entries came later still. A reader that has been sent nothing has no other cause to name a higher start, so the owner now refuses it for as long as its start rises
+  (`check_drained`). With its queue empty again, it names what its application took. That costs such a reader one more round, and others nothing. Only the owner that has refused it knows its last start.
+- **The application has taken one. That is open**, and is finding 37. The same fix was run against it, and the reader still got 50 in place of 10, since it names what it took however often it is asked.
   The client lowers its start only at its own seek, or to what its application has taken, and nothing before that start reaches the application. The refusal can be spared only where the owner knows that the named entry was taken, and that ack had gone to the dead broker.
   Nor can the owner fail the reader instead. One whose queue was empty, and which took both 36 and 37 late, has missed nothing and sends the same two subscribes, while its acks go to the closed connection.
   And an application that is told only "consumer closed" would make a new reader at its last ID, and so skip the same entry.
@@ -34,4 +34,4 @@ for good, until a time to live or a backlog limit dropped its messages, and each
 A queue of one, `ReceiverQueueSize: 1`, should do the same for an application that wants it, but that has not been run.
 
 **Test.** `topics/go-reads-a-closed-connection`, which is expected to fail. An interceptor stands in for the stall. So is `topics/go-quick-reader-of-a-closed-connection`.
-`topics/go-slow-reader-of-a-closed-connection` passes, but fails if its program is built with `-modfile producers/go-0.17.0.mod`.
+`gos_reader_is_asked_again_for_as_long_as_its_old_connection_fills_its_queue` shows the fix. So does `topics/go-slow-reader-of-a-closed-connection`, if its program is built with `-modfile producers/go-0.17.0.mod`.

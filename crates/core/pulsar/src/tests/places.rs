@@ -810,6 +810,39 @@ fn gos_reader_is_asked_twice_where_it_goes_on() {
     }
 }
 
+/// Go's reader has taken the first of nine entries when its owner dies. It names that one, and is asked once more.
+fn asked_once_more() -> (Rig, impl Fn(u64, usize) -> Subscribe) {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(9);
+    let name = go_reader(&mut rig, A, nth(1, MessageId::EARLIEST));
+    take(&mut rig, A, &ids[..1]);
+    rig.crash();
+    let again =
+        move |request_id, at: usize| Subscribe { consumer_name: name.clone(), ..nth(request_id, ids[at]) };
+    assert_eq!(error_in(&rig.ask(B, again(2, 0))), Some(ServerError::ServiceNotReady));
+    (rig, again)
+}
+
+#[test]
+fn gos_reader_is_asked_again_for_as_long_as_its_old_connection_fills_its_queue() {
+    let (mut rig, again) = asked_once_more();
+    for (request_id, at) in [(3, 4), (4, 6)] {
+        assert_eq!(error_in(&rig.ask(B, again(request_id, at))), Some(ServerError::ServiceNotReady));
+    }
+    // The same holds after an answer that has only sent it back.
+    assert!(matches!(rig.ask(B, again(5, 0))[..], [Command::CloseConsumer(_), Command::Success(_)]));
+    rig.flow(B, 100);
+    assert_eq!(error_in(&rig.ask(B, again(6, 7))), Some(ServerError::ServiceNotReady));
+    assert_eq!(read(&mut rig, B, again(7, 0)), [1]);
+}
+
+#[test]
+fn gos_reader_goes_on_behind_what_it_has_taken_from_its_old_connection() {
+    let (mut rig, again) = asked_once_more();
+    assert_eq!(error_in(&rig.ask(B, again(3, 2))), Some(ServerError::ServiceNotReady));
+    assert_eq!(read(&mut rig, B, again(4, 2)), [3]);
+}
+
 #[test]
 fn a_go_application_that_restarts_is_not_taken_for_a_reader_that_has_read_on() {
     // Go counts requests from one in every run, so a new run's may well be higher.

@@ -71,6 +71,7 @@ pub fn set(
         client: None,
         is_drained: false,
         was_refused: false,
+        drained_at: None,
         discards_since: None,
         nacks: Default::default(),
         charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),

@@ -90,20 +90,28 @@ impl<'a> Arrival<'a> {
         self.habits.repeats_first_subscribe || self.place(topic).is_some()
     }
 
-    /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly.
+    /// Refuses, once, a returning reader that may have dropped an entry and not noticed. It then asks rightly, unless a
+    /// connection that it has closed fills its queue again. So it is refused for as long as its start rises.
     pub fn check_drained(&self, shard: &mut Shard, ledger: LedgerId, now: Now) -> Result<(), Refusal> {
         let topic = &mut shard.table[ledger];
+        let has_risen = |place: &Place| {
+            place.drained_at.zip(self.named()).is_some_and(|(a, b)| (a.ledger, a.entry) < (b.ledger, b.entry))
+        };
         if self.opens_slowly(topic)
-            && self.place(topic).is_some_and(|place| !place.is_drained && self.surely_owns(place))
+            && self.place(topic).is_some_and(|it| (!it.is_drained || has_risen(it)) && self.surely_owns(it))
             && let Some(place) = topic.places.edit(self.key)
         {
-            place.is_drained = true;
+            (place.is_drained, place.drained_at) = (true, self.named());
             // A subscribe that a later one has overtaken says nothing of the queue as it is now.
             place.was_refused = self.attach.request_id > place.request_id;
             shard.writer.touch(ledger, now);
             return Err(RefusalKind::TryAgain.because("say once more where this reader is to go on"));
         }
         Ok(())
+    }
+
+    fn named(&self) -> Option<MessageId> {
+        if let StartAt::Id(id) = self.request.start { Some(id) } else { None }
     }
 
     /// Whether it has sought to a time, and would discard the first entries there because it has kept a later start.
@@ -315,6 +323,10 @@ impl<'a> Arrival<'a> {
             client: Some(self.attach.address.client),
             is_drained: discards_since.is_some() || consumer.is_sent_back,
             was_refused: false,
+            drained_at: self
+                .place(topic)
+                .and_then(|it| it.drained_at.and(self.named()))
+                .filter(|_| consumer.is_sent_back),
             discards_since,
             nacks: Nacks { awaited, epoch: self.request.epoch },
             charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
@@ -486,7 +498,7 @@ pub fn note_seek(
     place.asked = known.map(StartAt::Id);
     place.reason = StartReason::Sought;
     place.start_at(offset);
-    place.is_drained = true;
+    (place.is_drained, place.drained_at) = (true, None);
     place.discards_since = None;
     shard.writer.touch(ledger, cx.now);
 }

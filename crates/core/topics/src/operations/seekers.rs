@@ -48,6 +48,7 @@ pub fn note_seek(
         client: None,
         is_drained: false,
         was_refused: false,
+        drained_at: None,
         was_closed: false,
         discards_since: None,
         nacks: Default::default(),

@@ -50,6 +50,8 @@ pub struct Place {
     pub is_drained: bool,
     /// Whether it has been refused since then. Only that is saved, because it may not hear that a seek has succeeded.
     pub was_refused: bool,
+    /// The last start that it has named, from when this owner refused it until it is attached for good.
+    pub drained_at: Option<MessageId>,
     /// Since when it has named a start that would make it discard what it has sought to.
     pub discards_since: Option<Time>,
     /// What only this owner knows of it, if it is a consumer and may nack.
@@ -255,6 +257,7 @@ impl Place {
             client: None,
             is_drained: saved.was_refused,
             was_refused: saved.was_refused,
+            drained_at: None,
             discards_since: None,
             nacks: Nacks::default(),
             charge: None,
