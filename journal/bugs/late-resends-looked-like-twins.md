@@ -11,6 +11,10 @@ this seed was understood. Later commits draw other runs from the seed, so the te
 
 If the sixth is the only one without a receipt, it is still stored twice. That takes a resend that is six hours late, after which the promise lets all of a producer's resends be stored twice.
 
+**Why that cannot be mended without a loss.** Let the broker store W and X, and forget W. It then gets W, X and Y on a second connection, and Y on a third. In one run W and X are late resends, and so is
+the last Y. In the other, the application has published W, X, W, X, Y, Y within a millisecond, and has read each receipt just before a break. The broker gets the same frames at the same times. To drop the last Y loses a message
+of a producer that has just shown that it makes twins, so we store it. Only [not forgetting W](a-waiting-producer-was-forgotten.md) helps, and that needs a bound. The simulator does not excuse this double, so a rare seed may show it.
+
 **Cost.** None.
 
-**Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`.
+**Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`, and for what remains `known_issue_the_one_message_behind_resends_that_came_too_late_is_stored_once`.

@@ -283,6 +283,72 @@ fn resends_that_were_stored_again_for_being_late_double_no_later_message() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the message behind them is stored once")]
+fn known_issue_the_one_message_behind_resends_that_came_too_late_is_stored_once() {
+    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
+    rig.produce(A, producer("p"));
+    for number in 0..2 {
+        rig.send_all(A, [number]);
+        (0..2).for_each(|_| rig.wait(5_000));
+    }
+    let mut resend = |numbers: std::ops::Range<u64>| {
+        rig.disconnect(A);
+        rig.heard(A);
+        rig.produce(A, again("p"));
+        rig.send_all(A, numbers)
+    };
+    assert_eq!(resend(0..3), [true; 3]);
+    assert_eq!(resend(2..3), [false], "the message behind them is stored once");
+}
+
+/// A producer loses its connection, and a namesake holds its name for thirteen hours. It asks for the name in the first
+/// `hours` of them. Returns whether its resend is then stored again.
+fn is_forgotten_behind_a_namesake(hours: u64) -> bool {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [0]);
+    rig.disconnect(A);
+    rig.heard(A);
+    rig.produce(B, producer("p"));
+    for hour in 0..13 {
+        if hour < hours {
+            rig.tell(A, again("p"));
+            rig.settle();
+            rig.heard(B).iter().filter(|it| **it == Command::Ping).for_each(|_| rig.pong(B));
+            rig.wait(1_000);
+            assert_eq!(error_in(&rig.heard(A)), Some(ServerError::ProducerBusy));
+        }
+        (0..60).for_each(|_| rig.wait(60_000));
+    }
+    rig.disconnect(B);
+    rig.produce(A, again("p"));
+    rig.send_all(A, [0]) == [true]
+}
+
+#[test]
+fn a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile() {
+    assert!(!is_forgotten_behind_a_namesake(13), "its resend is stored once");
+    assert!(is_forgotten_behind_a_namesake(1), "one that has stopped asking costs no memory for ever");
+}
+
+#[test]
+fn a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile() {
+    let mut rig = Rig::tuned(|tuning| {
+        (tuning.producer_memory_seconds, tuning.retention_interval_millis, tuning.probe_millis) =
+            (1, 500, 10_000);
+    });
+    rig.produce(A, producer("p"));
+    rig.send_all(A, [0]);
+    rig.tell(B, again("p"));
+    (0..8).for_each(|_| rig.wait(500));
+    assert_eq!(rig.heard(B), [], "it still waits");
+    rig.disconnect(A);
+    rig.wait(500);
+    assert!(matches!(rig.heard(B)[..], [Command::ProducerSuccess(_)]));
+    assert_eq!(rig.send_all(B, [0]), [false], "its resend is stored once");
+}
+
 /// Sends two messages with one sequence ID, which the disks keep for a second.
 fn two_slow_sends() -> Rig {
     let mut rig = Rig::new();

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::Rule;
-use super::name::NameId;
+use super::name::{NameId, Parting};
 use super::names::Names;
 use super::review::{Elapsed, Review};
 use super::session::Stage;
@@ -141,14 +141,20 @@ impl Names {
                 Some(session) => session.stage == Stage::Attaching,
                 None => name.away() < Some(RECONNECTION),
             };
-            if let Some(old_end) = review.expires_before.filter(|_| !is_returning) {
+            if let Some(old_end) = review.expires_before
+                && !std::mem::take(&mut name.is_asked_for)
+                && !is_returning
+            {
                 expired += name.history.remove(0..old_end);
             }
             name.set_away(name.is_absent().then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
             if name.away() >= Some(patience) {
                 expired += 1 + name.history.len();
                 long_absent.push(id);
-            } else if name.left_spent && name.is_spent(rule) && name.away() >= Some(RECONNECTION) {
+            } else if name.parting == Parting::Spent
+                && name.is_spent(rule)
+                && name.away() >= Some(RECONNECTION)
+            {
                 long_absent.push(id);
             }
             review.has_deserters |= name.away() >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
@@ -194,10 +200,11 @@ impl Names {
         self.bygone = bygone;
     }
 
-    /// A producer asks for this name. It has not left for good, even if it is refused.
+    /// A producer asks for this name. It has not left for good, even if it is refused or must wait for a rival.
     pub fn renew(&mut self, text: &str, subject: &str) {
         let Some(id) = self.find(text, subject) else { return };
         let name = self.all.get_mut(&id).expect("it has just been found");
+        name.is_asked_for = true;
         if name.away().is_some() {
             name.set_away(None);
             self.note_change(id);
@@ -225,8 +232,10 @@ impl Names {
     /// as that takes, so that its return is not refused as new demand.
     pub(super) fn on_absent(&mut self, id: NameId, rule: Rule) {
         let name = self.all.get_mut(&id).expect("it has just been used");
-        name.left_spent = name.is_spent(rule);
-        if name.left_spent && name.is_closed_for_good {
+        let is_spent = name.is_spent(rule);
+        if name.parting != Parting::ClosedForGood {
+            name.parting = if is_spent { Parting::Spent } else { Parting::Plain };
+        } else if is_spent {
             probe::reached("deduplication: a name goes with its producer");
             self.forget(id);
         }

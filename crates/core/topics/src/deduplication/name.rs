@@ -31,6 +31,18 @@ impl NameId {
     pub(super) const LIMIT: Self = Self(1 << 63);
 }
 
+/// How a name's last producer left this owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Parting {
+    /// It has not left, or in neither of the other ways.
+    Plain,
+    /// It was closed by a client that is known never to resend after that.
+    ClosedForGood,
+    /// It may return, but left the name spent. A successor does not judge by its own view of the policies, which may
+    /// lag, and so waits for the producers of all the names that it loads.
+    Spent,
+}
+
 /// A producer's name, as one subject uses it. Tokens of different subjects do not share a name even if they
 /// spell it alike, so none can hold, renumber or flood another's.
 #[derive(Debug)]
@@ -43,11 +55,9 @@ pub struct Name {
     pub(super) session: Option<Box<Session>>,
     /// For how many milliseconds it has been absent at least, plus one. Housekeeping counts from when it first finds it so.
     pub(super) away_millis: Option<NonZeroU32>,
-    /// Whether it was spent when its last producer left this owner. A successor does not judge by its own view of the
-    /// policies, which may lag, and so waits for the producers of all the names that it loads.
-    pub(super) left_spent: bool,
-    /// Whether its last producer was closed by a client that is known never to resend after that.
-    pub(super) is_closed_for_good: bool,
+    /// Whether a producer has asked for it in vain since fingerprints last expired, and since it was last given out.
+    pub(super) is_asked_for: bool,
+    pub(super) parting: Parting,
     /// Whether the history is all of one producer, which then closed itself. Only a producer that says that it is
     /// reconnecting can then have anything to resend.
     pub(super) is_settled: bool,
@@ -85,8 +95,8 @@ impl Name {
             subject,
             session: None,
             away_millis: None,
-            left_spent: false,
-            is_closed_for_good: false,
+            is_asked_for: false,
+            parting: Parting::Plain,
             is_settled: false,
             is_unanswered: false,
             left_repeating: false,

@@ -13,7 +13,7 @@ use super::Rule;
 use super::count::Count;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::{Entry, first_match};
-use super::name::{Name, NameId};
+use super::name::{Name, NameId, Parting};
 use super::naming::Naming;
 use super::numbers::Sequence;
 use super::review::Review;
@@ -139,8 +139,8 @@ impl Names {
             assert!(name.session.is_none(), "a name has one producer at a time");
             name.session = Some(Box::new(Session::new(producer)));
             name.set_away(None);
-            name.left_spent = false;
-            name.is_closed_for_good = false;
+            name.is_asked_for = false;
+            name.parting = Parting::Plain;
             name.is_twin_refused = false;
             if !is_overdrawn {
                 name.history_owed = u32::MAX;
@@ -235,7 +235,7 @@ impl Names {
             session.repeats_numbers = false;
             if habits.closes_for_good || probe::planted(Bug::EveryCloseIsFinal) {
                 probe::reached("deduplication: a producer closes for good");
-                name.is_closed_for_good = true;
+                name.parting = Parting::ClosedForGood;
                 session.remove_receipted(Offset::MAX, &mut name.history);
             }
             name.is_settled = !has_strays && session.was_receipted_for_all(&name.history);
@@ -396,7 +396,7 @@ impl Names {
         self.edit_count(id, |count, _, _| count.confirm(stamp.sequence.map(|_| (metadata_of(body), body))));
         let Some(name) = self.all.get_mut(&id) else { return };
         edit(id, name, &mut self.bytes, &mut self.changed, |name| {
-            if !name.is_closed_for_good {
+            if name.parting != Parting::ClosedForGood {
                 name.history.push(Entry { offset, fingerprint: stamp.fingerprint });
             }
             stamp.sequence.into_iter().for_each(|sequence| name.numbers.advance(sequence));

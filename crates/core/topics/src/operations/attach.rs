@@ -46,14 +46,7 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     if let Some(earlier) = shard.roster.get(attach.address) {
         cx.shared.attachments[earlier].charge.set(0);
     }
-    if let Role::Producer(ProducerOptions { name: Some(text), .. }) = &attach.role
-        && let Some(ledger) = shard.table.find(&attach.topic)
-    {
-        shard.table[ledger]
-            .producers
-            .names
-            .renew(text, &cx.shared.connections.subject(attach.address.client));
-    }
+    renew_name(shard, attach, cx.shared);
     if let Role::Consumer(options) = &attach.role
         && let Some(reader) = Arrival::of(attach, options, cx.shared)
         && let Some(ledger) = shard.table.find(&attach.topic)
@@ -68,6 +61,15 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     }
     waiting.reserved = Some(cx.shared.budgets.fixed.account(namespace).charge(bytes));
     try_attach(shard, waiting, cx);
+}
+
+/// Keeps what a producer may resend, for as long as it goes on asking or waiting.
+fn renew_name(shard: &mut Shard, attach: &Attach, shared: &Shared) {
+    if let Role::Producer(ProducerOptions { name: Some(text), .. }) = &attach.role
+        && let Some(ledger) = shard.table.find(&attach.topic)
+    {
+        shard.table[ledger].producers.names.renew(text, &shared.connections.subject(attach.address.client));
+    }
 }
 
 /// Clients do not say whether they were attached before, so this goes by what their topic knows of them.
@@ -106,6 +108,7 @@ pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>
             continue;
         }
         if cx.shared.budgets.has_steps_for(&standby.attach.topic, cx.now.time) {
+            renew_name(shard, &standby.attach, cx.shared);
             try_attach(shard, standby, cx);
         } else {
             passed_over.push(standby);

@@ -1,0 +1,19 @@
+# A producer was forgotten while it asked for a name that was held
+
+**Symptom.** Seed 34290700000136 of the simulator stored a send twice, at `3ebacfa` and at `ccdd703d` alike. Producers were remembered for one second in that run. A producer lost its
+connection, asked to attach again a third of a second after its oldest unanswered send was stored, and waited a second and a half for the broker to give up the old connection. All its resends were then stored again.
+The simulator excused those by their age, but not [the one message behind them](late-resends-looked-like-twins.md), which was doubled at the next move.
+
+With the default settings, the same happened to a producer that was told for six to twelve hours that a namesake held its name.
+
+**Cause.** Promise 6 lets a broker forget only a producer that has not tried to return. But an attempt kept fingerprints only while nobody held the name, and only for two minutes.
+
+**Fix.** An attach that is refused, or that waits, now marks its name. The next expiry, which comes once in six hours, takes the mark and leaves the fingerprints. Giving the name out takes the mark too, so
+a program that attaches and crashes again and again still leaves nothing behind for ever.
+
+**Cost.** While a standby keeps asking for a name, the fingerprints that its crashed holders have left stay, at 16 bytes for each unread receipt. They are charged to the namespace as before.
+
+**What remains.** The mark is not saved, so that no format changes. An expiry that falls between a takeover, or another producer's attach under that name, and the waiting producer's next attempt still forgets it.
+Stock clients try at least once a minute, and the fingerprints must be six hours old by then.
+
+**Tests.** `a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile` and `a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile`.
