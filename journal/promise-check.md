@@ -395,7 +395,7 @@ Thirty scenarios ran, five for each seed: 252041, 491132, 996058 and 362922 at `
 The records were also searched for what the check's limits let pass: a dozen attaches in ten seconds, waits of over 8 s, and attaches that stayed silent. Not every wait under a fault was traced. That search found two stalls, and both are open.
 
 **39. A Java producer with the default settings waited 24 to 37 s longer after an outage** (in `storage` with 677659, and in `mixed` with 252041, 491132 and 362922). In the one that was traced, it had been refused while the disks were full.
-Its first attach that could succeed was [refused too, for sends that had crossed its eviction](bugs/java-sent-ahead-of-its-resends.md), and its backoff had grown by then. The fix for early sends brought this in.
+Its first attach that could succeed was [refused too, for sends that had crossed its eviction](bugs/java-sent-ahead-of-its-resends.md), and its backoff had grown by then. The fix for early sends brought this in. It has been mended since, except for a producer that returns from another lane.
 
 **40. Producers that repeated an ID under Pulsar's deduplication were sent away again and again for 15 s**, until etcd was back (in `etcd` with 491132, and for shorter times under other faults). Go's client lost its connection some thirty times by it.
 The storage nodes had just restarted, and a topic grew 1.5 s before etcd was killed. By the timing and the code, the broker had heard of that and its seats had not, so [they gave no word on the limits](bugs/deduplication-not-heard.md). It has no expected failure of its own.

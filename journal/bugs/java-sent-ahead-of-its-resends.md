@@ -19,13 +19,15 @@ No connection is closed, and other clients' stray sends are ignored as before.
 **Rejected.** To close a connection that sends for a producer which it has never attached does not cover sends that follow the attach, and interrupts that connection's consumers.
 To hold an eviction back until a ping is answered only narrows the race, since the client answers pings ahead of its queued tasks.
 
-**Cost.** One more attach, 100 ms later, for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
-So does a busy one whose first attach after an unload is turned away. An exclusive producer is that much more likely to lose its topic to a standby, which wins most such races anyway.
-The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
+**A bug of that fix.** In [checks of the promises](../promise-check.md#the-checks-after-f18268e), a busy producer was sent away with sends on their way, and its attaches were refused while the disks were full. The first that could have been admitted found those old sends,
+and was refused too. The client doubles its wait at each failure, so its outage grew by 24 to 37 s. Any failed attach makes the client hold its sends, so an ignored send now counts only against the attach that it meets, and the next
+to come on its connection. `ordinary_strays_cost_java_no_attach_after_an_outage` shows it.
 
-The extra attach comes a whole step of the client's backoff later, which is 100 ms only at first. If sends crossed an eviction and the next attaches were refused, as while the disks are full, the first attach that could succeed is refused too.
-[The promise check](../promise-check.md#the-checks-after-f18268e) saw producers with the default settings wait 24 to 37 s longer for it. This is open, and `known_issue_ordinary_strays_cost_java_no_attach_after_an_outage` shows it.
-Since a client waits for its answer after any refusal, each refusal could forget the ignored sends. That has not been tried.
+**Cost.** One more attach for a Java producer whose topic returns to a lane at which it once had a send ignored, whose very first send crosses an eviction, or that sends twins just after it has reconnected.
+That comes 100 ms later as a rule. But a producer that returns to such a lane at the end of an outage waits a whole step of its backoff, which can double the outage, by a minute at most.
+Only their age tells its old sends from early ones, and to trust that would lose messages of a client that stalls (`known_issue_ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane`).
+An exclusive producer is also more likely to lose its topic to a standby, which wins most such races anyway.
+The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
 **What is left.** A task of the client's that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.
 The frames of the first begin as those of every ordinary unload, so to cover it would refuse each busy producer once more at each. A longer watch would only move the other two limits.

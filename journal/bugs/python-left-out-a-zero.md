@@ -26,4 +26,4 @@ number now leads to a commit of the shard's state, as a stored message does.
 Number messages from 1.
 
 **Tests.** `python_loses_nothing_when_each_run_repeats_its_messages_from_zero`, the three that follow it, and the case `producers/python-repeats-from-zero`.
-`known_issue_python_s_repeat_of_the_sequence_id_zero_costs_no_other_message` is expected to fail.
+`known_issue_python_s_repeat_of_the_sequence_id_zero_costs_no_other_message` and `known_issue_python_s_only_new_message_is_stored_once_if_its_broker_dies_as_it_drops_the_one` are expected to fail.

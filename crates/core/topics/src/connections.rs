@@ -55,7 +55,10 @@ struct Connection {
 struct Absence {
     /// The count of reconnections of that attachment, if it had sent something.
     sent_at: Option<u64>,
+    /// Whether a send has been dropped since its last attach but one.
     has_strays: bool,
+    /// Whether one has been dropped since its last attach.
+    has_new_strays: bool,
 }
 
 /// Whether a producer that asks to attach has waited for the answer.
@@ -158,7 +161,7 @@ impl Connections {
     pub(crate) fn on_stray_send(&mut self, producer: Address) {
         let connection = self.by_client.get_mut(&producer.client);
         if let Some(absence) = connection.and_then(|it| it.absence(producer.attachment)) {
-            absence.has_strays = true;
+            (absence.has_strays, absence.has_new_strays) = (true, true);
         }
     }
 
@@ -206,10 +209,13 @@ impl Connections {
     }
 
     /// The client asks to attach to this topic.
-    pub fn on_attach(&mut self, client: ClientId, topic: &TopicName) {
-        if let Some(connection) = self.by_client.get_mut(&client)
-            && let Some(lookups) = connection.looked_up.get_mut(&key_of(topic))
-        {
+    pub fn on_attach(&mut self, address: Address, topic: &TopicName) {
+        let Some(connection) = self.by_client.get_mut(&address.client) else { return };
+        if let Some(absence) = connection.absent.get_mut(&address.attachment) {
+            // An earlier attach has failed, whatever the reason, and after that a client waits for its next answer.
+            absence.has_strays = std::mem::take(&mut absence.has_new_strays);
+        }
+        if let Some(lookups) = connection.looked_up.get_mut(&key_of(topic)) {
             lookups.count -= 1;
             if lookups.count == 0 {
                 connection.looked_up.remove(&key_of(topic));

@@ -83,7 +83,7 @@ impl Lane {
     pub fn attach(&mut self, attach: Attach, out: &mut impl Protocol) {
         let shard = self.cluster.shard_of(&attach.topic);
         let until = self.hold_until();
-        self.shards.shared.connections.on_attach(attach.address.client, &attach.topic);
+        self.shards.shared.connections.on_attach(attach.address, &attach.topic);
         if let Some(waiting) = self.attaching(out).accept(shard, attach, until) {
             self.shards.shared.note_attach(&waiting.attach);
             self.shards.claim_if_unused(shard, &mut self.cluster);

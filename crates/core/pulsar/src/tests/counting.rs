@@ -726,6 +726,19 @@ fn python_s_only_new_message_is_stored_once_however_often_its_run_goes_back_to_o
     }
 }
 
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_python_s_only_new_message_is_stored_once_if_its_broker_dies_as_it_drops_the_one() {
+    let mut rig = attached(PYTHON);
+    rig.send_all(A, 0..4);
+    run_from_zero(&mut rig, 1, 0);
+    rig.wait(100);
+    let pass = |nth: usize| (1..5).map(move |id| numbered(10 * nth + id as usize, id));
+    assert_eq!(rig.send_frames(A, pass(1)), [false, false, false, true]);
+    fail_over(&mut rig, 0);
+    assert_eq!(rig.send_frames(A, pass(2)), [false; 4], "the repeat is stored");
+}
+
 /// The application sends 0, 0 and 1. One that sends 0, 1 and 1 makes the same frames, and wants the last dropped.
 #[test]
 #[should_panic(expected = "the new message is dropped")]

@@ -108,19 +108,35 @@ fn ordinary_strays_cost_no_attach() {
     }
 }
 
-#[test]
-#[should_panic(expected = "it is not refused once more")]
-fn known_issue_ordinary_strays_cost_java_no_attach_after_an_outage() {
+/// A busy producer of Java's loses its owner with a send on its way.
+fn with_a_stray() -> Rig {
     let mut rig = Rig::new();
     rig.connect(A, JAVA);
     rig.produce(A, producer("p"));
     write(&mut rig, [0]);
     rig.crash();
     rig.tell(A, send("p", 1));
-    // Any refusal stands for the outage here. The client has read it, and so waits for its next answer.
-    let refused = Producer { initial_subscription: Some("s".repeat(100_000)), ..attach(1) };
-    assert!(error_in(&rig.ask(A, refused)).is_some());
-    assert_eq!(error_in(&rig.ask(A, attach(2))), None, "it is not refused once more");
+    rig
+}
+
+#[test]
+fn ordinary_strays_cost_java_no_attach_after_an_outage() {
+    for sends_early in [false, true] {
+        let mut rig = with_a_stray();
+        // Any refusal stands for the outage here. The client has read it, and so waits for its next answer.
+        let refused = Producer { initial_subscription: Some("s".repeat(100_000)), ..attach(1) };
+        assert!(error_in(&rig.ask(A, refused)).is_some());
+        if sends_early {
+            rig.tell(A, send("p", 2));
+        }
+        assert_eq!(error_in(&rig.ask(A, attach(2))), sends_early.then_some(ServerError::ServiceNotReady));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is refused once more")]
+fn known_issue_ordinary_strays_cost_java_no_attach_when_it_returns_from_another_lane() {
+    assert_eq!(error_in(&with_a_stray().ask(A, attach(2))), None, "it is refused once more");
 }
 
 #[test]

@@ -134,6 +134,7 @@ impl Rig {
             }
             Parsed::Attach(attach) => self.with(|topics, cx| {
                 let Attach { address, request_id, .. } = *attach;
+                cx.shared.connections.on_attach(address, &attach.topic);
                 cx.waitlist.overtake(address, cx.events);
                 match WaitingAttach::new(*attach, Time::NEVER, &mut cx.shared.budgets) {
                     Ok(waiting) => topics.attach(waiting, cx),
