@@ -398,7 +398,7 @@ The records were also searched for what the check's limits let pass: a dozen att
 Its first attach that could succeed was [refused too, for sends that had crossed its eviction](bugs/java-sent-ahead-of-its-resends.md), and its backoff had grown by then. The fix for early sends brought this in. It has been mended since, except for a producer that returns from another lane.
 
 **40. Producers that repeated an ID under Pulsar's deduplication were sent away again and again for 15 s**, until etcd was back (in `etcd` with 491132, and for shorter times under other faults). Go's client lost its connection some thirty times by it.
-The storage nodes had just restarted, and a topic grew 1.5 s before etcd was killed. By the timing and the code, the broker had heard of that and its seats had not, so [they gave no word on the limits](bugs/deduplication-not-heard.md). It has no expected failure of its own.
+The storage nodes had just restarted, and a topic grew 1.5 s before etcd was killed. By the timing and the code, the broker had heard of that and its seats had not, so [they gave no word on the limits](bugs/deduplication-not-heard.md). `known_issue_a_seat_that_has_missed_a_growth_answers_for_etcd` shows that refusal of a seat.
 
 Three verdicts were not in the table for `3ebacfa`.
 

@@ -14,6 +14,7 @@ seats of a shard are down. A cluster that has this policy asks etcd once a secon
 
 The seats give no word if a limit has changed, or a topic has grown, and only they or only the owner have heard of it. Such a producer then waits until etcd is back, and Go's client loses its whole connection
 several times a second. [The promise check](../promise-check.md#the-checks-after-f18268e) saw that last for 15 s.
+`known_issue_a_seat_that_has_missed_a_growth_answers_for_etcd` shows the seat's refusal, and the first test below what the producer then meets. No fix has been tried.
 
 **A restore.** A restore of etcd brought the policy back as the backup had it, and it then dropped new messages with lower IDs. Nothing says which policy has changed since a backup,
 so it is now suspended everywhere, as the other limits are, until it is turned on again or `retention confirm` is run. To turn it on therefore writes the namespace's retention too, whose revision says

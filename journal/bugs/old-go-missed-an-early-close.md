@@ -4,6 +4,7 @@
 
 **How it showed.** A topic was unloaded three times within 150 ms, every four seconds. Within two minutes, ten of sixteen consumers on release 0.19 had stopped for good, with no error. Their client logged
 "Consumer with ID not found while closing consumer". Neither later unloads nor broken connections brought them back. All that were hit had no queue, and read one topic; why those of other topics were spared is not known.
+Readers of release 0.17 with queues of 1 to 1,000 met the same, with that line in their log, when their topic was unloaded twice within about 100 ms. They read on once their broker was killed.
 
 **Cause.** The log shows the dropped close, and the rest is from the client's code. Before 0.20 the client begins to listen for a consumer only after another goroutine has taken the answer to its subscribe. A `CloseConsumer` that is read in between is dropped, and the consumer believes that it is attached.
 

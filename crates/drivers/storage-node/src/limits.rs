@@ -142,4 +142,15 @@ mod tests {
         word.replace(Revision(2), Some(Revision(1))).await;
         assert!(began.elapsed() >= LIMITS_LEASE);
     }
+
+    /// The node restarts, a topic grows, and etcd is lost when only the broker has heard of that. Without the word of its
+    /// seats, that broker sends a producer away at each ID that it repeats.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "its broker waits for etcd")]
+    async fn known_issue_a_seat_that_has_missed_a_growth_answers_for_etcd() {
+        let (word, before, grown) = (Word::default(), Revision(1), Revision(2));
+        word.replace(before, Some(before)).await;
+        assert!(word.give(before));
+        assert!(word.give(grown), "its broker waits for etcd");
+    }
 }
