@@ -29,6 +29,7 @@ and each of its attaches is taken for a reconnection. That spares numbers only u
 **A bug of that fix.** It took Java's releases before 2.8 for C++'s, and every attach before 2.6.3 for a reconnection. So a program that ended before that point and was run again had its repeats stored.
 The frames of stock releases from 2.4.2 to 2.7.5 show four ways to tell more. Without credentials, Java's greeting has empty ones and C++'s has none. Java's attach always says whether it encrypts, and C++'s of that time never does.
 C++'s 2.6.2 counts its reconnections already. And an attach with the request ID 0 is its client's first.
+C++'s source shows that it sends empty credentials too if its token is empty. Taken for Java's, it would lose messages as before, so an empty token counts as any other (`an_empty_token_does_not_make_an_early_release_java_s`).
 
 **Cost.** Before 2.6.2, a short-lived program of C++'s or Python's still has its repeats stored, except for its first producer or partition. Its frames are those of a producer that reconnects
 and counts again, so a broker must double the one or lose the other. Java's releases before 2.8 that show a token are still taken for C++'s, whose greeting is the same, and bear the cost of the first section.

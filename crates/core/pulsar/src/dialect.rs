@@ -127,9 +127,10 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let lacks_javas_feature =
         connect.feature_flags.as_ref().is_some_and(|flags| !flags.broker_entry_metadata);
     let major = release(&connect.client_version).next();
-    // Without credentials, Java's sends empty ones, and C++'s sends none.
-    let may_be_cpp_2 =
-        is_old && major == Some(2) && connect.auth_data.as_ref().is_none_or(|it| !it.is_empty());
+    // Without credentials, Java's sends empty ones, and C++'s sends none. Either may show an empty token.
+    let is_javas_blank = connect.auth_data.as_ref().is_some_and(|it| it.is_empty())
+        && connect.auth_method_name.as_deref() != Some("token");
+    let may_be_cpp_2 = is_old && major == Some(2) && !is_javas_blank;
     let hides_reconnections = may_be_cpp_2 && release(&connect.client_version).lt(FIRST_CPP_WITH_EPOCHS);
     let is_old_cpp =
         hides_reconnections || (may_be_cpp_2 && lacks_javas_feature) || (is_old && major == Some(3));
@@ -260,6 +261,21 @@ mod tests {
         for name in ["billing", "reader-of-bills", "reader-multiTopicsReader-5af3ecd012"] {
             assert!(may_have_siblings(&topic, name), "{name}");
         }
+    }
+
+    #[test]
+    fn an_empty_token_does_not_make_an_early_release_java_s() {
+        let countings = ["token", "none"].map(|method| {
+            let connect = Connect {
+                client_version: "2.5.2".into(),
+                protocol_version: 15,
+                auth_method_name: Some(method.into()),
+                auth_data: Some(Default::default()),
+                ..Connect::default()
+            };
+            habits_of(&connect).counting
+        });
+        assert_eq!(countings, [Counting::Recounting, Counting::Rising]);
     }
 
     #[test]
