@@ -28,6 +28,7 @@ and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, al
 - One that is given back over two minutes after the return, unless the subscription is shared and the entry is still kept. A longer wait would let consumers that never ack hold the retention.
 - One whose nack falls due between two owners, or just before a crash. The client does not repeat it, and a place does not save the epoch.
 - One that an Exclusive or Failover consumer had since its seek to an ID, or in a release before 3.0 since an earlier return, if it acks singly. Its client never acks the entry at that ID, so the floor says nothing.
+  Release 2.10.6 lost a nacked message so after two unloads, and 3.0.7 and 4.2.4 did not. `known_issue_a_nack_of_an_old_javas_is_heeded_after_its_second_return` is expected to fail.
 
 A subscription that saves all its acks is a durable one.
 

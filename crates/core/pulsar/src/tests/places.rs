@@ -220,6 +220,22 @@ fn a_nack_of_an_old_javas_brings_back_nothing_for_the_sake_of_an_earlier_start()
     assert_eq!(give_all_back(&mut rig), [4, 5]);
 }
 
+#[test]
+#[should_panic(expected = "what it has nacked does not come again")]
+fn known_issue_a_nack_of_an_old_javas_is_heeded_after_its_second_return() {
+    let mut rig = rig_for("2.10.6");
+    let ids = rig.fill(6);
+    resume(&mut rig, SubType::Exclusive, 1, None);
+    take(&mut rig, A, &ids[..1]);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 2, Some(ids[1]));
+    take(&mut rig, A, &[ids[2], ids[3], ids[5]]);
+    rig.wait(100);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 3, Some(ids[5]));
+    assert!(give_all_back(&mut rig).contains(&4), "what it has nacked does not come again");
+}
+
 /// Attaches an Exclusive consumer of Java's that is not durable, and that has raised its epoch to `epoch`.
 fn resume_with_epoch(rig: &mut Rig, nth: u64, start: Option<MessageId>, epoch: u64) -> Vec<u64> {
     let request = sharer(SubType::Exclusive, "billing", (1 << 50) + nth, start);
@@ -1063,6 +1079,18 @@ fn an_inclusive_reader_is_not_sent_what_it_has_taken_of_a_batch() {
         assert_eq!(rig.messages(A).pop().map(|(_, message)| message.ack_set), wanted, "at {index}");
         rig.crash();
     }
+}
+
+#[test]
+#[should_panic(expected = "it gets the second message again")]
+fn known_issue_an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch() {
+    let mut rig = rig_for("2.10.6");
+    let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
+    read(&mut rig, A, nth(1 << 60, MessageId::EARLIEST));
+    rig.crash();
+    rig.consume(A, nth((1 << 60) + 1, MessageId { batch_index: Some(1), ..batch }), 100);
+    let (_, message) = rig.messages(A).pop().unwrap();
+    assert_eq!(message.ack_set, [0b100], "it gets the second message again");
 }
 
 /// Go's reader has begun at the third of four messages, and has sought to a time before them all.
