@@ -17,3 +17,4 @@ a program that attaches and crashes again and again still leaves nothing behind 
 Stock clients try at least once a minute, and the fingerprints must be six hours old by then.
 
 **Tests.** `a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile` and `a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile`.
+What remains is shown by `known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again` and `known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover`.

@@ -15,6 +15,9 @@ If the sixth is the only one without a receipt, it is still stored twice. That t
 the last Y. In the other, the application has published W, X, W, X, Y, Y within a millisecond, and has read each receipt just before a break. The broker gets the same frames at the same times. To drop the last Y loses a message
 of a producer that has just shown that it makes twins, so we store it. Only [not forgetting W](a-waiting-producer-was-forgotten.md) helps, and that needs a bound. The simulator does not excuse this double, so a rare seed may show it.
 
+This rules out a complete fix, but not a partial one. The second run needs W and X to bear the same publish time, or the client's clock to step back. Where their times differ, as they mostly will, a broker could
+conclude that the second X is a resend and no twin. Ours does not compare those times, and doubles Y then too. That narrower rule has not been tried.
+
 **Cost.** None.
 
 **Test.** `resends_that_were_stored_again_for_being_late_double_no_later_message`, and for what remains `known_issue_the_one_message_behind_resends_that_came_too_late_is_stored_once`.

@@ -303,9 +303,9 @@ fn known_issue_the_one_message_behind_resends_that_came_too_late_is_stored_once(
 }
 
 /// A producer loses its connection, and a namesake holds its name for thirteen hours. It asks for the name in the first
-/// `hours` of them. Returns whether its resend is then stored again.
-fn is_forgotten_behind_a_namesake(hours: u64) -> bool {
-    let mut rig = Rig::new();
+/// `hours` of them, and `after_asking` follows each attempt. Returns whether its resend is then stored again.
+fn is_forgotten_behind_a_namesake(hours: u64, after_asking: impl Fn(&mut Rig)) -> bool {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
     rig.produce(A, producer("p"));
     rig.send_all(A, [0]);
     rig.disconnect(A);
@@ -318,6 +318,7 @@ fn is_forgotten_behind_a_namesake(hours: u64) -> bool {
             rig.heard(B).iter().filter(|it| **it == Command::Ping).for_each(|_| rig.pong(B));
             rig.wait(1_000);
             assert_eq!(error_in(&rig.heard(A)), Some(ServerError::ProducerBusy));
+            after_asking(&mut rig);
         }
         (0..60).for_each(|_| rig.wait(60_000));
     }
@@ -328,8 +329,34 @@ fn is_forgotten_behind_a_namesake(hours: u64) -> bool {
 
 #[test]
 fn a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile() {
-    assert!(!is_forgotten_behind_a_namesake(13), "its resend is stored once");
-    assert!(is_forgotten_behind_a_namesake(1), "one that has stopped asking costs no memory for ever");
+    assert!(!is_forgotten_behind_a_namesake(13, |_| ()), "its resend is stored once");
+    assert!(
+        is_forgotten_behind_a_namesake(1, |_| ()),
+        "one that has stopped asking costs no memory for ever"
+    );
+}
+
+#[test]
+#[should_panic(expected = "its resend is stored once")]
+fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again() {
+    let reconnect = |rig: &mut Rig| {
+        rig.disconnect(B);
+        rig.heard(B);
+        rig.produce(B, again("p"));
+    };
+    assert!(!is_forgotten_behind_a_namesake(13, reconnect), "its resend is stored once");
+}
+
+#[test]
+#[should_panic(expected = "its resend is stored once")]
+fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover() {
+    let take_over = |rig: &mut Rig| {
+        // Only a snapshot tells the successor how old the fingerprints are, unless it falls right on an expiry.
+        rig.wait(60_000);
+        super::snapshots::crash_after_a_snapshot(rig);
+        rig.produce(B, again("p"));
+    };
+    assert!(!is_forgotten_behind_a_namesake(13, take_over), "its resend is stored once");
 }
 
 #[test]

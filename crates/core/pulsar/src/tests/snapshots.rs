@@ -9,7 +9,7 @@ fn rig() -> Rig {
     Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0)
 }
 
-fn crash_after_a_snapshot(rig: &mut Rig) {
+pub(super) fn crash_after_a_snapshot(rig: &mut Rig) {
     let before = rig.shared.stats().snapshots;
     for number in 100.. {
         let request = Subscribe { subscription: number.to_string(), ..subscribe(SubType::Exclusive) };
