@@ -1050,8 +1050,7 @@ fn an_inclusive_reader_that_surely_returns_is_not_sent_the_last_message_that_it_
 }
 
 #[test]
-#[should_panic(expected = "at None of None")]
-fn known_issue_a_reader_that_returns_with_the_last_message_is_told_at_once_that_it_is_at_the_end() {
+fn a_reader_that_returns_with_the_last_message_is_told_at_once_that_it_is_at_the_end() {
     for (size, index, is_at_end) in
         [(None, None, true), (Some(3), Some(2), true), (Some(3), Some(1), false), (Some(3), None, false)]
     {
@@ -1065,6 +1064,35 @@ fn known_issue_a_reader_that_returns_with_the_last_message_is_told_at_once_that_
         let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
         let read_through = answer.mark_delete_position.unwrap().entry;
         assert_eq!(read_through == last.entry, is_at_end, "at {index:?} of {size:?}");
+    }
+}
+
+#[test]
+fn a_reader_that_may_still_want_the_last_message_is_not_told_that_it_is_at_the_end() {
+    for step in ["starts there", "seeks there", "seeks back", "falls behind"] {
+        let mut rig = rig_for(PYTHON);
+        let ids = rig.fill(2);
+        let request = |id, start| Subscribe { subscription: "reader-3fa91c07be".into(), ..nth(id, start) };
+        if step != "starts there" {
+            read(&mut rig, A, request(1, MessageId::EARLIEST));
+            rig.crash();
+        }
+        rig.ask(A, request(2, ids[1]));
+        let mut start = ids[1];
+        if step.starts_with("seeks") {
+            start = ids[usize::from(step == "seeks there")];
+            rig.ask(A, Seek { message_id: Some(AckId::new(start.ledger, start.entry)), ..Seek::default() });
+        } else if step == "falls behind" {
+            rig.fill(1);
+        }
+        for request_id in 3..5 {
+            rig.crash();
+            rig.ask(B, request(request_id, start));
+            let heard = rig.ask(B, pulsar_wire::GetLastMessageId::default());
+            let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+            let (cursor, last) = (answer.mark_delete_position.unwrap(), answer.last_message_id);
+            assert!((cursor.ledger, cursor.entry) < (last.ledger, last.entry), "it {step}: {answer:?}");
+        }
     }
 }
 

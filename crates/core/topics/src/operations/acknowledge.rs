@@ -6,12 +6,13 @@ use ledger::log::Log;
 use super::{detach, readers};
 use crate::api::{
     Ack, Address, BatchIndex, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId,
-    Redeliver, Refusal, RefusalKind, Request,
+    Redeliver, Refusal, RefusalKind, Request, StartAt,
 };
 use crate::entries::Offset;
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::{ACK_SET_WORDS_MAX, Appetite, Opening, PACED_QUEUE_MAX};
 use crate::topic::{Intake, Topic};
 
@@ -239,18 +240,28 @@ pub fn last_message_id(
     else {
         return cx.shared.on_stray(address, Request::LastId(request_id), cx.events);
     };
-    let floor = shard.table.subscription(key).0.cursor.floor();
-    cx.events.emit(address, Event::LastId(request_id, last_id_of(&shard.table[key.ledger], floor, cx.log)));
+    let subscription = shard.table.subscription(key).0;
+    let floor = subscription.cursor.floor();
+    let reader = subscription.consumers.iter().find(|it| it.address == address).and_then(|it| it.place);
+    let last = last_id_of(&shard.table[key.ledger], floor, reader, cx.log);
+    cx.events.emit(address, Event::LastId(request_id, last));
 }
 
 /// Where a topic ends, for a subscription with this floor.
-pub fn last_id_of(topic: &Topic, floor: Offset, log: &impl Log) -> LastId {
+pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: &impl Log) -> LastId {
     let chain = &topic.entries.chain;
     let end = end_before_lost(topic, log);
     let id = chain.id_before(end);
     let batch_size =
         topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
-    let acked_through = chain.id_before(floor.min(end));
+    // A reader that returns begins at the last entry that it has taken, so its floor is still there.
+    let has_taken_all = reader.and_then(|reader| topic.places.get(reader)).is_some_and(|place| {
+        (place.reason, place.asked) == (StartReason::Taken, Some(StartAt::Id(id)))
+            && place.index.map(|index| index + 1) == batch_size
+            // The size of a batch before lost entries is not known.
+            && end == topic.whole_end()
+    });
+    let acked_through = if has_taken_all { id } else { chain.id_before(floor.min(end)) };
     LastId { id, batch_size, partition: topic.name.partition_index(), acked_through }
 }
 

@@ -32,7 +32,7 @@ pub fn carry_out(
     let floor = subscription.map(|it| it.cursor.floor()).or(place.map(|it| it.floor));
     if request == Relayed::LastId {
         let floor = floor.unwrap_or(topic.entries.chain.end());
-        return Ok(Some(Outcome::LastId(acknowledge::last_id_of(topic, floor, cx.log))));
+        return Ok(Some(Outcome::LastId(acknowledge::last_id_of(topic, floor, reader, cx.log))));
     }
     seekers::check_room(topic, reader, cx.shared)?;
     let key = match (subscription, floor) {
