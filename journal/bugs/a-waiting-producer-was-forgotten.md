@@ -16,5 +16,17 @@ a program that attaches and crashes again and again still leaves nothing behind 
 **What remains.** The mark is not saved, so that no format changes. An expiry that falls between a takeover, or another producer's attach under that name, and the waiting producer's next attempt still forgets it.
 Stock clients try at least once a minute, and the fingerprints must be six hours old by then.
 
+**Attempts that failed.** We built and ran four rules. Each mended some of what remains, and each kept a fingerprint through two days of a load under which it now expires. A name's history would then grow until its namespace's producers had to wait.
+
+| Rule | What it mended | When fingerprints no longer expired |
+|---|---|---|
+| An attach does not clear the mark. | Both cases. | A lone producer reconnects once an hour. |
+| The same, but only a request for a name that is held sets the mark. | The namesake's attach. | A lone producer reconnects once an hour, and is refused once because its old connection is still there. |
+| Only such a request in the last two minutes before an expiry sets a mark that an attach does not clear. | The namesake's attach, for a producer that asks every minute. | A lone producer reconnects in that way every minute. |
+| A takeover marks every name. | The takeover. | The topic moves once an hour. |
+
+The first and the last also fail `what_nobody_comes_back_for_goes_after_six_hours_however_often_its_shard_moves`. The third comes closest, since one expiry without such a request frees everything. But it leaves the takeover open, and
+takes the bound from a producer on a bad link that shares its name with nobody. The common trouble is that a refused producer may return on another connection, so the broker cannot tell whether the one that gets the name is the one that asked.
+
 **Tests.** `a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile` and `a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile`.
 What remains is shown by `known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again` and `known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover`.

@@ -16,7 +16,12 @@ the last Y. In the other, the application has published W, X, W, X, Y, Y within 
 of a producer that has just shown that it makes twins, so we store it. Only [not forgetting W](a-waiting-producer-was-forgotten.md) helps, and that needs a bound. The simulator does not excuse this double, so a rare seed may show it.
 
 This rules out a complete fix, but not a partial one. The second run needs W and X to bear the same publish time, or the client's clock to step back. Where their times differ, as they mostly will, a broker could
-conclude that the second X is a resend and no twin. Ours does not compare those times, and doubles Y then too. That narrower rule has not been tried.
+conclude that the second X is a resend and no twin. Ours does not compare those times, and doubles Y then too.
+
+**An attempt that failed.** We built that narrower rule. A name noted where its publish times had last stepped back. An entry with the fingerprint of one before that place replaced it in the history, and so was no twin.
+With different times for W, X and Y, the last Y was then stored once. But a step back does not prove a resend: a clock can be set back, and threads can send in another order than they took their times.
+A producer published X, W, X, Y, with W a millisecond older than X, and after a break a new twin of Y. The rule dropped that twin, which the broker stores without it. It trades a double for a loss, so we took it out.
+It would also not have outlived a takeover without a new format, since the history holds no times.
 
 **Cost.** None.
 
