@@ -16,6 +16,13 @@ was never sent. A return to the same owner does not prolong the wait, and no for
 Releases before 3.0 are sent the entry that they name, and never ack it. After a nack had taken such a consumer back, its floor stopped at that entry, and a nack after its next return repeated all that it had acked since, however
 long ago. A floor at that entry is now taken to say nothing (`a_nack_of_an_old_javas_brings_back_nothing_for_the_sake_of_an_earlier_start`).
 
+That left a nack after the next return unheeded, and stock 2.10.6 lost a message so after two unloads. The owner now passes over the entry that release 2.10 names, as it does for later ones, if the saved floor shows that entry to be acked.
+The floor then keeps its meaning (`a_nack_of_an_old_javas_is_heeded_if_it_had_acked_what_it_named_at_its_earlier_return`). With all acked before the first unload, 2.10.6 got its nacked message in six runs of six, and in none before.
+Earlier releases are not known to be returning, since their request ids begin at zero.
+
+**A wider attempt that failed.** To pass over that entry whether or not it was acked brought the later nack's message back in all 27 runs with 2.10.6. But an inclusive consumer does not discard that entry, and nothing in its subscribe says that it is inclusive.
+One that had nacked its last message before the return lost it in six runs of six, and had got it again before. And one that left a batch half acked got everything since that batch again at a later nack.
+
 **An attempt that was undone.** Such a consumer can also [go deaf](java-hid-its-epoch.md) by a nack during its subscribe, until it reconnects or nacks again. It was doubted as a durable one is, and evicted if it acked nothing for 10 s after a return.
 That cured the stall, but lost messages of healthy consumers. A slow one comes back from the eviction naming the message that it holds, and its client then discards that message when its nack or its ack timeout falls due. Releases 2.10.6, 3.0.7
 and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, also got its messages again. A deaf consumer and a slow one send the same frames, so neither is evicted, and
@@ -27,8 +34,8 @@ and 4.2.4 all lost it. A Failover consumer with a standby, which never acked, al
 - A message that the consumer does not give back after its return. Many such consumers never ack, and they send the same bytes. To go back for them would repeat the whole topic at each reconnection.
 - One that is given back over two minutes after the return, unless the subscription is shared and the entry is still kept. A longer wait would let consumers that never ack hold the retention.
 - One whose nack falls due between two owners, or just before a crash. The client does not repeat it, and a place does not save the epoch.
-- One that an Exclusive or Failover consumer had since its seek to an ID, or in a release before 3.0 since an earlier return, if it acks singly. Its client never acks the entry at that ID, so the floor says nothing.
-  Release 2.10.6 lost a nacked message so after two unloads, and 3.0.7 and 4.2.4 did not. `known_issue_a_nack_of_an_old_javas_is_heeded_after_its_second_return` is expected to fail.
+- One that an Exclusive or Failover consumer had since its seek to an ID, or in a release before 3.0 since an earlier return, if it acks singly. For 2.10 that is only a return before which not all its acks were made and saved. Its client never acks the entry at that ID, so the floor says nothing.
+  Releases 3.0.7 and 4.2.4 lose nothing after two unloads. `known_issue_a_nack_of_an_old_javas_is_heeded_after_its_second_return` is expected to fail.
 
 A subscription that saves all its acks is a durable one.
 

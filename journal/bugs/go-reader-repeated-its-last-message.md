@@ -20,8 +20,12 @@ leave out. An inclusive Go reader gets one message of it twice. `topics/go-inclu
 [Its permits](go-discards-after-a-seek.md) could show how many messages of the batch it discards. But an inclusive reader that has taken three discards two, just as another does that has taken two. The first wants
 the third left out, and the second would lose it.
 
-Java's releases before 3.0 announce only their number, and their start is not taken for a message that they have had. An inclusive reader of 2.10.6 had read five messages of two batches of three. After two unloads it went on
-with the fourth. No fix has been tried, and `known_issue_an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch` is expected to fail.
+Java's releases before 3.0 announce only their number, and their start was not taken for a message that they have had. An inclusive reader of 2.10.6 had read five messages of two batches of three. After two unloads it went on
+with the fourth. The request ids of 2.10 begin at a random number too, which tells it from an old release of C++'s and from an application that has restarted. So its reader is now treated as a later one is
+(`an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch`). Stock 2.10.6 then read each message once through four unloads, inclusive or not, with and without batches and a seek.
+
+That fix does not reach 2.8.4 and earlier releases, whose ids begin at zero; 2.9 was not examined. Such a reader that returns sends what a restarted application sends that wants the message which it names, and to pass over that would lose it.
+`known_issue_an_inclusive_reader_of_javas_2_7_is_not_sent_what_it_has_taken_of_a_batch` is expected to fail.
 
 **Two subscribes that mean two things.** Python's client names the message before the first in its queue. For the first message of a batch that is the batch itself, without an index. For a message that is in no batch
 it is the entry before, also without an index. So a batch of which it has had nothing and one of which it has had everything are named alike, and its acks do not tell them apart, because it acks only at a batch's first message.

@@ -221,6 +221,22 @@ fn a_nack_of_an_old_javas_brings_back_nothing_for_the_sake_of_an_earlier_start()
 }
 
 #[test]
+fn a_nack_of_an_old_javas_is_heeded_if_it_had_acked_what_it_named_at_its_earlier_return() {
+    let mut rig = rig_for("2.10.6");
+    let ids = rig.fill(6);
+    resume(&mut rig, SubType::Exclusive, 1, None);
+    take(&mut rig, A, &ids[..2]);
+    run(&mut rig, Verb::Unload);
+    rig.heard(A);
+    resume(&mut rig, SubType::Exclusive, 2, Some(ids[1]));
+    take(&mut rig, A, &[ids[2], ids[3], ids[5]]);
+    rig.wait(100);
+    rig.crash();
+    resume(&mut rig, SubType::Exclusive, 3, Some(ids[5]));
+    assert_eq!(give_all_back(&mut rig), [4, 5]);
+}
+
+#[test]
 #[should_panic(expected = "what it has nacked does not come again")]
 fn known_issue_a_nack_of_an_old_javas_is_heeded_after_its_second_return() {
     let mut rig = rig_for("2.10.6");
@@ -1110,13 +1126,25 @@ fn an_inclusive_reader_is_not_sent_what_it_has_taken_of_a_batch() {
 }
 
 #[test]
-#[should_panic(expected = "it gets the second message again")]
-fn known_issue_an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch() {
+fn an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch() {
     let mut rig = rig_for("2.10.6");
     let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
     read(&mut rig, A, nth(1 << 60, MessageId::EARLIEST));
     rig.crash();
     rig.consume(A, nth((1 << 60) + 1, MessageId { batch_index: Some(1), ..batch }), 100);
+    let (_, message) = rig.messages(A).pop().unwrap();
+    assert_eq!(message.ack_set, [0b100], "it gets the second message again");
+}
+
+/// Its request ids begin at zero, as those of an application that has restarted and wants what it names.
+#[test]
+#[should_panic(expected = "it gets the second message again")]
+fn known_issue_an_inclusive_reader_of_javas_2_7_is_not_sent_what_it_has_taken_of_a_batch() {
+    let mut rig = rig_for("2.7.5");
+    let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
+    read(&mut rig, A, nth(1, MessageId::EARLIEST));
+    rig.crash();
+    rig.consume(A, nth(2, MessageId { batch_index: Some(1), ..batch }), 100);
     let (_, message) = rig.messages(A).pop().unwrap();
     assert_eq!(message.ack_set, [0b100], "it gets the second message again");
 }

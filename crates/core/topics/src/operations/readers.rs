@@ -168,7 +168,10 @@ impl<'a> Arrival<'a> {
         // What a consumer discards would hold its key, whichever release of Java's it is.
         let shares_keys = self.request.kind == SubscriptionKind::KeyShared && !self.habits.misplaces_readers;
         let must_know = self.habits.keeps_permit_of_start || shares_keys;
-        let names_taken = |place: &&Place| self.opens_slowly(topic) || (must_know && is_own(place));
+        let names_taken = |place: &&Place| {
+            self.opens_slowly(topic)
+                || ((must_know || self.is_done_with_start(place, topic)) && is_own(place))
+        };
         match self.place(topic).filter(names_taken) {
             Some(place) if self.request.mark.is_some() && self.has_acked_start(place, topic) => {
                 StartReason::Taken
@@ -183,6 +186,15 @@ impl<'a> Arrival<'a> {
             }
             Some(_) => StartReason::Taken,
         }
+    }
+
+    /// Whether it is Java's, and cannot give back what it names. Releases before 3.0 are known only by their request ids.
+    fn is_done_with_start(&self, place: &Place, topic: &Topic) -> bool {
+        let is_acked =
+            |id: MessageId| topic.entries.chain.find(id.ledger, id.entry).is_ok_and(|it| it < place.floor);
+        self.habits.hides_its_epoch
+            && place.request_id > REQUESTS_BETWEEN_MAX
+            && (place.began_at_id || self.named().is_some_and(is_acked))
     }
 
     /// Whether it names the same start again, and has taken or discarded that entry since.
