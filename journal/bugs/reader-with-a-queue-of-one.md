@@ -14,4 +14,7 @@ last message that it has had.
 
 **Cost.** Such a reader waits a second at each attach, and then for one ack. A consumer that is not durable, and has been given that permit back, gets no second message until it acks the first.
 
+**What is still open.** Java's releases before 3.0 announce only their number, so the broker does not give them the permit back. A reader of 2.10.6 with a queue of one waited for ever after its start.
+It loses nothing, and no fix has been tried. `known_issue_the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start` is expected to fail.
+
 **Tests.** `a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late`, `the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards`.

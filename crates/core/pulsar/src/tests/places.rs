@@ -1241,6 +1241,16 @@ fn the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards() {
 }
 
 #[test]
+#[should_panic(expected = "it gets nothing after its start")]
+fn known_issue_the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start() {
+    let mut rig = rig_for("2.10.6");
+    let ids = rig.fill(3);
+    rig.consume(A, nth(1 << 60, ids[0]), 1);
+    rig.wait(10_000);
+    assert_eq!(rig.received(A), [0, 1], "it gets nothing after its start");
+}
+
+#[test]
 fn a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late() {
     for (acked, wanted) in [(0, None), (1, Some(2))] {
         let mut rig = rig_for(JAVA);
