@@ -407,3 +407,23 @@ Three verdicts were not in the table for `3ebacfa`.
 - `recovers` failed in `storm` with 996058 for a Go consumer that had sought back 20 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at 80 messages a second, and never paused for a second.
 
 Every other verdict has a cause from that table.
+
+## The checks at 51757b8
+
+All eleven scenarios ran with the seed 533792, four of them again with 220415, and the check as it was at `e6206ed` with 144246. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to seven times as many runnable threads as cores.
+**Under 676 faults 1,523,243 messages were acknowledged. No topic lost one or stored one twice, no subscription or reader passed over one, and no node crashed.** That judges the 1,415,967 of them that must be found at the end, and leaves out those of topics that are not persistent, or that delete messages by design.
+
+Two fixes were looked at on the wire. Each search was first tried on the record of its finding, and found it there.
+
+- **Finding 39 is gone.** In seven scenarios Java's producers were refused 10,329 times for full disks, and none was then refused once more on that connection. They were refused 93 times for sends that had crossed an eviction, nearly always on a return from another broker, which is a known issue. The longest wait after that was 2.5 s.
+- **Finding 35 is gone.** Of 11,889 attaches of Go's consumers and readers, none was sent more messages than its queue holds. Nine readers of chunked messages were sent up to five chunks beyond their permits, as at `3ebacfa`. The scenario `tls` hides the wire, and is not counted.
+
+**41. A reader of pulsar-rs got four messages again when its broker stopped, although its queue was not full** (`rust-client`, in `moves` with 533792; breaks D25). Its starved client had not answered the eviction after 0.6 s, when the broker closed the connection.
+[The cause is known](bugs/pulsar-rs-got-its-queue-twice.md), but README.md named only a full queue. The wait of a stopping broker has not changed since `3ebacfa`. This is open, and `clients/rust-reader-answers-a-stop-late` shows it.
+
+Every other verdict has a cause that came before.
+
+- Most are in [the table for `3ebacfa`](#the-checks-at-3ebacfa). The late receipts of finding 1 came in two scenarios, where 27 verdicts say that a send was acknowledged before its sync or under another's ID. All those messages were stored.
+- Go's `HasNext` once said no although the wire shows a true answer after 4.8 s. Its log says that the question had timed out.
+- `recovers` failed in `mixed` with 220415 for a Go consumer that had sought back 12 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at about 90 messages a second, and got some in every second. That is the cost of a fix, and [the clients' page](../docs/compatibility.md) names it.
+- Four of the older check's rules are outdated, and failed. Judged by their replacements, all eight records held.

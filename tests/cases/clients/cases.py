@@ -33,8 +33,8 @@ def go(cluster, name, **actions):
     return drive([PROGRAMS / "go-clients", name, cluster.url], actions)
 
 
-def rust(cluster, name, port=None, **actions):
-    return drive([PROGRAMS / "rust-clients", name, f"pulsar://127.0.0.1:{port or cluster.ports[0]}"], actions)
+def rust(cluster, name, port=None, paused_for=None, **actions):
+    return drive([PROGRAMS / "rust-clients", name, f"pulsar://127.0.0.1:{port or cluster.ports[0]}"], actions, paused_for)
 
 
 def port_beside_the_owner(cluster):
@@ -227,6 +227,15 @@ def rust_reader_with_a_queue_through_a_stop(site):
     cluster = Cluster(site)
     stop = lambda: cluster.end(cluster.owner(), signal.SIGTERM)
     return rust(cluster, "reader-with-a-queue", publish=lambda: cluster.publish(numbers(100)), unload=stop)
+
+
+@case
+def rust_reader_answers_a_stop_late(site):
+    """Its process stands still until the broker has gone, so its answer to the eviction reaches nobody."""
+    cluster = Cluster(site)
+    stop = lambda: cluster.end(cluster.owner(), signal.SIGTERM)
+    publish = lambda: cluster.publish(numbers(100))
+    return rust(cluster, "reader-with-a-queue", port_beside_the_owner(cluster), paused_for="unload", publish=publish, unload=stop)
 
 
 @case

@@ -134,13 +134,23 @@ class Cluster(servers.Service):
         raise RuntimeError(f"no broker serves {topic}")
 
 
-def drive(command, actions):
-    """Runs a client's program, and carries out each "DO action" that it prints."""
+@contextlib.contextmanager
+def paused(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+def drive(command, actions, paused_for=None):
+    """Runs a client's program, and carries out each "DO action" that it prints. It stands still during the action `paused_for`."""
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         for line in process.stdout:
             word, rest = line.strip().split(" ", 1)
             if word == "DO":
-                actions[rest]()
+                with paused(process) if rest == paused_for else contextlib.nullcontext():
+                    actions[rest]()
                 print(file=process.stdin, flush=True)
             elif word in ("ok", "BROKEN"):
                 return word == "ok", rest
