@@ -34,3 +34,7 @@ But it needs nothing of the application, whereas a twin needs one that repeats i
 receipt passing them. What matters is that the first twin is the producer's newest entry, so that is now the condition. Test: `the_twin_of_a_resend_is_stored_after_a_repeated_attach`.
 
 It can also double a resend, as it could a new message, if that resend's copy is over five seconds late and the client has thrown the receipt away.
+
+**A form that the simulator found.** Seed 64402700097971 with `--faults restore-metadata` fails for want of progress, at `51757b8` and at `3ebacfa`. A restore brought old fingerprints back, and a Go producer that had repeated its attach
+then sent two messages with the very bytes of an old one. The first was taken for a resend. The second got no receipt, and nothing followed it. By our reading that entry was not the producer's newest, which the rule above needs.
+No fix has been tried for this form. `known_issue_the_twin_of_an_older_entry_is_answered_after_a_repeated_attach` is expected to fail.

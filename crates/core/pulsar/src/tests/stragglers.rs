@@ -216,6 +216,25 @@ fn the_twin_of_a_resend_is_stored_after_a_repeated_attach() {
     assert_eq!(rig.stored(), [5, 5, 6]);
 }
 
+/// A restore can make an owner forget that the receipts of 5 and 6 were read, so that a new 5 passes for a resend.
+#[test]
+#[should_panic(expected = "the twin is left without an answer")]
+fn known_issue_the_twin_of_an_older_entry_is_answered_after_a_repeated_attach() {
+    let mut rig = Rig::new();
+    [A, C].into_iter().for_each(|client| rig.connect(client, GO));
+    rig.produce(C, again("p"));
+    rig.send_all(C, [5, 6]);
+    rig.disconnect(C);
+    rig.produce(A, attach(2));
+    rig.produce(A, attach(3));
+    (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+    write(&mut rig, [5, 5]);
+    rig.settle();
+    let heard = rig.heard(A);
+    let answers = heard.iter().filter(|it| matches!(it, Command::SendReceipt(_) | Command::CloseProducer(_)));
+    assert_eq!(answers.count(), 2, "the twin is left without an answer");
+}
+
 #[test]
 fn late_resends_after_a_repeated_attach_are_each_stored_once_whether_copies_or_twins_follow() {
     // So many sends were stored without a receipt, and so many more are pending. Without copies, the last has a twin.
