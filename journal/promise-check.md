@@ -427,3 +427,10 @@ Every other verdict has a cause that came before.
 - Go's `HasNext` once said no although the wire shows a true answer after 4.8 s. Its log says that the question had timed out.
 - `recovers` failed in `mixed` with 220415 for a Go consumer that had sought back 12 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at about 90 messages a second, and got some in every second. That is the cost of a fix, and [the clients' page](../docs/compatibility.md) names it.
 - Four of the older check's rules are outdated, and failed. Judged by their replacements, all eight records held.
+
+## The checks at c2a6fd2
+
+[The evidence](../docs/evidence.md#runs-of-the-promise-check) has the seeds and their verdicts.
+
+**42. Two Java consumers each got one message of a partition late** (`subscription-order`, in `known-network` with 79258; breaks B4 and D18). Nothing was lost, and the wire was in order.
+[Their topic had grown during their first subscribe](bugs/java-reordered-after-a-growth.md). A consumer of a pattern does the same after any growth, which the check's workload does not have. This is open.

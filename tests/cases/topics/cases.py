@@ -229,6 +229,14 @@ def java_reader_of_partitions_keeps_its_order_after_seeks(site):
 
 
 @case
+def java_pattern_keeps_its_order_after_a_growth(site):
+    """A topic gains a partition under a consumer of a pattern, which then reads the old one. Control: it has grown before."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    return java(cluster, "order-after-growth", grow=lambda: cluster.admin("POST", f"{path_of(TOPIC)}/partitions", 2))
+
+
+@case
 def go_has_next_at_latest(site):
     return go(Cluster(site), "has-next-at-latest")
 
