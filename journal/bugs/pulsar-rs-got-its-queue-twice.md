@@ -25,8 +25,10 @@ and the case `clients/rust-reader-that-keeps-up` show it.
 **The errand was not repeated if its owner died.** In the promise check a reader got 45 messages again when its topic's next owner was killed half a second after the move. A call that breaks may have been carried out, so only questions
 were asked again, and the close was answered with the place unsaved. This errand only raises a place, so it is now taken to the next owner too. `a_readers_queue_is_noted_by_the_next_owner_if_the_first_dies_and_a_seek_is_not_repeated` shows it.
 
-**A client that is late misses a stop too.** A broker that stops closes its connections some 200 ms after its last shard has gone. In [finding 41](../promise-check.md#the-checks-at-51757b8) a starved client had not sent its close by then, and got four messages again.
-This is open. A longer wait would make it rarer and every stop slower, and no wait is long enough for every client. That has not been tried.
+**A client that was late missed a stop too.** A broker that stopped closed its connections some 200 ms after its last shard had gone. In [finding 41](../promise-check.md#the-checks-at-51757b8) a starved client had not sent its close by then, and got four messages again.
+The lanes now count the evicted readers whose close is missing or has yet to reach the next owner, and a broker that stops waits up to 10 s for those (`hand_over` in `shutdown.rs`). Its shards have gone by then, so no other client waits.
+The cost is a stop that takes 10 s longer if such a reader is frozen or has a full queue. No wait is long enough for every client, and this one still ends within the 30 s that the shipped unit allows a stop.
+`a_stopping_broker_has_a_reason_to_wait_until_the_queue_of_pulsar_rs_is_reported` and the case `clients/rust-reader-is-slow-to-answer-a-stop` show the fix.
 
 **Tests.** `what_pulsar_rs_has_queued_at_an_unload_does_not_come_again` and the three after it in `fuzz/src/crossings.rs`, and the cases `clients/rust-reader-with-a-queue` and
 `clients/rust-reader-with-a-queue-through-a-stop`. `clients/rust-reader-with-a-queue-through-a-crash` and `clients/rust-reader-answers-a-stop-late` are expected to fail.

@@ -230,6 +230,19 @@ def rust_reader_with_a_queue_through_a_stop(site):
 
 
 @case
+def rust_reader_is_slow_to_answer_a_stop(site):
+    """Its process stands still for the first four seconds of the stop."""
+    cluster = Cluster(site)
+
+    def stop():
+        threading.Thread(target=cluster.end, args=(cluster.owner(), signal.SIGTERM)).start()
+        time.sleep(0 if CONTROL else 4)
+
+    publish = lambda: cluster.publish(numbers(100))
+    return rust(cluster, "reader-with-a-queue", port_beside_the_owner(cluster), paused_for="unload", publish=publish, unload=stop)
+
+
+@case
 def rust_reader_answers_a_stop_late(site):
     """Its process stands still until the broker has gone, so its answer to the eviction reaches nobody."""
     cluster = Cluster(site)

@@ -399,6 +399,20 @@ fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
     assert!(matches!(scene.heard()[..], [Command::Success(_)]));
 }
 
+#[test]
+fn a_stopping_broker_has_a_reason_to_wait_until_the_queue_of_pulsar_rs_is_reported() {
+    let awaited = |scene: &Scene| scene.rig.server.lane.stats().unreported_queues;
+    let mut scene = with_a_queue();
+    assert_eq!(awaited(&scene), 0);
+    scene.lose_shard();
+    assert_eq!(awaited(&scene), 1, "it has yet to answer");
+    scene.answer_eviction();
+    assert_eq!(awaited(&scene), 1, "the next owner has yet to hear");
+    let (id, _) = scene.rig.server.lane.relays().next().unwrap();
+    scene.tell(lane::Input::Relayed(id, Outcome::Done));
+    assert_eq!(awaited(&scene), 0);
+}
+
 /// The old owner can no longer save those acks, and the reader names no place when it attaches again.
 #[test]
 fn the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {

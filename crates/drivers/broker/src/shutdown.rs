@@ -15,6 +15,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Lets the commands that send clients on arrive before the sockets are reset.
 const LINGER: Duration = Duration::from_millis(200);
 
+/// How long a reader of pulsar-rs may take to answer its eviction. Only that answer keeps it from getting its queue again.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(10);
+
 /// How long the questions that have crossed a move may wait for the next owner.
 const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -54,6 +57,14 @@ pub async fn hand_over(membership: &Membership, overview: &Overview, relays: &Re
             shards = overview.owned_shards(),
             "not all shards were taken; leaving them to failover"
         );
+    }
+    let reported = async {
+        while overview.has_unreported_queues() && overview.has_heir() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    if timeout(QUEUE_PATIENCE, reported).await.is_err() {
+        tracing::warn!("a reader has not answered its eviction, and may get what it had queued again");
     }
     sleep(LINGER).await;
     if !relays.is_idle() {

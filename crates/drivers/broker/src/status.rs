@@ -150,6 +150,10 @@ impl Overview {
         self.reports().iter().map(|report| report.lane.owned_shards).sum()
     }
 
+    pub fn has_unreported_queues(&self) -> bool {
+        self.reports().iter().any(|report| report.lane.unreported_queues > 0)
+    }
+
     fn reports(&self) -> Vec<Report> {
         self.state().lanes.iter().map(LaneHandle::report).collect()
     }

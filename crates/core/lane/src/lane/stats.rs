@@ -12,6 +12,8 @@ use crate::shards::{Counters, Fatal, OUT_OF_ROOM, Timeline};
 /// A lane's gauges and counters.
 #[derive(Clone, Debug, Default)]
 pub struct LaneStats {
+    /// The evicted readers that would get their queues a second time if their connections ended now.
+    pub unreported_queues: usize,
     /// The shards that it has claimed.
     pub owned_shards: usize,
     /// Those of them that are not served yet.
@@ -65,6 +67,7 @@ impl Lane {
         let out_of_room = shards.room.is_out().then(|| OUT_OF_ROOM.to_owned());
         let down = self.cluster.env.nodes.iter().filter(|(_, node)| node.occupant().is_none());
         LaneStats {
+            unreported_queues: shards.shared.errands.unreported_queues(),
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),

@@ -187,6 +187,12 @@ impl Errands {
         }
     }
 
+    /// How many readers have been sent away with a queue that their topic's owner has yet to hear of.
+    pub fn unreported_queues(&self) -> usize {
+        let unanswered = self.absentees.values().filter(|it| it.identity.queued.is_some()).count();
+        unanswered + self.open.values().filter(|it| it.is_close()).count()
+    }
+
     /// Notes that a consumer which has been sent away wants some of its entries again.
     pub(crate) fn on_redeliver(&mut self, address: Address) {
         if let Some(absentee) = self.absentees.get_mut(&address) {
