@@ -15,4 +15,5 @@ Readers that are not inclusive were wrongly told of a message 38 times without t
 
 **Cost.** None.
 
-**Tests.** `a_reader_that_returns_with_the_last_message_is_told_at_once_that_it_is_at_the_end` fails without the fix. `a_reader_that_may_still_want_the_last_message_is_not_told_that_it_is_at_the_end` guards against the opposite mistake.
+**Tests.** `a_reader_that_returns_with_the_last_message_is_told_at_once_that_it_is_at_the_end` fails without the fix. `a_reader_that_may_still_want_the_last_message_is_not_told_that_it_is_at_the_end` guards against the opposite mistake,
+and so does `a_reader_at_a_batch_before_lost_entries_is_not_told_that_it_is_at_the_end`.

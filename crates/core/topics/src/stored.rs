@@ -49,7 +49,8 @@ pub enum Record {
     Subscribed(SubscriptionId, SmolStr),
     /// Acks to add to a subscription's cursor.
     Acked(SubscriptionId, Acks),
-    /// A seek: every earlier ack is void. A snapshot repeats it while acks from before it may still arrive.
+    /// A seek: every earlier ack is void. A snapshot repeats it while acks from before it may still arrive,
+    /// or while the quiet that follows it may not be over.
     Rewound(SubscriptionId),
     /// A subscription is deleted.
     Unsubscribed(SubscriptionId),

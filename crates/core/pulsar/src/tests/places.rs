@@ -10,6 +10,7 @@ use topics::admin::{Outcome, Verb};
 
 use super::operator::run;
 use super::rig::*;
+use super::snapshots::crash_after_a_snapshot;
 
 const JAVA: &str = "Pulsar-Java-v4.2.4";
 const GO: &str = "Pulsar-Go-v0.21.0";
@@ -490,6 +491,34 @@ fn the_quiet_after_one_of_javas_several_seeks_outlasts_a_move_or_an_unload() {
             let again = read(&mut rig, B, Subscribe { start_message_id: Some(ids[0]), ..request(4) });
             assert!(again.contains(&1), "one that has read on is served at once");
         }
+    }
+}
+
+#[test]
+fn the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move() {
+    for moves in 1..=2 {
+        let request = || Subscribe {
+            subscription: "multiTopicsReader-5af3ecd".into(),
+            ..subscribe(SubType::Exclusive)
+        };
+        let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 0);
+        rig.greet(A, &Connect { client_version: JAVA.into(), protocol_version: 21, ..Connect::default() });
+        rig.fill(2);
+        read(&mut rig, A, request());
+        rig.wait(1_000);
+        rig.ask(A, Seek { publish_time: Some(rig.now.wall.0), ..Seek::default() });
+        (0..moves).for_each(|_| crash_after_a_snapshot(&mut rig));
+        let ids = rig.fill(1);
+        rig.consume(A, request(), 100);
+        rig.wait(600);
+        assert_eq!(rig.received(A), [0; 0], "its client would drop this");
+        rig.wait(200);
+        assert_eq!(rig.received(A), [2]);
+
+        take(&mut rig, A, &ids);
+        crash_after_a_snapshot(&mut rig);
+        rig.fill(1);
+        assert_eq!(read(&mut rig, A, request()), [3], "one that has read on is served at once");
     }
 }
 
@@ -1110,6 +1139,22 @@ fn a_reader_that_may_still_want_the_last_message_is_not_told_that_it_is_at_the_e
             assert!((cursor.ledger, cursor.entry) < (last.ledger, last.entry), "it {step}: {answer:?}");
         }
     }
+}
+
+/// It names a batch without an index if it has taken none of it.
+#[test]
+fn a_reader_at_a_batch_before_lost_entries_is_not_told_that_it_is_at_the_end() {
+    let mut rig = rig_for(PYTHON);
+    let batch = rig.fill_with(3, |_, it| it.batch_size = Some(3))[1];
+    let request = |id, start| Subscribe { subscription: "reader-3fa91c07be".into(), ..nth(id, start) };
+    read(&mut rig, A, request(1, MessageId::EARLIEST));
+    rig.crash();
+    rig.log.closed[0].lost.insert(LEDGER, std::iter::once(2..3).collect());
+    rig.ask(B, request(2, batch));
+    let heard = rig.ask(B, pulsar_wire::GetLastMessageId::default());
+    let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+    assert_eq!(answer.last_message_id.entry, batch.entry);
+    assert!(answer.mark_delete_position.unwrap().entry < batch.entry, "{answer:?}");
 }
 
 #[test]

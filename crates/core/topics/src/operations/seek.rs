@@ -161,6 +161,7 @@ pub fn move_cursor(
 pub fn await_other_seeks(subscription: &mut Subscription, now: Time) {
     subscription.quiet_until = subscription.quiet_until.max(now + OTHER_SEEKS);
     subscription.may_lack_its_quiet = false;
+    subscription.is_silent_since_seek = true;
 }
 
 /// `known` is the id that the client has sought to, which it will name when it comes back.
