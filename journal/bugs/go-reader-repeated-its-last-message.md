@@ -24,7 +24,11 @@ Java's releases before 3.0 announce only their number, and their start was not t
 with the fourth. The request ids of 2.10 begin at a random number too, which tells it from an old release of C++'s and from an application that has restarted. So its reader is now treated as a later one is
 (`an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch`). Stock 2.10.6 then read each message once through four unloads, inclusive or not, with and without batches and a seek.
 
-That fix does not reach 2.8.4 and earlier releases, whose ids begin at zero; 2.9 was not examined. Such a reader that returns sends what a restarted application sends that wants the message which it names, and to pass over that would lose it.
+The ids of 2.8.4 and earlier releases begin at zero; 2.9 was not examined. But their readers draw a subscription's name just as C++'s do, so such a reader is now known by that
+(`an_inclusive_reader_of_javas_2_7_is_known_by_the_name_that_it_has_drawn`). Inclusive readers of stock 2.7.5 and 2.8.4 were unloaded before their first message, between messages and after seeks. Ten kinds of run had repeated a message with each release, and they no longer do.
+
+That leaves a reader whose name is chosen, has a prefix, or is that of a reader of partitions, and the one in a hundred that draws ten digits, which look like a time in seconds.
+Such a reader that returns sends what a restarted application sends that wants the message which it names, and to pass over that would lose it.
 `known_issue_an_inclusive_reader_of_javas_2_7_is_not_sent_what_it_has_taken_of_a_batch` is expected to fail.
 
 **Two subscribes that mean two things.** Python's client names the message before the first in its queue. For the first message of a batch that is the batch itself, without an index. For a message that is in no batch

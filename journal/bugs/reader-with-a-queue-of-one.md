@@ -14,7 +14,11 @@ last message that it has had.
 
 **Cost.** Such a reader waits a second at each attach, and then for one ack. A consumer that is not durable, and has been given that permit back, gets no second message until it acks the first.
 
-**What is still open.** Java's releases before 3.0 announce only their number, so the broker does not give them the permit back. A reader of 2.10.6 with a queue of one waited for ever after its start.
-It loses nothing, and no fix has been tried. `known_issue_the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start` is expected to fail.
+**Older releases were missed.** Java's releases before 3.0 announce only their number, so the broker did not give them the permit back. Readers of 2.7.5, 2.8.4 and 2.10.6 with a queue of one waited for ever after their start.
+They now get it, if they are known by their random request ids or by a drawn name (`the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start`). All three then read each message once: inclusive or not, quick or slow, after seeks and through unloads.
+They were not simply given the habit of later releases, which also passes over what a returning consumer names. [That had lost nacked messages](a-nack-outlived-its-subscription.md).
+
+**What is still open.** A reader before 2.10 that [is not known by its name](go-reader-repeated-its-last-message.md) still waits. It loses nothing. If it were given the permit, a slow inclusive one would be told to subscribe again, and could then get a message twice.
+`known_issue_the_only_permit_of_a_named_reader_of_javas_2_8_is_not_lost_with_its_start` is expected to fail.
 
 **Tests.** `a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late`, `the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards`.

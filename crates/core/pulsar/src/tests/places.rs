@@ -1181,7 +1181,19 @@ fn an_old_inclusive_reader_of_javas_is_not_sent_what_it_has_taken_of_a_batch() {
     assert_eq!(message.ack_set, [0b100], "it gets the second message again");
 }
 
-/// Its request ids begin at zero, as those of an application that has restarted and wants what it names.
+#[test]
+fn an_inclusive_reader_of_javas_2_7_is_known_by_the_name_that_it_has_drawn() {
+    let mut rig = rig_for("2.7.5");
+    let batch = rig.fill_with(1, |_, it| it.batch_size = Some(3))[0];
+    let request = |id, start| Subscribe { subscription: "reader-3fa91c07be".into(), ..nth(id, start) };
+    read(&mut rig, A, request(1, MessageId::EARLIEST));
+    rig.crash();
+    rig.consume(A, request(2, MessageId { batch_index: Some(1), ..batch }), 100);
+    let (_, message) = rig.messages(A).pop().unwrap();
+    assert_eq!(message.ack_set, [0b100], "it gets the second message again");
+}
+
+/// Its name is chosen and its request ids begin at zero, as those of an application that has restarted and wants what it names.
 #[test]
 #[should_panic(expected = "it gets the second message again")]
 fn known_issue_an_inclusive_reader_of_javas_2_7_is_not_sent_what_it_has_taken_of_a_batch() {
@@ -1286,11 +1298,22 @@ fn the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards() {
 }
 
 #[test]
+fn the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start() {
+    for (release, request_id, name) in [("2.10.6", 1 << 60, "reader"), ("2.7.5", 1, "reader-3fa91c07be")] {
+        let mut rig = rig_for(release);
+        let ids = rig.fill(3);
+        rig.consume(A, Subscribe { subscription: name.into(), ..nth(request_id, ids[0]) }, 1);
+        rig.wait(10_000);
+        assert_eq!(rig.received(A), [0, 1], "{release} gets nothing after its start");
+    }
+}
+
+#[test]
 #[should_panic(expected = "it gets nothing after its start")]
-fn known_issue_the_only_permit_of_an_old_javas_reader_is_not_lost_with_its_start() {
-    let mut rig = rig_for("2.10.6");
+fn known_issue_the_only_permit_of_a_named_reader_of_javas_2_8_is_not_lost_with_its_start() {
+    let mut rig = rig_for("2.8.4");
     let ids = rig.fill(3);
-    rig.consume(A, nth(1 << 60, ids[0]), 1);
+    rig.consume(A, nth(1, ids[0]), 1);
     rig.wait(10_000);
     assert_eq!(rig.received(A), [0, 1], "it gets nothing after its start");
 }

@@ -188,13 +188,17 @@ impl<'a> Arrival<'a> {
         }
     }
 
-    /// Whether it is Java's, and cannot give back what it names. Releases before 3.0 are known only by their request ids.
+    /// Whether it is Java's, and cannot give back what it names. Releases before 3.0 are known only by their request ids,
+    /// or by the name that they have drawn for a reader.
     fn is_done_with_start(&self, place: &Place, topic: &Topic) -> bool {
         let is_acked =
             |id: MessageId| topic.entries.chain.find(id.ledger, id.entry).is_ok_and(|it| it < place.floor);
+        let has_random_ids = place.request_id > REQUESTS_BETWEEN_MAX;
         self.habits.hides_its_epoch
-            && place.request_id > REQUESTS_BETWEEN_MAX
-            && (place.began_at_id || self.named().is_some_and(is_acked))
+            && match place.began_at_id {
+                true => has_random_ids || self.request.has_random_name,
+                false => has_random_ids && self.named().is_some_and(is_acked),
+            }
     }
 
     /// Whether it names the same start again, and has taken or discarded that entry since.
@@ -295,6 +299,10 @@ impl<'a> Arrival<'a> {
         consumer.pace = self.has_sought(topic).then(Box::default);
         let serial = cx.shared.connections.serial(self.attach.address.client);
         consumer.new_mark = self.needs_mark().then(|| Mark::Reader(serial).into());
+        let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
+        // A permit that is given back can lead to an eviction, so an old release gets one only if it will be known again.
+        let is_known_java = self.habits.hides_its_epoch
+            && (self.attach.request_id > REQUESTS_BETWEEN_MAX || self.request.has_random_name);
         if let StartAt::Id(id) = start {
             let named = topic.entries.chain.find(id.ledger, id.entry);
             consumer.taken = named
@@ -308,12 +316,12 @@ impl<'a> Arrival<'a> {
                 let wanted = if id == MessageId::LATEST { 0 } else { named.unwrap_or_else(|next| next) };
                 consumer.opening = Some(Opening::one_at_a_time(wanted, named.is_ok()));
             } else if self.habits.keeps_permit_of_start
+                || (is_known_java && began_at_id)
                 || (self.request.kind == SubscriptionKind::Shared && !self.is_forgetful)
             {
                 consumer.opening = named.ok().map(Opening::at);
             }
         }
-        let began_at_id = self.place(topic).map_or(matches!(start, StartAt::Id(_)), |it| it.began_at_id);
         let unacked = self.unacked_from(topic).filter(|&it| it < began_at.min(floor));
         let earlier = self.place_of_consumer(topic).map(|place| place.nacks);
         // A consumer that keeps returning must not hold the retention for ever.
