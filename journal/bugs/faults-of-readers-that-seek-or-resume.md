@@ -37,10 +37,15 @@ reader that resumes from a consumer's or a partitioned producer's ID, which is t
 - *Answering that `HasNext` with the sought ID as the cursor*, whose index the client does keep. That was right in 230 of 232 rounds for three of the four kinds. But a reader that is not inclusive and had sought into the last batch was told
   that nothing followed, in all 171 rounds, and so missed a message.
 
-**Why no broker can mend it wholly.** That `HasNext` says yes to a reader that is not inclusive only if the cursor's entry is before the last. So in the last batch such a reader must be given a start before that batch, and then keeps the message that it has sought to,
-unless the broker leaves that out. An inclusive reader sends the same bytes, and would lose it. The second attempt could be kept for the other batches, but each connection would have to remember its consumers' seeks across their evictions. That was not built.
+**Fix, for most.** The second attempt is kept wherever its answer is right: if the sought entry is not the topic's last, or the sought message is the very last (`last_id_of` in `operations/acknowledge.rs`). The owner keeps the seek's index with the reader's place, until its next seek or start.
+Go's client reads the cursor for nothing else, so it need not be known whether it has sought to a time. Stock readers, inclusive or not, sought to five places among plain or batched messages. Before, 110 of 480 replays were wrong. Now 13 were, all from the middle of the last batch.
 
-**Test.** `topics/go-reader-seeks-twice` is expected to fail, by chance.
+**Cost.** A seek and a last ID that pass between brokers each have one more optional field, which an older broker passes over. The index is not saved, so a move between the seek and `HasNext` brings the fault back for that seek.
+
+**Why no broker can mend it wholly.** That `HasNext` says yes to a reader that is not inclusive only if the cursor's entry is before the last. So in the last batch such a reader must be given a start before that batch, and then keeps the message that it has sought to,
+unless the broker leaves that out. An inclusive reader sends the same bytes, and would lose it.
+
+**Tests.** `gos_reader_is_told_the_message_that_it_has_sought_to_as_its_cursor` and `topics/go-reader-seeks-twice`. `topics/go-reader-seeks-twice-into-the-last-batch` is expected to fail, by chance.
 
 ## Go's `HasNext` is false for a reader of the latest until it has taken a message
 

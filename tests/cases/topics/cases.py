@@ -247,6 +247,11 @@ def go_reader_seeks_twice(site):
 
 
 @case
+def go_reader_seeks_twice_into_the_last_batch(site):
+    return go(Cluster(site), "reader-seeks-twice-into-the-last-batch")
+
+
+@case
 def inclusive_reader_asks_after_a_move(site):
     """An inclusive reader has read all there is when its topic is unloaded. Control: it is not inclusive."""
     cluster = Cluster(site)

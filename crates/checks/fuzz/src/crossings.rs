@@ -196,7 +196,8 @@ fn questions_that_cross_a_move_go_to_the_next_owner() {
     for (id, request) in relays {
         assert!(matches!(request.verb, Verb::Relay { request: Relayed::LastId, .. }));
         let none = topics::MessageId::EARLIEST;
-        let last = LastId { id: none, batch_size: None, partition: None, acked_through: none };
+        let last =
+            LastId { id: none, batch_size: None, partition: None, acked_through: none, sought_index: None };
         scene.tell(lane::Input::Relayed(id, Outcome::LastId(last)));
         assert!(matches!(scene.heard()[..], [Command::GetLastMessageIdResponse(_)]));
     }

@@ -370,7 +370,10 @@ fn last_id_response(request_id: u64, last: &LastId) -> GetLastMessageIdResponse 
     GetLastMessageIdResponse {
         request_id,
         last_message_id: MessageId { batch_index, ..message_id(last.id, last.partition) },
-        mark_delete_position: Some(message_id(last.acked_through, None)),
+        mark_delete_position: Some(MessageId {
+            batch_index: last.sought_index.map(u32::cast_signed),
+            ..message_id(last.acked_through, None)
+        }),
     }
 }
 

@@ -67,7 +67,7 @@ pub fn parse(client: ClientId, frame: Frame) -> Parsed {
         }
         (Command::Seek(it), _) => {
             let time = it.publish_time.map(|time| SeekTarget::Time(WallTime(time)));
-            let target = it.message_id.map(entry_part).map(SeekTarget::Entry).or(time);
+            let target = it.message_id.map(seek_to_entry).or(time);
             consumer(it.consumer_id, Request::Seek(it.request_id, target.unwrap_or(SeekTarget::Missing)))
         }
         (Command::GetLastMessageId(it), _) => consumer(it.consumer_id, Request::LastId(it.request_id)),
@@ -309,6 +309,12 @@ fn entry_parts(mut ids: Vec<AckId>) -> SmallVec<[EntryPart; 1]> {
         Ok([only]) => SmallVec::from_buf([entry_part(only)]),
         Err(ids) => SmallVec::from_vec(ids.into_iter().map(entry_part).collect()),
     }
+}
+
+fn seek_to_entry(id: AckId) -> SeekTarget {
+    let is_stand_in = MessageId { ledger: id.ledger, entry: id.entry }.stands_in_for().is_some();
+    let index = u32::try_from(id.batch_index()).ok().filter(|_| !is_stand_in);
+    SeekTarget::Entry(entry_part(id), index)
 }
 
 fn entry_part(id: AckId) -> EntryPart {

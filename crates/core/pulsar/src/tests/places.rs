@@ -1252,6 +1252,32 @@ fn gos_reader_that_asks_after_a_seek_to_a_time_does_not_get_the_batch_before() {
     }
 }
 
+/// If it has ever sought to a time, its client takes the cursor for its start.
+#[test]
+fn gos_reader_is_told_the_message_that_it_has_sought_to_as_its_cursor() {
+    for (batch, index, is_told) in [(1, 1, true), (2, 2, true), (2, 1, false), (1, -1, false)] {
+        let mut rig = rig_for(GO);
+        let ids = rig.fill_with(3, |nth, it| (it.batch_size, it.publish_time) = (Some(3), nth));
+        let cursor = |rig: &mut Rig| {
+            let heard = rig.ask(A, pulsar_wire::GetLastMessageId::default());
+            let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+            answer.mark_delete_position.map(|it| (it.entry, it.batch_index)).unwrap()
+        };
+        let consumer_name = go_reader(&mut rig, A, nth(1, MessageId::EARLIEST));
+        let again = |id| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, ids[batch]) };
+        let sought = AckId { batch_index: Some(index), ..AckId::new(ids[batch].ledger, ids[batch].entry) };
+        let before = (ids[batch - 1].entry, None);
+        rig.ask(A, Seek { message_id: Some(sought), ..Seek::default() });
+        for request_id in 2..4 {
+            rig.ask(A, again(request_id));
+            assert_eq!(cursor(&mut rig), if is_told { (ids[batch].entry, Some(index)) } else { before });
+        }
+        rig.ask(A, Seek { publish_time: Some(batch as u64), ..Seek::default() });
+        rig.ask(A, again(4));
+        assert_eq!(cursor(&mut rig), before, "it now wants the whole batch");
+    }
+}
+
 #[test]
 fn gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so() {
     let (mut rig, ids, again) = sought_back();

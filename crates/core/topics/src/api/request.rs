@@ -99,8 +99,8 @@ pub struct Redeliver {
 /// Where a seek goes.
 #[derive(Debug)]
 pub enum SeekTarget {
-    /// To this entry.
-    Entry(EntryPart),
+    /// To this entry. The index is that of the message which the client has named, and makes no difference to what is sent.
+    Entry(EntryPart, Option<u32>),
     /// To the first entry that was published at this time or later.
     Time(WallTime),
     /// The client has named neither.

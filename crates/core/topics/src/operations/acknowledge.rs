@@ -14,7 +14,7 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::{ReaderKey, StartReason};
 use crate::subscription::{ACK_SET_WORDS_MAX, Appetite, Opening, PACED_QUEUE_MAX};
-use crate::topic::{Intake, Topic};
+use crate::topic::{Intake, Place, Topic};
 
 /// Gives a consumer more permits. Each lets the topic deliver one message to it.
 pub fn flow(
@@ -254,15 +254,26 @@ pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: 
     let id = chain.id_before(end);
     let batch_size =
         topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
+    let partition = topic.name.partition_index();
+    let place = reader.and_then(|reader| topic.places.get(reader));
+    // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.
+    // Unless it is inclusive, it then sees no message if the cursor is in the last entry, so there none may follow.
+    if let Some(&Place { asked: Some(StartAt::Id(sought)), sought_index: Some(index), .. }) = place
+        && let Ok(offset) = chain.find(sought.ledger, sought.entry)
+        && (offset + 1 < end
+            || (sought == id && end == topic.whole_end() && index + 1 == batch_size.unwrap_or(1)))
+    {
+        return LastId { id, batch_size, partition, acked_through: sought, sought_index: Some(index) };
+    }
     // A reader that returns begins at the last entry that it has taken, so its floor is still there.
-    let has_taken_all = reader.and_then(|reader| topic.places.get(reader)).is_some_and(|place| {
+    let has_taken_all = place.is_some_and(|place| {
         (place.reason, place.asked) == (StartReason::Taken, Some(StartAt::Id(id)))
             && place.index.map(|index| index + 1) == batch_size
             // The size of a batch before lost entries is not known.
             && end == topic.whole_end()
     });
     let acked_through = if has_taken_all { id } else { chain.id_before(floor.min(end)) };
-    LastId { id, batch_size, partition: topic.name.partition_index(), acked_through }
+    LastId { id, batch_size, partition, acked_through, sought_index: None }
 }
 
 /// Leaves out the last entries if an operator has given them up, since a reader would wait for them for ever.

@@ -66,6 +66,7 @@ pub fn set(
         was_closed: false,
         began_at_id: false,
         index: None,
+        sought_index: None,
         reason: StartReason::Chosen,
         subscription: None,
         client: None,

@@ -64,11 +64,11 @@ pub fn carry_out(
             subscription.absent_seeker = reader.map(|reader| (reader, false));
             seek::search_for(shard, key, time, Asker::Operator(id));
         }
-        Relayed::SeekId { id: target, unacked, will_name_it }
+        Relayed::SeekId { id: target, unacked, will_name_it, index }
             if unacked.is_empty() || (unacked.len() <= ACK_SET_WORDS_MAX && !subscription.is_overdrawn()) =>
         {
             subscription.absent_seeker = reader.map(|reader| (reader, will_name_it));
-            seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, Asker::Operator(id), cx);
+            seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, index, Asker::Operator(id), cx);
         }
         Relayed::SeekId { .. } | Relayed::LastId | Relayed::Queued(_) => {
             return Err(Outcome::Refused("there is no room for a place inside that batch".into()));

@@ -338,6 +338,10 @@ impl<'a> Arrival<'a> {
             was_closed: false,
             began_at_id,
             index: self.request.start_index,
+            sought_index: self
+                .place(topic)
+                .filter(|it| it.asked == Some(start))
+                .and_then(|it| it.sought_index),
             reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
@@ -511,11 +515,12 @@ pub fn note_seek(
     ledger: LedgerId,
     reader: ReaderKey,
     offset: Offset,
-    known: Option<MessageId>,
+    known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let Some(place) = shard.table[ledger].places.edit(reader) else { return };
-    place.asked = known.map(StartAt::Id);
+    place.asked = known.map(|(id, _)| StartAt::Id(id));
+    place.sought_index = known.and_then(|(_, index)| index);
     place.reason = StartReason::Sought;
     place.start_at(offset);
     (place.is_drained, place.drained_at) = (true, None);

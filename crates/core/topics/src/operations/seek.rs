@@ -46,12 +46,13 @@ pub fn seek(
     }
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
-    if let SeekTarget::Entry(_) = target
+    if let SeekTarget::Entry(..) = target
         && let Err(refusal) = seekers::check_queue(subscription.consumer(handle), is_durable)
     {
         return send_back(shard, key, address, request_id, refusal, cx);
     }
     let asker = Asker::Client(address, request_id);
+    let keeps_start = subscription.consumer(handle).habits.keeps_start_after_seek;
     let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);
     let rests_at = rests_at.filter(|&time| cx.now.time < time);
     let now = cx.now.wall;
@@ -66,18 +67,18 @@ pub fn seek(
         _ if subscription.search.as_ref().is_some_and(|search| search.asker.is_some()) => {
             refuse(RefusalKind::ConsumerBusy.because("another seek of this subscription is under way"));
         }
-        SeekTarget::Entry(part) if !part.unacked.is_empty() && subscription.is_overdrawn() => {
+        SeekTarget::Entry(part, _) if !part.unacked.is_empty() && subscription.is_overdrawn() => {
             let reason = "the namespace has no memory left for a place inside a batch; seek to the batch";
             refuse(Refusal { kind: RefusalKind::ConsumerBusy, ..cx.shared.budgets.out_of_memory(reason) });
         }
-        SeekTarget::Entry(part) if part.unacked.len() <= ACK_SET_WORDS_MAX => match rests_at {
+        SeekTarget::Entry(part, index) if part.unacked.len() <= ACK_SET_WORDS_MAX => match rests_at {
             Some(_) => begin(Search::for_entry(part.clone(), asker), shard),
-            None => seek_entry(shard, key, part, asker, cx),
+            None => seek_entry(shard, key, part, index.filter(|_| keeps_start), asker, cx),
         },
         SeekTarget::Time(time) => {
             begin(Search::for_seek(*time, &shard.table[key.ledger].entries, asker), shard)
         }
-        SeekTarget::Entry(_) | SeekTarget::Missing => {
+        SeekTarget::Entry(..) | SeekTarget::Missing => {
             refuse(RefusalKind::NotAllowed.because("a seek needs a message id or a publish time"));
         }
     }
@@ -98,11 +99,12 @@ fn send_back(
     shard.agenda.wake(key.ledger);
 }
 
-/// Carries out a consumer's seek to an entry.
+/// Carries out a consumer's seek to an entry. `index` is kept with its [place](crate::topic::Place::sought_index).
 pub fn seek_entry(
     shard: &mut Shard,
     key: SubscriptionKey,
     part: &EntryPart,
+    index: Option<u32>,
     asker: Asker,
     cx: &mut Context<impl Log, impl Events>,
 ) {
@@ -111,7 +113,7 @@ pub fn seek_entry(
     let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.search = None;
-    move_knowingly(shard, key, offset, unacked, asker, Some(part.id), cx);
+    move_knowingly(shard, key, offset, unacked, asker, Some((part.id, index)), cx);
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
@@ -130,7 +132,7 @@ pub fn finish_search(
 ) {
     let search = shard.table.subscription(key).0.search.take();
     match search.and_then(|search| search.into_request()) {
-        Some((asker, SeekTarget::Entry(part))) => seek_entry(shard, key, &part, asker, cx),
+        Some((asker, SeekTarget::Entry(part, index))) => seek_entry(shard, key, &part, index, asker, cx),
         Some((Asker::Client(address, request_id), _))
             if let Err(refusal) = seekers::check_search(shard, key, address, offset) =>
         {
@@ -171,7 +173,7 @@ fn move_knowingly(
     offset: Offset,
     unacked: &[i64],
     asker: Asker,
-    known: Option<MessageId>,
+    known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let subscription = shard.table.subscription(key).0;
@@ -202,7 +204,7 @@ fn move_knowingly(
         for (reader, names_ids) in places {
             readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
         }
-    } else if let Some((seeker, id)) = seeker.zip(known) {
+    } else if let Some((seeker, (id, _))) = seeker.zip(known) {
         seekers::note_seek(shard, key.ledger, seeker, id, offset, cx);
     }
     let (subscription, chain) = shard.table.subscription(key);

@@ -43,6 +43,7 @@ pub fn note_seek(
         away: Duration::ZERO,
         began_at_id: false,
         index: None,
+        sought_index: None,
         reason: StartReason::Sought,
         subscription: None,
         client: None,

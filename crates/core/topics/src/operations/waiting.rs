@@ -31,7 +31,7 @@ pub struct Chargeable {
 pub fn chargeable(shard: &Shard, request: &Request) -> Option<Chargeable> {
     let list_bytes = match request {
         Request::Redeliver(it) => it.ids.capacity() * size_of::<MessageId>(),
-        Request::Seek(_, SeekTarget::Entry(it)) => it.unacked.capacity() * size_of::<i64>(),
+        Request::Seek(_, SeekTarget::Entry(it, _)) => it.unacked.capacity() * size_of::<i64>(),
         _ => 0,
     };
     let waiting_before = shard.waiting_requests();

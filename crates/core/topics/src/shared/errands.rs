@@ -46,6 +46,8 @@ pub struct Identity {
     pub is_forgetful: bool,
     /// Whether its client may seek on other topics at once, and drop what they bring until this one has answered.
     pub seeks_with_siblings: bool,
+    /// Whether its client [keeps a start](crate::api::Habits::keeps_start_after_seek) that it may replace with the cursor.
+    pub keeps_start: bool,
     /// The last entry that it was sent, if it is such a reader and will keep them all, with the ping that followed it.
     pub queued: Option<(MessageId, PingNumber)>,
 }
@@ -117,6 +119,7 @@ impl Identity {
             is_forgetful: place.is_some() && !options.durable && !names_ids,
             seeks_with_siblings: options.may_have_siblings
                 && connections.habits(client).drops_during_its_seek,
+            keeps_start: connections.habits(client).keeps_start_after_seek,
             queued: None,
         }
     }
@@ -230,7 +233,7 @@ impl Errands {
     ) -> Option<Request> {
         let bytes = match &request {
             Request::LastId(_) | Request::Seek(_, SeekTarget::Time(_)) => Some(0),
-            Request::Seek(_, SeekTarget::Entry(part)) => Some(size_of_val(&part.unacked[..])),
+            Request::Seek(_, SeekTarget::Entry(part, _)) => Some(size_of_val(&part.unacked[..])),
             Request::Close(_) => identity.queued.map(|_| 0),
             _ => None,
         };
@@ -331,9 +334,12 @@ impl Errand {
         let Identity { topic, subscription, place, is_forgetful, queued, .. } = self.identity.clone();
         let request = match &self.request {
             Request::Seek(_, SeekTarget::Time(time)) => Relayed::SeekTime(*time),
-            Request::Seek(_, SeekTarget::Entry(part)) => {
-                Relayed::SeekId { id: part.id, unacked: part.unacked.clone(), will_name_it: !is_forgetful }
-            }
+            Request::Seek(_, SeekTarget::Entry(part, index)) => Relayed::SeekId {
+                id: part.id,
+                unacked: part.unacked.clone(),
+                will_name_it: !is_forgetful,
+                index: index.filter(|_| self.identity.keeps_start),
+            },
             _ => {
                 queued.filter(|_| self.is_close()).map_or(Relayed::LastId, |(last, _)| Relayed::Queued(last))
             }

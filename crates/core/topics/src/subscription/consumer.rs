@@ -213,6 +213,7 @@ impl Consumer {
             place,
             is_forgetful,
             seeks_with_siblings: self.seeks_with_siblings(),
+            keeps_start: self.habits.keeps_start_after_seek,
             queued: None,
         }
     }

@@ -79,7 +79,7 @@ impl Search {
 
     /// Who has asked for it, if anybody has, and for what.
     pub fn into_request(self) -> Option<(Asker, SeekTarget)> {
-        Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), SeekTarget::Entry)))
+        Some((self.asker?, self.entry.map_or(SeekTarget::Time(self.time), |it| SeekTarget::Entry(it, None))))
     }
 
     /// It will end no earlier than this.

@@ -40,6 +40,8 @@ pub struct Place {
     pub began_at_id: bool,
     /// The index in a batch that it named with `asked`.
     pub index: Option<u32>,
+    /// The index that it named with `asked` in a seek at this owner, if its client may replace that start with the cursor.
+    pub sought_index: Option<u32>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
     /// Its subscription, while it is attached.
@@ -250,6 +252,7 @@ impl Place {
             floor,
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
             was_closed: false,
+            sought_index: None,
             began_at_id,
             index,
             reason,
