@@ -78,8 +78,11 @@ impl Checker {
                     violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
                 }
                 let log = self.topics[index].log.iter_mut();
-                for stored in log.filter(|stored| stored.position.generation == trim.generation) {
-                    stored.trimmed_at = stored.trimmed_at.min(self.now);
+                for stored in log.take_while(|stored| stored.position.generation <= trim.generation) {
+                    stored.trimmed_by = None;
+                    if stored.position.generation == trim.generation {
+                        stored.trimmed_at = stored.trimmed_at.min(self.now);
+                    }
                 }
             }
         }
@@ -110,6 +113,7 @@ impl Checker {
         let overdue: Vec<_> =
             (end..topic.log.len()).filter(|&it| self.is_replicated_too_late(topic, it)).collect();
         let is_touched = |ordinal, stored: &Stored| stored.chunks.first().copied().unwrap_or(ordinal) < end;
+        let owner = self.open_generation(topic.shard).tenure;
         let log = self.topics[index].log.iter_mut().enumerate();
         for (ordinal, stored) in
             log.filter(|(ordinal, stored)| !stored.trimmed && is_touched(*ordinal, stored))
@@ -124,6 +128,7 @@ impl Checker {
                 stored.trimmed = true;
                 if retention.backlog_bytes.is_none() {
                     stored.trimmed_at = self.now;
+                    stored.trimmed_by = Some(owner);
                 }
             } else {
                 stored.is_message = false;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
+use ledger::{GenerationId, LedgerId, Payload, Position, ShardId, Tenure};
 use message::Metadata;
 use pulsar_wire::MessageId;
 
@@ -33,6 +33,8 @@ pub struct Stored {
     pub trimmed: bool,
     /// When it was first seen to be deleted. A subscription that skips it for a backlog limit does not show that.
     pub trimmed_at: Step,
+    /// The owner that showed that, while the metadata store does not. The deletion may die with it unsaved.
+    pub trimmed_by: Option<Tenure>,
     /// Whether it is owed to anyone. A chunk is only if it is the last of its message, and the others are in the topic.
     pub is_message: bool,
     /// For a last chunk, the others.
@@ -226,6 +228,7 @@ impl Topic {
             let Some(chain) = self.chain() else { violated!(Durable, "{} was never written", self.name) };
             let position = Position { generation, entry };
             let dated_millis = ledgers.wall_millis;
+            let owner = ledgers.key(self.shard, generation).tenure;
             let written = ledgers.durable(chain, position);
             ensure!(
                 self.terminated_at.is_none_or(|end| written.at < end),
@@ -236,7 +239,12 @@ impl Topic {
             let metadata = Metadata::of_body(&written.payload.bytes).expect("the tap has read it before");
             self.check_sender(&metadata, &written.payload, position, written.millis);
             let chunks = if is_early_chunk(&metadata) { None } else { self.chunks_before(&metadata) };
-            let kept = || chunks.iter().flatten().map(|&chunk| &self.log[chunk]);
+            // An owner that takes the last chunk says that it has the others, and owes the message, whatever an earlier
+            // owner has shown.
+            let kept = || {
+                let all = chunks.iter().flatten().map(|&chunk| &self.log[chunk]);
+                all.filter(|chunk| metadata.is_replicated || chunk.trimmed_by.is_none_or(|by| by == owner))
+            };
             ensure!(
                 is_early_chunk(&metadata)
                     || metadata.is_replicated
@@ -259,6 +267,7 @@ impl Topic {
                 dated_millis,
                 trimmed: false,
                 trimmed_at: Step::MAX,
+                trimmed_by: None,
                 is_message,
                 chunks: chunks.unwrap_or_default(),
                 expired: written.millis < self.expired_before,

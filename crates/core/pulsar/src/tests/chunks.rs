@@ -371,6 +371,23 @@ fn an_abandoned_message_holds_up_the_retention_for_a_while_and_then_cannot_be_fi
     }
 }
 
+/// The owner has given the message up and deleted its first chunks, but none of that is saved when it dies.
+#[test]
+fn a_message_comes_whole_if_its_deletion_dies_with_the_owner() {
+    let mut rig = keeping_nothing();
+    let ids = upload(&mut rig, &[10, 11, 1]);
+    rig.ask(A, cumulative(ids[2]));
+    rig.roll();
+    (0..59).for_each(|_| rig.wait(10_000));
+    assert_eq!(rig.inspect().ledgers.len(), 1);
+    (0..3).for_each(|_| rig.tick(10_000));
+    assert_eq!(rig.inspect().ledgers.len(), 0);
+    rig.crash();
+    assert!(!is_refused(&mut rig, 12));
+    (0..70).for_each(|_| rig.wait(10_000));
+    assert_eq!(rig.unacked(), [10, 11, 12]);
+}
+
 /// An older build saved nothing about chunks. So these entries are stored as small messages, and then exchanged.
 #[test]
 fn the_retention_keeps_the_first_chunks_that_an_older_build_stored() {
