@@ -35,6 +35,9 @@ receipt passing them. What matters is that the first twin is the producer's newe
 
 It can also double a resend, as it could a new message, if that resend's copy is over five seconds late and the client has thrown the receipt away.
 
-**A form that the simulator found.** Seed 64402700097971 with `--faults restore-metadata` fails for want of progress, at `51757b8` and at `3ebacfa`. A restore brought old fingerprints back, and a Go producer that had repeated its attach
-then sent two messages with the very bytes of an old one. The first was taken for a resend. The second got no receipt, and nothing followed it. By our reading that entry was not the producer's newest, which the rule above needs.
-No fix has been tried for this form. `known_issue_the_twin_of_an_older_entry_is_answered_after_a_repeated_attach` is expected to fail.
+**A form that the simulator found.** Seed 64402700097971 with `--faults restore-metadata` failed for want of progress, at `51757b8` and at `3ebacfa`. A restore brought old fingerprints back, and a Go producer that had repeated its attach
+then sent two messages with the very bytes of an old one. The first was taken for a resend. The second got no receipt, and nothing followed it. That entry was not the producer's newest, which the rule above needed,
+because it was the newest fingerprint that was forgotten when the producer came back. A name now remembers which entry the first twin was, and forgets just that one. So the twin of any resend is answered, and the entries behind
+it are still recognised. A copy that is taken for a twin costs the connection, as above. To remember the entry's offset made a name larger than it is charged, so it keeps one byte that counts from the newest entry.
+If 255 fingerprints follow the first twin's, the second is therefore answered as a resend, just as the first was.
+Tests: `the_twin_of_an_older_entry_is_answered_after_a_repeated_attach` and `the_twin_of_an_older_entry_is_stored_and_the_entries_behind_that_are_still_recognised`.

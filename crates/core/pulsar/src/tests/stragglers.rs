@@ -218,8 +218,7 @@ fn the_twin_of_a_resend_is_stored_after_a_repeated_attach() {
 
 /// A restore can make an owner forget that the receipts of 5 and 6 were read, so that a new 5 passes for a resend.
 #[test]
-#[should_panic(expected = "the twin is left without an answer")]
-fn known_issue_the_twin_of_an_older_entry_is_answered_after_a_repeated_attach() {
+fn the_twin_of_an_older_entry_is_answered_after_a_repeated_attach() {
     let mut rig = Rig::new();
     [A, C].into_iter().for_each(|client| rig.connect(client, GO));
     rig.produce(C, again("p"));
@@ -233,6 +232,28 @@ fn known_issue_the_twin_of_an_older_entry_is_answered_after_a_repeated_attach() 
     let heard = rig.heard(A);
     let answers = heard.iter().filter(|it| matches!(it, Command::SendReceipt(_) | Command::CloseProducer(_)));
     assert_eq!(answers.count(), 2, "the twin is left without an answer");
+}
+
+#[test]
+fn the_twin_of_an_older_entry_is_stored_and_the_entries_behind_that_are_still_recognised() {
+    for (resent, stored) in [(&[5][..], &[5, 6, 7, 5][..]), (&[6, 7], &[5, 6, 7])] {
+        let mut rig = Rig::new();
+        [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+        rig.produce(C, again("p"));
+        rig.send_all(C, [5, 6, 7]);
+        rig.disconnect(C);
+        rig.produce(A, attach(2));
+        rig.produce(A, attach(3));
+        (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+        write(&mut rig, [5, 5]);
+        rig.settle();
+        assert!(matches!(rig.heard(A).last(), Some(Command::CloseProducer(_))));
+        rig.ask(A, attach(4));
+        rig.disconnect(A);
+        rig.produce(B, attach(5));
+        rig.send_all(B, resent.iter().copied());
+        assert_eq!(rig.stored(), stored);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The stored entries that a name's producers may yet resend.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU8;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -53,6 +54,12 @@ impl History {
     /// The offset from which on it has only its `count` newest entries.
     pub fn start_of_newest(&self, count: usize) -> Offset {
         self.entries.get(self.len().saturating_sub(count)).map_or(Offset::MAX, |entry| entry.offset)
+    }
+
+    /// The place of the entry that ends at `end`, where the newest has the first. `None` if it is gone, or far back.
+    pub fn place_from_newest(&self, end: Offset) -> Option<NonZeroU8> {
+        let index = self.entries.binary_search_by_key(&end, |entry| entry.offset + 1).ok()?;
+        NonZeroU8::new((self.len() - index).try_into().ok()?)
     }
 
     /// Whether any entry lies in `offsets`.

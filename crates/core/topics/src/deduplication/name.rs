@@ -1,6 +1,6 @@
 //! One producer name of one topic.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::time::Duration;
 
 use message::{Body, Metadata};
@@ -67,8 +67,9 @@ pub struct Name {
     pub(super) left_repeating: bool,
     /// No receipt has been sent for at least this many of its newest entries.
     pub(super) withheld: u16,
-    /// Whether its producer was sent away for what may have been a twin of its newest entry.
-    pub(super) is_twin_refused: bool,
+    /// If its producer was sent away for what may have been a twin, which of its entries has the same bytes,
+    /// counting from the newest.
+    pub(super) twin_refused: Option<NonZeroU8>,
     /// Whether another subject has a name with this text, so that an entry does not say whose it is.
     pub(super) has_namesake: bool,
     /// Its sends that are not confirmed yet. It is not forgotten before they are: a takeover could credit their
@@ -101,7 +102,7 @@ impl Name {
             is_unanswered: false,
             left_repeating: false,
             withheld: 0,
-            is_twin_refused: false,
+            twin_refused: None,
             has_namesake: false,
             unconfirmed: 0,
             numbers: Numbers::default(),

@@ -1,6 +1,7 @@
 //! A topic's producer names, and the judging of sends by them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -141,7 +142,7 @@ impl Names {
             name.set_away(None);
             name.is_asked_for = false;
             name.parting = Parting::Plain;
-            name.is_twin_refused = false;
+            name.twin_refused = None;
             if !is_overdrawn {
                 name.history_owed = u32::MAX;
             }
@@ -218,8 +219,13 @@ impl Names {
     pub fn note_return(&mut self, text: &str, subject: &str) {
         let Some(id) = self.find(text, subject) else { return };
         self.edit(id, |name| {
-            if std::mem::take(&mut name.is_twin_refused) && name.is_absent() && !name.is_unanswered {
-                name.history.remove(name.history.start_of_newest(1)..Offset::MAX);
+            if let Some(nth) = name.twin_refused.take()
+                && name.is_absent()
+                && !name.is_unanswered
+            {
+                let [start, end] =
+                    [nth.get(), nth.get() - 1].map(|it| name.history.start_of_newest(it.into()));
+                name.history.remove(start..end);
             }
         });
         self.settle();
@@ -538,13 +544,15 @@ impl Names {
     fn watch(&mut self, id: NameId, stamp: Stamp, metadata: &Metadata, rule: Rule) -> Option<Verdict> {
         let objection = self.edit(id, |name| {
             let Session { stragglers, resends_from, .. } = name.session.as_deref_mut()?;
-            // Only the twin of the newest entry can be saved. A chunk is no twin of its neighbour.
-            let follows_newest = resends_from.is_none_or(|from| !name.history.has_any(from..Offset::MAX));
-            let may_be_twin = follows_newest && metadata.chunk.is_none();
+            // A chunk is no twin of its neighbour.
+            let may_be_twin = metadata.chunk.is_none();
             let objection = stragglers.as_mut()?.watch(stamp.fingerprint, metadata.sequence_id, may_be_twin);
             stragglers.take_if(|it| it.are_over());
             // Pulsar's rule drops a twin anyway. It may have dropped the first too, so the newest entry may be another's.
-            name.is_twin_refused = matches!(objection, Some(Objection::Twin)) && rule == Rule::Bytes;
+            let is_refused = matches!(objection, Some(Objection::Twin)) && rule == Rule::Bytes;
+            // The first twin was stored as the newest entry, or was taken for a resend of the one before `resends_from`.
+            let nth = || resends_from.map_or(Some(NonZeroU8::MIN), |end| name.history.place_from_newest(end));
+            name.twin_refused = is_refused.then(nth).flatten();
             objection
         });
         self.settle();
