@@ -1,5 +1,6 @@
 //! Pulsar's rule drops what an application numbers twice, and nothing that a client numbers by itself.
 
+use ledger::LedgerId;
 use message::{Body, Metadata, append_numbered_to_batch};
 use pulsar_wire::{Connect, FeatureFlags, Frame, Producer};
 
@@ -727,8 +728,7 @@ fn python_s_only_new_message_is_stored_once_however_often_its_run_goes_back_to_o
 }
 
 #[test]
-#[should_panic(expected = "the repeat is stored")]
-fn known_issue_python_s_only_new_message_is_stored_once_if_its_broker_dies_as_it_drops_the_one() {
+fn python_s_only_new_message_is_stored_once_if_its_broker_dies_as_it_drops_the_one() {
     let mut rig = attached(PYTHON);
     rig.send_all(A, 0..4);
     run_from_zero(&mut rig, 1, 0);
@@ -737,6 +737,61 @@ fn known_issue_python_s_only_new_message_is_stored_once_if_its_broker_dies_as_it
     assert_eq!(rig.send_frames(A, pass(1)), [false, false, false, true]);
     fail_over(&mut rig, 0);
     assert_eq!(rig.send_frames(A, pass(2)), [false; 4], "the repeat is stored");
+}
+
+/// Sends the frames at once. The owner dies after so many confirmations, and of what is unconfirmed only the ledger
+/// `kept` survives. The producer then resends what has no receipt.
+fn send_through_a_crash(rig: &mut Rig, frames: &[Frame], confirmations: usize, kept: Option<LedgerId>) {
+    frames.iter().for_each(|frame| rig.tell(A, frame.clone()));
+    (0..confirmations).for_each(|_| _ = rig.confirm_one());
+    let answered = rig.receipts(A).len();
+    rig.take_over(|ledger| Some(ledger) == kept);
+    rig.produce(A, again("p"));
+    rig.send_frames(A, frames[answered..].iter().cloned());
+}
+
+fn crash_points() -> impl Iterator<Item = (usize, Option<LedgerId>)> {
+    (0..24)
+        .flat_map(|confirmations| [None, Some(LEDGER), Some(LedgerId::STATE)].map(|it| (confirmations, it)))
+}
+
+#[test]
+fn python_s_only_new_message_is_stored_once_wherever_the_broker_dies_in_its_first_pass() {
+    for (confirmations, kept) in crash_points() {
+        let mut rig = attached(PYTHON);
+        rig.send_all(A, 0..4);
+        run_from_zero(&mut rig, 1, 0);
+        let pass = |nth: usize| Vec::from_iter((1..5).map(|id| numbered(10 * nth + id as usize, id)));
+        send_through_a_crash(&mut rig, &pass(1), confirmations, kept);
+        assert_eq!(fail_over(&mut rig, 0), 4, "{confirmations}, {kept:?}");
+        rig.send_frames(A, pass(2));
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 14], "{confirmations}, {kept:?}");
+    }
+}
+
+#[test]
+fn python_s_repeat_from_zero_loses_nothing_if_its_broker_dies_as_it_drops_the_one() {
+    for ((confirmations, kept), cut) in crash_points().flat_map(|it| (2..=6).map(move |cut| (it, cut))) {
+        let mut rig = attached(PYTHON);
+        rig.send_all(A, 0..4);
+        let frames = run_from_zero(&mut rig, 1, 6);
+        send_through_a_crash(&mut rig, &frames[..cut], confirmations, kept);
+        fail_over(&mut rig, 0);
+        rig.send_frames(A, frames[cut..].iter().cloned());
+        rig.send_frames(A, (1..6).map(|id| numbered(200 + id as usize, id)));
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 100, 104, 105], "{confirmations}, {kept:?}, {cut}");
+    }
+}
+
+/// These are the very frames of a run from 0, which is owed its 4.
+#[test]
+#[should_panic(expected = "the repeat is stored")]
+fn known_issue_python_s_only_new_message_is_stored_once_if_its_first_repeat_is_the_one() {
+    let mut rig = attached(PYTHON);
+    rig.send_all(A, 0..4);
+    run_from_zero(&mut rig, 1, 0);
+    let frames = [4, 1, 2, 3, 4].into_iter().enumerate().map(|(nth, id)| numbered(10 + nth, id));
+    assert!(!rig.send_frames(A, frames)[4], "the repeat is stored");
 }
 
 /// The application sends 0, 0 and 1. One that sends 0, 1 and 1 makes the same frames, and wants the last dropped.

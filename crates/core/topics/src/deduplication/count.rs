@@ -56,6 +56,10 @@ pub struct Count {
     recount_ends_in: Option<u32>,
     /// How many more entries must be confirmed before `confirmed` too has [given its first number back](Self::note_repeat).
     zero_ends_in: Option<u32>,
+    /// The number that this attachment has given back.
+    given_back: Option<u64>,
+    /// Whether the latest send has changed what a successor cannot learn from the topic's entries.
+    is_revised: bool,
 }
 
 impl Gaps {
@@ -154,6 +158,8 @@ impl Count {
             is_receipt_overdue: false,
             recount_ends_in: None,
             zero_ends_in: None,
+            given_back: None,
+            is_revised: false,
         }
     }
 
@@ -285,15 +291,35 @@ impl Count {
         if self.counting == Counting::Recounting && number == 1 && earlier_end > 1 && has_used_one {
             self.accepted.reopen();
             self.zero_ends_in = Some(unconfirmed);
+            self.given_back = Some(earlier_end);
+            self.is_revised = true;
         } else if number < earlier_end && earlier_end <= self.confirmed.open_end() {
             (self.accepted.earlier_end, self.confirmed.earlier_end) = (0, 0);
             self.confirmed.touch(0);
+            self.is_revised |= self.counting == Counting::Recounting;
         }
         for gaps in [&mut self.confirmed, &mut self.accepted] {
             if gaps.recount != Recount::UnderWay && std::mem::take(&mut gaps.is_vague) {
                 gaps.close_below(gaps.open_end());
             }
         }
+    }
+
+    /// A stored entry has been resent. Resends keep their order, so if its number has just been given back, it was sent
+    /// behind the 1 and stood for no 0. Returns whether the number is taken again.
+    pub fn note_resend(&mut self, metadata: &Metadata, body: &Body) -> bool {
+        let was_given_back = self.given_back.take_if(|number| *number == metadata.sequence_id).is_some();
+        if was_given_back {
+            self.accepted.advance(self.counting, metadata, body);
+            self.confirmed.advance(self.counting, metadata, body);
+            self.is_revised = true;
+        }
+        was_given_back
+    }
+
+    /// Whether the answer to the latest send must wait until the count is saved. It says so only once.
+    pub fn take_revision(&mut self) -> bool {
+        std::mem::take(&mut self.is_revised)
     }
 
     /// Where the used numbers really end, once the entry that stood for a 0 is confirmed. It says so only once.

@@ -369,13 +369,18 @@ impl Names {
             self.settle();
         }
         if is_counted {
+            let mut is_taken_again = false;
             self.edit_count(id, |count, session, unconfirmed| match verdict {
                 Verdict::New(_) if !is_forwarded => {
                     count.accept(metadata, body, session.expect("just looked at"), unconfirmed)
                 }
                 Verdict::UsedNumber => count.note_repeat(metadata.sequence_id, unconfirmed),
+                Verdict::Resend(_) if !is_forwarded => is_taken_again = count.note_resend(metadata, body),
                 _ => {}
             });
+            if let Some(sequence) = stamp.sequence.filter(|_| is_taken_again) {
+                self.edit(id, |name| name.numbers.advance(sequence));
+            }
             if matches!(verdict, Verdict::UsedNumber) {
                 self.edit(id, Name::forget_zero);
                 self.settle();
@@ -630,6 +635,11 @@ impl Names {
         if counting != Counting::Rising && self.all[&id].count().is_none() {
             self.set_count(id, Count::midway(counting, self.all[&id].numbers.complete_end));
         }
+    }
+
+    /// Whether the send that has just been judged has changed its name's count, although it is not stored.
+    pub fn take_revision(&mut self, id: NameId) -> bool {
+        self.all.get_mut(&id).and_then(|name| name.count.as_mut()).is_some_and(|count| count.take_revision())
     }
 
     fn set_count(&mut self, id: NameId, count: Count) {

@@ -33,6 +33,8 @@ pub enum Action {
     Receipt(Publish, Offset, bool),
     /// An action for this producer that has waited for the times of its entries to be saved.
     Dated(Address, Box<Action>),
+    /// Holds back what this producer is told next, until all that the shard knows by then is saved.
+    AwaitCommit(Address),
     /// Forgets the receipts that were held for a producer that has gone.
     DropHeldReceipts(Address),
     /// Tells the state ledger's writer where one of its entries is stored.
@@ -87,6 +89,7 @@ impl Action {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
             | Self::ProducerAttached { address, .. }
+            | Self::AwaitCommit(address)
             | Self::DropHeldReceipts(address)
             | Self::Resent(Resend { address, .. }) => Some(address),
             _ => None,
@@ -103,6 +106,7 @@ impl Action {
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)
+            | Self::AwaitCommit(_)
             | Self::DropHeldReceipts(_)
             | Self::State
             | Self::Committed { .. }

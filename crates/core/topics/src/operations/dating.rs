@@ -38,6 +38,7 @@ pub fn admit(shard: &mut Shard, action: Action, policies: &Policies) -> Option<A
     }
     let waiter = action.addressee().filter(|&address| match &action {
         Action::Resent(resend) => must_wait(shard, resend.ledger, address, policies),
+        Action::AwaitCommit(_) => true,
         // A receipt for the name's earlier producer must not be taken for one that this producer has been sent.
         Action::ProducerAttached { .. } => !shard.undated.is_empty(),
         _ => shard.undated.contains_key(&address),

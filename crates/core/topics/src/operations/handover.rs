@@ -127,6 +127,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         | Action::Emit(_, Event::LastId(..) | Event::Stats(..) | Event::Marked(..))
         | Action::Emit(_, Event::Padding(_) | Event::LatePadding(_)) => {}
         Action::State
+        | Action::AwaitCommit(_)
         | Action::DropHeldReceipts(_)
         | Action::Committed { .. }
         | Action::Redeliver(..)

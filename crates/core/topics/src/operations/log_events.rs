@@ -26,6 +26,7 @@ pub fn on_confirmed(
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
             Action::Resent(resend) => publish::answer(shard, &resend, cx),
+            Action::AwaitCommit(_) => {}
             Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),
             Action::Receipt(send, offset, is_early_chunk) => {
                 publish::answer_new(shard, &send, offset, is_early_chunk, cx)

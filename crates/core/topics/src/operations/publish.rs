@@ -12,7 +12,7 @@ use records::TopicName;
 
 use super::{attach_producer, dating, detach, retention, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
-use crate::deduplication::{Piece, Rule, Verdict};
+use crate::deduplication::{NameId, Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, HeldReceipts, Publish, Resend};
 use crate::shard::Shard;
@@ -122,6 +122,7 @@ pub fn publish(
                 topic.producers.uploads.get_or_insert_default();
             }
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
+            save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
         }
         Verdict::UsedNumber => {
@@ -133,6 +134,7 @@ pub fn publish(
             // It may have changed the name's count.
             shard.writer.touch(ledger, cx.now);
             cx.shared.stats.duplicates += 1;
+            save_revision(shard, address, ledger, name, cx);
             // The send that used the number may not be confirmed yet, but it is ahead of this barrier.
             shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)));
         }
@@ -164,6 +166,22 @@ pub fn publish(
                 "the message carries the name of another subject's producer; send it under your own";
             fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
         }
+    }
+}
+
+/// A send that is not stored shows a successor nothing, unless it is resent. So if it has changed its name's count, its
+/// answer and all that follow wait until that is saved.
+fn save_revision(
+    shard: &mut Shard,
+    address: Address,
+    ledger: LedgerId,
+    name: NameId,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if shard.table[ledger].producers.names.take_revision(name) {
+        shard.writer.touch(ledger, cx.now);
+        // The change is complete only once the earlier sends are confirmed.
+        shard.pending.after_barrier(cx.log, Action::AwaitCommit(address));
     }
 }
 
