@@ -13,10 +13,14 @@ a program that attaches and crashes again and again still leaves nothing behind 
 
 **Cost.** While a standby keeps asking for a name, the fingerprints that its crashed holders have left stay, at 16 bytes for each unread receipt. They are charged to the namespace as before.
 
-**What remains.** The mark is not saved, so that no format changes. An expiry that falls between a takeover, or another producer's attach under that name, and the waiting producer's next attempt still forgets it.
-Stock clients try at least once a minute, and the fingerprints must be six hours old by then.
+**A second fix.** The mark is not saved, so an expiry that fell between a takeover, or another producer's attach under that name, and the waiting producer's next attempt still forgot it. Now a request for a name that another
+holds also makes the topic's next expiry take no fingerprints. No attach undoes that, and snapshots already say what is to expire next, so no format changes. The attempts below failed for want of a bound, so this has one of its own: it
+applies only while the topic's names take at most 256 KiB, which is 16,000 fingerprints, and its namespace less than half of its share. Such a topic can keep that much for as long as one of its names is contested.
 
-**Attempts that failed.** We built and ran four rules. Each mended some of what remains, and each kept a fingerprint through two days of a load under which it now expires. A name's history would then grow until its namespace's producers had to wait.
+**What remains.** Beyond that bound, or if the producer is refused for another reason while nobody holds its name, only the mark protects it. Stock clients try at least once a minute, the expiry must fall
+into that minute, and the fingerprints must be six hours old by then.
+
+**Attempts that failed.** Before the second fix, we built and ran four rules. Each mended some of what remained, and each kept a fingerprint through two days of a load under which it now expires. A name's history would then grow until its namespace's producers had to wait.
 
 | Rule | What it mended | When fingerprints no longer expired |
 |---|---|---|
@@ -29,4 +33,5 @@ The first and the last also fail `what_nobody_comes_back_for_goes_after_six_hour
 takes the bound from a producer on a bad link that shares its name with nobody. The common trouble is that a refused producer may return on another connection, so the broker cannot tell whether the one that gets the name is the one that asked.
 
 **Tests.** `a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_meanwhile` and `a_producer_that_waits_for_its_old_connection_to_end_is_not_forgotten_meanwhile`.
-What remains is shown by `known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again` and `known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover`.
+For the second fix, `a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again`, `a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover` and
+`a_producer_that_is_refused_once_at_each_return_cannot_gather_fingerprints_for_ever`. What remains is shown by `known_issue_a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints`.

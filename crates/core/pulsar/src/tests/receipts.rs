@@ -337,8 +337,7 @@ fn a_producer_that_keeps_asking_for_a_name_which_another_holds_is_not_forgotten_
 }
 
 #[test]
-#[should_panic(expected = "its resend is stored once")]
-fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again() {
+fn a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_attaches_again() {
     let reconnect = |rig: &mut Rig| {
         rig.disconnect(B);
         rig.heard(B);
@@ -348,8 +347,7 @@ fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_when_its_namesake_a
 }
 
 #[test]
-#[should_panic(expected = "its resend is stored once")]
-fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover() {
+fn a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover() {
     let take_over = |rig: &mut Rig| {
         // Only a snapshot tells the successor how old the fingerprints are, unless it falls right on an expiry.
         rig.wait(60_000);
@@ -357,6 +355,36 @@ fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_at_a_takeover() {
         rig.produce(B, again("p"));
     };
     assert!(!is_forgotten_behind_a_namesake(13, take_over), "its resend is stored once");
+}
+
+/// After each attempt the namesake leaves 64 KB of fingerprints behind, and attaches again.
+#[test]
+#[should_panic(expected = "its resend is stored once")]
+fn known_issue_a_producer_that_keeps_asking_is_not_forgotten_although_its_topic_has_many_fingerprints() {
+    let next = std::cell::Cell::new(1);
+    let reconnect = |rig: &mut Rig| {
+        rig.send_all(B, next.replace(next.get() + 4_000)..next.get());
+        rig.disconnect(B);
+        rig.heard(B);
+        rig.produce(B, again("p"));
+    };
+    assert!(!is_forgotten_behind_a_namesake(13, reconnect), "its resend is stored once");
+}
+
+#[test]
+fn a_producer_that_is_refused_once_at_each_return_cannot_gather_fingerprints_for_ever() {
+    let mut rig = Rig::new();
+    rig.produce(A, producer("p"));
+    for (hour, (old, new)) in (0..96).zip([(A, B), (B, A)].into_iter().cycle()) {
+        rig.send_all(old, hour * 500..(hour + 1) * 500);
+        rig.ask(new, again("p"));
+        rig.disconnect(new);
+        rig.disconnect(old);
+        [old, new].into_iter().for_each(|client| drop(rig.heard(client)));
+        rig.produce(new, again("p"));
+        (0..60).for_each(|_| rig.wait(60_000));
+        assert!(rig.name_bytes() < 384 << 10, "{} bytes after {hour} hours", rig.name_bytes());
+    }
 }
 
 #[test]

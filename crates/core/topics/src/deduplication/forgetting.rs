@@ -11,7 +11,7 @@ use super::name::{NameId, Parting};
 use super::names::Names;
 use super::review::{Elapsed, Review};
 use super::session::Stage;
-use crate::api::{Events, MessageId};
+use crate::api::{Address, Events, MessageId};
 use crate::connections::Connections;
 use crate::entries::{Chain, Offset};
 use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
@@ -21,6 +21,9 @@ use crate::stored::Record;
 const BYGONE_MAX: usize = 16;
 /// A topic with more names keeps those ids without searching whether any name needs them.
 const SEARCHED_NAMES_MAX: usize = 1 << 16;
+/// A topic whose names take more than this puts off no expiry, or a producer that its own last connection keeps waiting
+/// at each return would gather fingerprints for ever.
+const SPARED_BYTES_MAX: usize = 256 << 10;
 /// Freeing this many costs about as much as the rest of their topic.
 const FEW_NAMES: usize = 16;
 
@@ -201,10 +204,15 @@ impl Names {
     }
 
     /// A producer asks for this name. It has not left for good, even if it is refused or must wait for a rival.
-    pub fn renew(&mut self, text: &str, subject: &str) {
+    pub fn renew(&mut self, text: &str, subject: &str, asker: Address) {
         let Some(id) = self.find(text, subject) else { return };
+        let is_cheap = self.are_cheap(SPARED_BYTES_MAX);
         let name = self.all.get_mut(&id).expect("it has just been found");
         name.is_asked_for = true;
+        // That mark goes when the holder attaches again, and with this owner. Snapshots hand on what is to expire.
+        if name.producer().is_some_and(|holder| holder != asker) && is_cheap {
+            self.ageing.0 = 0;
+        }
         if name.away().is_some() {
             name.set_away(None);
             self.note_change(id);

@@ -265,6 +265,12 @@ impl Names {
         self.settle();
     }
 
+    /// Whether the names take at most `bytes_max`, and their namespace less than half of its share.
+    pub(super) fn are_cheap(&self, bytes_max: usize) -> bool {
+        self.bytes <= bytes_max
+            && self.charge.as_ref().is_some_and(|charge| charge.account().held() < charge.account().room())
+    }
+
     fn is_overdrawn(&self) -> bool {
         self.charge.as_ref().is_some_and(|charge| charge.account().is_overdrawn())
     }

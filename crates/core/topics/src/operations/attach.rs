@@ -68,7 +68,8 @@ fn renew_name(shard: &mut Shard, attach: &Attach, shared: &Shared) {
     if let Role::Producer(ProducerOptions { name: Some(text), .. }) = &attach.role
         && let Some(ledger) = shard.table.find(&attach.topic)
     {
-        shard.table[ledger].producers.names.renew(text, &shared.connections.subject(attach.address.client));
+        let subject = shared.connections.subject(attach.address.client);
+        shard.table[ledger].producers.names.renew(text, &subject, attach.address);
     }
 }
 
