@@ -16,14 +16,32 @@ a subscription that may have just sought: a durable one that was loaded with the
 A snapshot kept the record of a seek only while there was something to replay. So a move still ended the quiet of a durable subscription that had sought to its topic's end, if a snapshot came in between.
 A snapshot now keeps that record until the subscription has sent an entry (`the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move`). This was shown with a scripted client.
 
-**What is left.** The loss remains if one seek takes longer than 750 ms, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or if a consumer that is not a reader lists several topics without partitions. No broker can mend it wholly. The partitions have other owners, and the client
-says nothing when its last seek ends: it grants more permits then, but only on the partitions that are connected at that moment. So a client that still waits sends the same bytes as one that had finished before it
-reconnected. To hold every Java consumer would slow all seeks, and a longer hold would outlast the second for which applications often wait for a message.
+**A proof that was wrong.** We argued that the client says nothing when its last seek ends: it grants a whole queue of permits then, but only on the partitions that are connected, and a seek sends each away.
+But the broker chooses when to send it away, and a partition that has been sent anything is connected. So that grant is now used in two ways, for releases 3.0.7 to 3.0.x and from 3.3 on. The sources of 3.0.7, 3.3.0 and 4.2.4 have it.
+
+- **A reader is sent nothing until it has come.** Its drawn subscription name shows that it has several parts. Its seek is answered while it stays attached, and it is sent away 100 ms after its next grant, or after a minute without one.
+  An unload spares it meanwhile. With one seek two seconds late, release 4.2.4 now reads every message once.
+- **A durable consumer gets what it has dropped again.** It cannot be made to wait, since a lone consumer of a partition sends the same subscribe and never grants so. But if its second grant after an attach is no smaller than its first,
+  and it holds unacked messages, it is evicted after the usual quiet. Any other second grant is for half a queue. Before, the dropped messages came only at its next reconnection.
+
+**What is left.** For all others the loss remains if one seek takes longer than 750 ms, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or 100 ms if a consumer lists several topics without partitions.
+
+- A durable consumer that acks cumulatively. The client drops only the first message, and keeps the later ones in the partition's queue. So whatever is sent again comes behind them, and is discarded as acked. One with a queue under four is not watched.
+- A consumer that is not durable, and a reader with a chosen subscription name. Either looks like a lone one, and names the dropped message as taken when it returns.
+- A reader that loses its connection or its owner while it waits. The grant may then go nowhere, so it gets the 750 ms.
+- A reader that has started at the latest message, and seeks to an ID. An inclusive one makes such a seek by itself in `hasMessageAvailable`, on one partition, and grants nothing after it.
+
+To hold every consumer of a partition for longer would outlast the second for which applications often wait for a message, and a lone one would pay that at each seek.
+By reading, one thing does tell the two apart: a lone consumer grants its first permits even if it is closed just before its first subscribe is answered, and a part of several does not. That would cost every Java consumer a reconnection
+as it starts, seeking or not, and no later owner could repeat it. It was not built.
 
 **Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms. That includes a consumer of one partition that is alone, and a reader of one whose subscription's name is chosen.
 The seek itself is answered no later, so the holds of consumers that seek in turn overlap. It fails more often at a move than other seeks do.
 After a reconnection, such a reader waits 750 ms more if it has had no message from that topic yet. So does a durable consumer after a move, if its seek is recent, it is still replaying, or it has been sent nothing since.
+A reader's next seek or question can cross its late eviction, as it can an unload. A durable consumer that is evicted for its grant gets all that it has not acked within four seconds again, or within 400 ms if it is Shared, behind later messages.
 
 **Tests.** `javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_unanswered`, `the_quiet_after_one_of_javas_several_seeks_outlasts_a_move_or_an_unload`,
 `a_seek_of_javas_reader_of_several_topics_is_followed_by_quiet_although_it_crosses_an_unload`, and the cases `topics/java-seeks-partitions` and `topics/java-seeks-partitions-through-an-unload`.
-`known_issue_javas_reader_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` is expected to fail.
+For the grant: `javas_reader_of_several_topics_is_sent_nothing_until_it_shows_that_its_other_seeks_have_ended` and the two after it, `what_javas_consumer_has_dropped_during_its_other_seeks_comes_again`,
+`javas_ordinary_grants_after_a_seek_cost_it_nothing`, and the cases `topics/java-reader-seeks-a-slow-partition` and `topics/java-consumer-seeks-a-slow-partition`.
+`known_issue_javas_consumer_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` is expected to fail.

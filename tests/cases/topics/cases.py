@@ -577,6 +577,24 @@ def java_seeks_partitions(site):
     return java(cluster, "seeks-partitions", pause=pause)
 
 
+def seek_a_slow_partition(site, name):
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 4)
+    return java(cluster, name)
+
+
+@case
+def java_reader_seeks_a_slow_partition(site):
+    """Java's reader of four partitions seeks back, and the last one's seek comes two seconds late. Control: it does not."""
+    return seek_a_slow_partition(site, "reader-seeks-slowly")
+
+
+@case
+def java_consumer_seeks_a_slow_partition(site):
+    """The same with a durable consumer that acks each message."""
+    return seek_a_slow_partition(site, "consumer-seeks-slowly")
+
+
 @case
 def java_seeks_partitions_through_an_unload(site):
     """The same, and partitions of the other brokers are unloaded once they have answered. Control: no broker is paused."""

@@ -256,7 +256,7 @@ fn a_seek_of_javas_reader_of_several_topics_never_waits_for_a_move() {
                 Some(Change::Broker(name, Some(BrokerRecord { leaving: true, ..record })))
             });
             let heard = scene.ask(seek_to(scene.ids[1]));
-            assert!(matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_)]), "{heard:?}");
+            assert!(matches!(heard[..], [Command::Success(_)]), "{heard:?}");
         } else {
             scene.rig.send(scene.client, seek_to(scene.ids[1]));
             scene.lose_shard();

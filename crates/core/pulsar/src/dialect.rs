@@ -134,6 +134,7 @@ pub fn habits_of(connect: &Connect) -> Habits {
     let hides_reconnections = may_be_cpp_2 && release(&connect.client_version).lt(FIRST_CPP_WITH_EPOCHS);
     let is_old_cpp =
         hides_reconnections || (may_be_cpp_2 && lacks_javas_feature) || (is_old && major == Some(3));
+    let java_release = || release(connect.client_version.strip_prefix("Pulsar-Java-v").unwrap_or_default());
     Habits {
         counting: if is_old_cpp { Counting::Recounting } else { dialect.habits().counting },
         numbers_before_attaching: is_old_cpp
@@ -141,6 +142,8 @@ pub fn habits_of(connect: &Connect) -> Habits {
         hides_reconnections,
         drops_chunks_below_its_ack: may_be_java,
         drops_during_its_seek: may_be_java,
+        grants_after_its_seek: java_release().ge([3, 3])
+            || (java_release().ge([3, 0, 7]) && java_release().lt([3, 1])),
         hides_its_epoch: may_be_java,
         sends_before_answer: may_be_java,
         doubles_first_permit: cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY),
@@ -214,14 +217,22 @@ pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
 
 /// Whether a consumer may be one of several that its application takes for one. Java's readers tell by their names.
 pub fn may_have_siblings(topic: &TopicName, subscription: &str) -> bool {
-    // An application can put a prefix before the drawn name.
-    let is_drawn = |(prefix, drawn): (&str, &str)| {
+    subscription.contains("multiTopicsReader-")
+        || (topic.partition_index().is_some() && !is_drawn_by_java(subscription, "reader-"))
+}
+
+/// Whether a consumer surely is one of several.
+pub fn has_siblings(subscription: &str) -> bool {
+    is_drawn_by_java(subscription, "multiTopicsReader-")
+}
+
+/// An application can put a prefix before the drawn name.
+fn is_drawn_by_java(name: &str, stem: &str) -> bool {
+    name.rsplit_once(stem).is_some_and(|(prefix, drawn)| {
         (prefix.is_empty() || prefix.ends_with('-'))
             && drawn.len() == 10
             && drawn.bytes().all(|it| it.is_ascii_hexdigit())
-    };
-    subscription.contains("multiTopicsReader-")
-        || (topic.partition_index().is_some() && !subscription.rsplit_once("reader-").is_some_and(is_drawn))
+    })
 }
 
 /// It draws eight letters or digits. Any that look like a word or two, perhaps with a number, are more likely somebody's choice.

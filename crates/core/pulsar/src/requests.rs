@@ -14,7 +14,7 @@ use topics::{
     SubscriptionKind,
 };
 
-use crate::dialect::{are_random_names, may_have_siblings, unmarked};
+use crate::dialect::{are_random_names, has_siblings, may_have_siblings, unmarked};
 use crate::events::schema_response;
 use crate::expected::Expected;
 
@@ -260,6 +260,7 @@ fn attach_consumer(client: ClientId, request: Subscribe) -> Result<Parsed, Box<C
             && keys.is_some_and(|keys| keys.allow_out_of_order),
         has_random_name: are_random_names(&request.subscription, &request.consumer_name),
         may_have_siblings: may_have_siblings(&topic, &request.subscription),
+        has_siblings: has_siblings(&request.subscription),
         mark: unmarked.map(|(_, mark)| mark),
         name: unmarked.map_or(request.consumer_name.as_str(), |(name, _)| name).into(),
         subscription: request.subscription,

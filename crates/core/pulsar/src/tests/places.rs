@@ -494,6 +494,118 @@ fn the_quiet_after_one_of_javas_several_seeks_outlasts_a_move_or_an_unload() {
     }
 }
 
+fn part_of_a_reader(request_id: u64, start: MessageId) -> Subscribe {
+    Subscribe { subscription: "multiTopicsReader-5af3ecd012".into(), ..nth((1 << 50) + request_id, start) }
+}
+
+fn seek_to_id(id: MessageId) -> Seek {
+    Seek { message_id: Some(AckId::new(id.ledger, id.entry)), ..Seek::default() }
+}
+
+#[test]
+fn javas_reader_of_several_topics_is_sent_nothing_until_it_shows_that_its_other_seeks_have_ended() {
+    let by_time = Seek { publish_time: Some(0), ..Seek::default() };
+    for seek in [by_time, seek_to_id(MessageId::EARLIEST)] {
+        for start in [MessageId::EARLIEST, MessageId::LATEST] {
+            let mut rig = rig_for(JAVA);
+            rig.fill(2);
+            read(&mut rig, A, part_of_a_reader(1, start));
+            let ids = rig.fill(1);
+            rig.heard(A);
+            rig.wait(1_000);
+            assert!(matches!(rig.ask(A, seek.clone())[..], [Command::Success(_)]), "it stays attached");
+            // The client writes the acks that it had gathered when its seek is answered.
+            take(&mut rig, A, &ids);
+            rig.fill(1);
+            run(&mut rig, Verb::Unload);
+            rig.wait(20_000);
+            assert_eq!(rig.heard(A), []);
+
+            rig.flow(A, 100);
+            assert_eq!(rig.heard(A), []);
+            rig.wait(100);
+            assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]));
+            assert_eq!(read(&mut rig, A, part_of_a_reader(3, MessageId::EARLIEST)), [0, 1, 2, 3]);
+        }
+    }
+}
+
+#[test]
+fn javas_reader_of_several_topics_waits_anew_at_each_seek_but_not_for_ever() {
+    let mut rig = rig_for(JAVA);
+    let ids = rig.fill(2);
+    read(&mut rig, A, part_of_a_reader(1, MessageId::EARLIEST));
+    rig.wait(1_000);
+    rig.ask(A, seek_to_id(ids[0]));
+    rig.flow(A, 100);
+    assert!(matches!(rig.ask(A, seek_to_id(ids[1]))[..], [Command::Success(_)]));
+    rig.wait(59_000);
+    assert_eq!(rig.heard(A), []);
+    rig.wait(1_000);
+    assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]));
+    assert_eq!(read(&mut rig, A, part_of_a_reader(4, ids[1])), [1]);
+}
+
+#[test]
+fn a_reader_that_may_never_show_the_end_of_its_seeks_is_not_waited_for() {
+    let (earliest, latest) = (MessageId::EARLIEST, MessageId::LATEST);
+    for (version, start, count) in [
+        ("Pulsar-Java-v3.2.0", earliest, 1),
+        ("Pulsar-CPP-v4.2.0", earliest, 1),
+        (JAVA, latest, 1),
+        (JAVA, latest, 0),
+    ] {
+        let mut rig = rig_for(version);
+        let last = rig.fill(count).pop().unwrap_or(earliest);
+        read(&mut rig, A, part_of_a_reader(1, start));
+        rig.wait(1_000);
+        let heard = rig.ask(A, seek_to_id(last));
+        assert!(
+            matches!(heard[..], [Command::CloseConsumer(_), Command::Success(_)]),
+            "{version}: {heard:?}"
+        );
+    }
+}
+
+/// A durable consumer that has sought, and has been sent both of its topic's messages since.
+fn replaying(kind: SubType, queue: u32) -> (Rig, Vec<MessageId>) {
+    let mut rig = rig_for(JAVA);
+    let ids = rig.fill(2);
+    read(&mut rig, A, subscribe(kind));
+    rig.wait(1_000);
+    rig.ask(A, seek_to_id(MessageId::EARLIEST));
+    rig.consume(A, subscribe(kind), queue);
+    rig.wait(1_000);
+    assert_eq!(rig.received(A), [0, 1]);
+    (rig, ids)
+}
+
+#[test]
+fn what_javas_consumer_has_dropped_during_its_other_seeks_comes_again() {
+    for kind in [SubType::Exclusive, SubType::Shared, SubType::KeyShared, SubType::Failover] {
+        let (mut rig, ids) = replaying(kind, 100);
+        rig.flow(A, 101);
+        take(&mut rig, A, &ids[1..]);
+        rig.wait(5_000);
+        assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]), "{kind:?}");
+        assert_eq!(read(&mut rig, A, subscribe(kind)), [0]);
+        rig.flow(A, 101);
+        rig.wait(5_000);
+        assert_eq!(rig.heard(A), [], "it is evicted only once");
+    }
+}
+
+#[test]
+fn javas_ordinary_grants_after_a_seek_cost_it_nothing() {
+    // The second queue doubles by itself, and the third is granted whole each time.
+    for (queue, grants) in [(100, [50, 50, 100]), (4, [2, 2, 4]), (2, [2, 2, 2])] {
+        let (mut rig, _) = replaying(SubType::Exclusive, queue);
+        grants.into_iter().for_each(|permits| rig.flow(A, permits));
+        rig.wait(5_000);
+        assert_eq!(rig.heard(A), [], "{queue}");
+    }
+}
+
 #[test]
 fn the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move() {
     for moves in 1..=2 {
@@ -524,12 +636,8 @@ fn the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move() {
 
 #[test]
 #[should_panic(expected = "its client would drop these")]
-fn known_issue_javas_reader_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take() {
-    assert_eq!(
-        sent_after_a_seek(JAVA, "multiTopicsReader-5af3ecd", 2_000),
-        [0; 0],
-        "its client would drop these"
-    );
+fn known_issue_javas_consumer_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take() {
+    assert_eq!(sent_after_a_seek(JAVA, "billing", 2_000), [0; 0], "its client would drop these");
 }
 
 #[test]

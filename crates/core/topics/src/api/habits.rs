@@ -51,6 +51,8 @@ pub struct Habits {
     pub waits_for_its_seek: bool,
     /// A consumer of several topics drops what one of them sends it before all of them have answered its seek.
     pub drops_during_its_seek: bool,
+    /// Such a consumer grants permits to each of them that it is attached to, once all have answered.
+    pub grants_after_its_seek: bool,
     /// A consumer without a queue may not grant again the permit that it had granted before it reconnected.
     pub forgets_its_only_permit: bool,
     /// A consumer can be given a name with the answer to its attach, and so be made to say when it is reconnecting.

@@ -90,6 +90,8 @@ pub struct ConsumerOptions {
     pub has_random_name: bool,
     /// Whether its application may read other topics or partitions through the same consumer.
     pub may_have_siblings: bool,
+    /// Whether it is known to be a part of a reader of several topics or partitions.
+    pub has_siblings: bool,
     /// What it has been [marked](super::Event::Marked) with at an earlier attach.
     pub mark: Option<Mark>,
     /// How the subscription shares entries among its consumers.

@@ -3,7 +3,7 @@
 use ledger::Position;
 use ledger::log::Log;
 
-use super::{detach, readers};
+use super::{detach, readers, seek};
 use crate::api::{
     Ack, Address, BatchIndex, ClientId, ConsumerStats, EntryPart, Event, Events, Handle, LastId, MessageId,
     Redeliver, Refusal, RefusalKind, Request, StartAt,
@@ -24,8 +24,12 @@ pub fn flow(
     permits: u32,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    seek::watch_grant(shard, key, handle, permits, cx.now.time);
     let (subscription, chain) = shard.table.subscription(key);
     let consumer = subscription.consumer(handle);
+    if consumer.leaves_at.is_some() {
+        return seek::note_end_of_seeks(shard, key, handle, cx.now.time);
+    }
     consumer.has_long_queue |= permits > PACED_QUEUE_MAX;
     consumer.unheeded_answers = consumer.unheeded_answers.saturating_sub(1);
     // They would count twice, or bring messages that the client drops while it keeps the later ones.
@@ -213,6 +217,8 @@ pub fn redeliver(
     let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
     let offsets: Vec<_> = offsets.collect();
     let oldest = offsets.iter().min().copied();
+    // Its client gives back the permits of all that it had queued.
+    subscription.consumer(handle).first_grant = None;
     let pace = subscription.consumer(handle).pace.as_mut().filter(|_| oldest.is_some());
     let is_put_off = pace.is_some_and(|pace| pace.on_redeliver(&offsets));
     // A reader gives back only what it cannot decrypt, and will never ack that.

@@ -1,16 +1,17 @@
 //! Moving a subscription to a message id or to a publish time.
 //!
 //! Clients depend on the order: every consumer is sent away, the cursor moves, and only then is the
-//! seek answered.
+//! seek answered. A part of Java's reader of several topics is sent away later, since it must be attached to show that
+//! the other parts have had their answers too.
 
 use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
-use super::{detach, readers, seekers};
+use super::{detach, readers, seekers, unload};
 use crate::api::{
-    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
+    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget, StartAt,
 };
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
@@ -19,9 +20,15 @@ use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search, Subscription};
 
-/// How much longer than this one the seeks of a consumer's other partitions may take. Nothing tells when they end. It is
+/// How much longer than this one the seeks of a consumer's other partitions may take, if nothing tells when they end. It is
 /// short of a second, which applications often wait for a message before they conclude that there is none.
 const OTHER_SEEKS: Duration = Duration::from_millis(750);
+/// The same, for a reader that does tell. By default its client tries each seek for 30 s, and awaits the answer as long.
+const OTHER_SEEKS_MAX: Duration = Duration::from_secs(60);
+/// How long that reader stays once it has told. Its application's next question then does not cross the eviction.
+const STAY_AFTER_SEEKS: Duration = Duration::from_millis(100);
+/// A shorter queue may be granted whole as a matter of course.
+const TELLING_QUEUE_MIN: u32 = 4;
 /// A client that still sorts a message when its seek is answered takes that for one from after the seek. So it is given this
 /// long after a delivery. That is kept short, since it counts against [`OTHER_SEEKS`].
 const QUIET_BEFORE: Duration = Duration::from_millis(200);
@@ -166,6 +173,55 @@ pub fn await_other_seeks(subscription: &mut Subscription, now: Time) {
     subscription.is_silent_since_seek = true;
 }
 
+/// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.
+fn tells_of_its_end(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    address: Address,
+    known: Option<MessageId>,
+) -> bool {
+    let subscription = shard.table.subscription(key).0;
+    let [consumer] = &subscription.consumers[..] else { return false };
+    let tells = consumer.address == address
+        && consumer.has_siblings
+        && consumer.habits.grants_after_its_seek
+        && !(subscription.durable || subscription.is_shared());
+    let reader = consumer.place.filter(|_| tells);
+    let topic = &shard.table[key.ledger];
+    let Some(place) = reader.and_then(|reader| topic.places.get(reader)) else { return false };
+    // A part that starts at the latest message may seek to the last id all by itself, and grants nothing after that.
+    let may_be_last_id = |id| {
+        id != MessageId::LATEST
+            && (id != MessageId::EARLIEST || place.origin <= topic.entries.chain.start().offset)
+    };
+    !(place.asked == Some(StartAt::Id(MessageId::LATEST)) && known.is_some_and(may_be_last_id))
+}
+
+/// Has a consumer that stayed after its seek evicted soon, now that it has granted permits.
+pub fn note_end_of_seeks(shard: &mut Shard, key: SubscriptionKey, handle: Handle, now: Time) {
+    let consumer = shard.table.subscription(key).0.consumer(handle);
+    consumer.leaves_at = consumer.leaves_at.min(Some(now + STAY_AFTER_SEEKS));
+    shard.table[key.ledger].evictions_at = Some(now);
+    shard.agenda.wake(key.ledger);
+}
+
+/// Has a durable consumer attach again if this grant shows that its seek of several topics has only now ended. It has dropped
+/// the first that it was sent meanwhile, which then comes again. Any other grant after the first is for half a queue.
+pub fn watch_grant(shard: &mut Shard, key: SubscriptionKey, handle: Handle, permits: u32, now: Time) {
+    let subscription = shard.table.subscription(key).0;
+    // One that returns from this eviction with entries unacked is not watched again.
+    let has_sought = subscription.durable && subscription.unsent_since_seek <= subscription.cursor.floor();
+    let consumer = subscription.consumer(handle);
+    let is_watched = has_sought && consumer.habits.grants_after_its_seek && !consumer.has_begun;
+    let first = (is_watched && permits >= TELLING_QUEUE_MIN).then_some(permits);
+    if std::mem::replace(&mut consumer.first_grant, first).is_some_and(|queue| queue <= permits) {
+        let address = consumer.address;
+        if subscription.unsorted_since(handle).is_some() {
+            unload::evict_after_quiet(shard, key, |other| other == address, now);
+        }
+    }
+}
+
 /// `known` is the id that the client has sought to, which it will name when it comes back.
 fn move_knowingly(
     shard: &mut Shard,
@@ -199,7 +255,16 @@ fn move_knowingly(
     if is_one_of_several {
         await_other_seeks(subscription, cx.now.time);
     }
-    detach::evict_consumers(shard, key, cx);
+    let target = known.map(|(id, _)| id);
+    if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target)) {
+        let consumer = &mut shard.table.subscription(key).0.consumers[0];
+        (consumer.is_leaving, consumer.leaves_at) = (true, Some(cx.now.time + OTHER_SEEKS_MAX));
+        consumer.opening = None;
+        shard.table[key.ledger].evictions_at = Some(cx.now.time);
+        shard.agenda.wake(key.ledger);
+    } else {
+        detach::evict_consumers(shard, key, cx);
+    }
     if !is_durable {
         for (reader, names_ids) in places {
             readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);

@@ -36,7 +36,7 @@ fn is_fragile(subscription: &Subscription, consumer: &Consumer) -> bool {
     let is_unpaced = consumer.start.is_some() && consumer.pace.is_none();
     let waits =
         consumer.habits.forgets_its_only_permit && !consumer.has_queue && consumer.permits.total() > 0;
-    waits || (is_unpaced && subscription.unacked_by(consumer) > 1)
+    waits || consumer.leaves_at.is_some() || (is_unpaced && subscription.unacked_by(consumer) > 1)
 }
 
 /// Stops a subscription's deliveries, and has the consumers that `leaves` picks evicted when they have come to rest.
@@ -63,10 +63,13 @@ pub fn finish_if_due(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl 
             let subscription = shard.table.subscription(key).0;
             let leaving = subscription.consumers.iter().filter(|consumer| consumer.is_leaving);
             let leaving: BTreeSet<_> = leaving.map(|consumer| consumer.address).collect();
-            if !leaving.is_empty() && cx.now.time < subscription.quiet_until {
-                return Some(subscription.quiet_until);
+            let leaves_at = subscription.consumers.first().and_then(|consumer| consumer.leaves_at);
+            let due = leaves_at.unwrap_or(subscription.quiet_until);
+            if !leaving.is_empty() && cx.now.time < due {
+                return Some(due);
             }
-            if !leaving.is_empty() && subscription.may_be_sorting(cx.now.time) {
+            let seeks_again = leaves_at.is_some() && subscription.search.is_some();
+            if seeks_again || (!leaving.is_empty() && subscription.may_be_sorting(cx.now.time)) {
                 return Some(cx.now.time + RIVAL_POLL);
             }
             detach::evict_some(shard, key, |address| leaving.contains(&address), cx);

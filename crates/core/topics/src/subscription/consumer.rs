@@ -52,7 +52,11 @@ pub struct Consumer {
     pub is_permit_in_doubt: bool,
     /// Whether it is evicted when its subscription's quiet ends.
     pub is_leaving: bool,
+    /// When it is evicted instead, if it has sought and stays to show that its other seeks have ended.
+    pub leaves_at: Option<Time>,
     pub permits: Permits,
+    /// The size of its only grant so far, if its next one may show that a seek of several topics has ended late.
+    pub first_grant: Option<u32>,
     /// Entries that it holds, in a Shared or Key_Shared subscription.
     pub unacked: u32,
     /// It gets no more while it holds this many.
@@ -73,6 +77,8 @@ pub struct Consumer {
     pub allows_disorder: bool,
     /// Whether its application may read other topics or partitions through the same consumer.
     pub may_have_siblings: bool,
+    /// Whether it is known to be a part of a reader of several topics or partitions.
+    pub has_siblings: bool,
     /// Where its place is saved, if it is a reader, or its client keeps the id of a seek.
     pub place: Option<ReaderKey>,
     /// Whether it is a reader that will not say how far it has come when it attaches again.
@@ -146,7 +152,9 @@ impl Consumer {
             awaited_pong: None,
             is_permit_in_doubt: false,
             is_leaving: false,
+            leaves_at: None,
             permits: Permits::default(),
+            first_grant: None,
             unacked: 0,
             unacked_max,
             partition,
@@ -157,6 +165,7 @@ impl Consumer {
             ranges,
             allows_disorder: request.allows_disorder,
             may_have_siblings: request.may_have_siblings,
+            has_siblings: request.has_siblings,
             place: None,
             is_forgetful: false,
             has_returned: false,
