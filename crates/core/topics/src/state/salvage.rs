@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use formats::{STATE_LEDGER, Unreadable};
-use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Payload, ShardId, Tenure};
 use records::TopicName;
 use smol_str::SmolStr;
 
@@ -20,6 +20,9 @@ use crate::topic::{Table, Topic};
 #[derive(Debug, Default)]
 struct Remains {
     name: Option<TopicName>,
+    /// Where that name was read, unless its commit is known to have been finished. The next owner ignores a commit that
+    /// was not, and may give the ledger to another topic.
+    unproven: Option<(GenerationId, Tenure)>,
     ordinal: Option<u64>,
     exclusive_epoch: Option<u64>,
     subscriptions: BTreeMap<SubscriptionId, SmolStr>,
@@ -52,8 +55,11 @@ impl LostTopicNamer {
 #[derive(Debug, Default)]
 pub struct Gathering {
     topics: BTreeMap<LedgerId, Remains>,
-    /// That of the last entry.
+    /// Those of the last entry.
     generation: GenerationId,
+    tenure: Tenure,
+    /// The ledgers that the last commit of that tenure has named.
+    named: Vec<LedgerId>,
     /// The last commit, while it is unbroken.
     commit: Option<Commit>,
 }
@@ -72,7 +78,17 @@ struct Commit {
 }
 
 impl Gathering {
-    pub fn take(&mut self, generation: GenerationId, entry: &Payload) -> Result<(), Unreadable> {
+    pub fn take(
+        &mut self,
+        generation: GenerationId,
+        tenure: Tenure,
+        entry: &Payload,
+    ) -> Result<(), Unreadable> {
+        if tenure != self.tenure {
+            self.end_commit()?;
+            self.named.clear();
+            self.tenure = tenure;
+        }
         let has_leapt = generation > std::mem::replace(&mut self.generation, generation).next();
         let (header, part) = match Header::unwrap(entry) {
             Ok(entry) => entry,
@@ -88,6 +104,10 @@ impl Gathering {
         };
         if header.first || !self.commit.as_ref().is_some_and(follows) {
             self.end_commit()?;
+            // An owner finishes one commit before it begins the next.
+            if header.first || header.last {
+                self.prove_names();
+            }
             self.commit = header.first.then(Commit::default);
         } else if has_leapt {
             self.decode(false)?;
@@ -102,9 +122,49 @@ impl Gathering {
         }
         let doubtful = self.commit.take_if(|_| header.last).and_then(|commit| commit.doubtful);
         for (ledger, record) in doubtful.into_iter().flatten() {
-            self.topics.entry(ledger).or_default().note(record);
+            self.note(ledger, record);
+        }
+        if header.last {
+            self.prove_names();
         }
         Ok(())
+    }
+
+    fn note(&mut self, ledger: LedgerId, record: Record) {
+        let remains = self.topics.entry(ledger).or_default();
+        let is_news = matches!(&record, Record::Created(name)
+            if remains.unproven.is_some() || remains.name.as_ref() != Some(name));
+        remains.note(record);
+        if is_news {
+            remains.unproven = Some((self.generation, self.tenure));
+            self.named.push(ledger);
+        }
+    }
+
+    fn prove_names(&mut self) {
+        for ledger in self.named.drain(..) {
+            self.topics.entry(ledger).or_default().unproven = None;
+        }
+    }
+
+    /// Forgets each unproven name that could stand over another topic's messages, or in the way of a proven one.
+    fn forget_unproven(&mut self, closed: &[ClosedGeneration]) {
+        for (ledger, remains) in &mut self.topics {
+            let Some((generation, tenure)) = remains.unproven else { continue };
+            // Nothing is appended to a ledger before its name is confirmed, and it keeps that while it has entries.
+            match closed.iter().find(|it| it.ledgers.contains_key(ledger)) {
+                Some(oldest) if oldest.id <= generation || oldest.tenure == tenure => remains.unproven = None,
+                Some(_) => (remains.name, remains.ordinal) = (None, None),
+                None => {}
+            }
+        }
+        let proven = self.topics.values().filter(|it| it.unproven.is_none());
+        let proven: BTreeSet<_> = proven.filter_map(|it| it.name.clone()).collect();
+        for remains in self.topics.values_mut().filter(|it| it.unproven.is_some()) {
+            if remains.name.take_if(|name| proven.contains(name)).is_some() {
+                remains.ordinal = None;
+            }
+        }
     }
 
     /// Takes what is left of a commit that has lost its end.
@@ -115,7 +175,7 @@ impl Gathering {
     }
 
     fn decode(&mut self, is_whole: bool) -> Result<(), Unreadable> {
-        let Some(commit) = &mut self.commit else { return Ok(()) };
+        let Some(mut commit) = self.commit.take() else { return Ok(()) };
         let mut rest = commit.undecoded.as_slice();
         while !rest.is_empty() {
             match (postcard::take_from_bytes(rest), &mut commit.doubtful) {
@@ -124,26 +184,25 @@ impl Gathering {
                         // These are the bulk of a state, and a salvage takes nothing from them.
                         (Some(_), Record::Checkpoint { .. }) => {}
                         (Some(doubtful), record) => doubtful.push((ledger, record)),
-                        (None, record) => self.topics.entry(ledger).or_default().note(record),
+                        (None, record) => self.note(ledger, record),
                     }
                     rest = after;
                 }
                 (Err(postcard::Error::DeserializeUnexpectedEnd), _) if !is_whole => break,
                 (Err(error), None) => return Err(STATE_LEDGER.undecodable(error)),
-                (Err(_), Some(_)) => {
-                    self.commit = None;
-                    return Ok(());
-                }
+                (Err(_), Some(_)) => return Ok(()),
             }
         }
         commit.left_over = rest.len();
         commit.undecoded.drain(..commit.undecoded.len() - commit.left_over);
+        self.commit = Some(commit);
         Ok(())
     }
 
     /// The topics, with their subscriptions at the start.
-    pub fn finish(mut self, namer: LostTopicNamer) -> Result<Table, Unreadable> {
+    pub fn finish(mut self, closed: &[ClosedGeneration], namer: LostTopicNamer) -> Result<Table, Unreadable> {
         self.end_commit()?;
+        self.forget_unproven(closed);
         let mut table = Table::default();
         for (ledger, remains) in self.topics {
             if let Some(name) = remains.name.clone().filter(|name| table.find(name).is_none()) {
@@ -273,8 +332,8 @@ mod tests {
         namer: LostTopicNamer,
     ) -> Result<Table, Unreadable> {
         let mut gathering = Gathering::default();
-        entries.try_for_each(|(generation, entry)| gathering.take(generation, entry))?;
-        gathering.finish(namer)
+        entries.try_for_each(|(generation, entry)| gathering.take(generation, Tenure(1), entry))?;
+        gathering.finish(&[], namer)
     }
 
     #[test]
@@ -322,6 +381,77 @@ mod tests {
         // Nothing is missing from these.
         assert_eq!(saved(&[(1, None, head), (2, None, tail)], false), ["freight", "invoices"]);
         assert_eq!(saved(&[(1, None, head), (3, Some(1), tail)], true), ["freight", "invoices"]);
+    }
+
+    /// An entry, with its generation and the tenure of that.
+    fn entry(at: (u64, u64), (first, last): (bool, bool), created: &[(u32, &str)]) -> ((u64, u64), Payload) {
+        let mut part = Vec::new();
+        for &(ledger, name) in created {
+            Record::Created(TopicName::parse(name).unwrap()).write(LedgerId(ledger), &mut part);
+        }
+        (at, Header { snapshot_distance: None, first, last }.wrap(&part))
+    }
+
+    const BEGUN: (bool, bool) = (true, false);
+    const WHOLE: (bool, bool) = (true, true);
+
+    /// The names that are saved of these entries, if the first ledger has messages in that generation of that tenure.
+    fn names(entries: &[((u64, u64), Payload)], messages_in: Option<(u64, u64)>) -> Vec<String> {
+        let mut gathering = Gathering::default();
+        for ((generation, tenure), entry) in entries {
+            gathering.take(GenerationId(*generation), Tenure(*tenure), entry).unwrap();
+        }
+        let closed = messages_in.map(|(generation, tenure)| ClosedGeneration {
+            id: GenerationId(generation),
+            tenure: Tenure(tenure),
+            ledgers: [(LedgerId(1), ledger::Extent { entries: 1, bytes: 1 })].into(),
+            closed_at: Default::default(),
+            seats: Default::default(),
+            extra_holders: Default::default(),
+            repairs: Default::default(),
+            vouched: Default::default(),
+            lost: Default::default(),
+            released: Default::default(),
+        });
+        let mut table =
+            gathering.finish(closed.as_slice(), LostTopicNamer { shard: ShardId(0), shards: 1 }).unwrap();
+        table.iter_mut().map(|topic| topic.name.to_string().rsplit('/').next().unwrap().into()).collect()
+    }
+
+    /// The first owner dies in the middle of a commit. The second gives the ledger to another topic, and that is lost.
+    #[test]
+    fn a_name_from_an_unfinished_commit_is_not_given_to_a_later_owners_messages() {
+        let begun = || entry((1, 1), BEGUN, &[(1, "freight")]);
+        assert_eq!(names(&[begun()], Some((3, 2))), ["lost-0-1-0"]);
+        assert_eq!(names(&[begun(), entry((3, 2), WHOLE, &[])], Some((3, 2))), ["lost-0-1-0"]);
+        assert_eq!(
+            names(&[begun(), entry((3, 2), WHOLE, &[(2, "freight")])], None),
+            ["lost-0-1-0", "freight"]
+        );
+    }
+
+    #[test]
+    fn a_name_from_a_commit_without_an_end_is_kept_if_anything_bears_it_out() {
+        let begun = |at| entry(at, BEGUN, &[(1, "freight")]);
+        for messages_in in [None, Some((1, 1)), Some((3, 2))] {
+            assert_eq!(names(&[begun((2, 2))], messages_in), ["freight"]);
+        }
+        for entries in [
+            [begun((1, 1)), entry((2, 1), BEGUN, &[])],
+            [begun((1, 1)), entry((2, 1), (false, true), &[])],
+            [entry((1, 1), WHOLE, &[(1, "freight")]), begun((2, 2))],
+            [begun((1, 1)), entry((2, 2), WHOLE, &[(1, "freight")])],
+        ] {
+            assert_eq!(names(&entries, Some((3, 3))), ["freight"]);
+        }
+    }
+
+    /// The second generation is lost. It said that the topic was deleted, and that another was given its ledger.
+    #[test]
+    #[should_panic(expected = "it has another topic's messages")]
+    fn known_issue_a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_its_ledgers_next_topic() {
+        let entries = [entry((1, 1), WHOLE, &[(1, "freight")]), entry((3, 1), WHOLE, &[])];
+        assert_ne!(names(&entries, Some((3, 1))), ["freight"], "it has another topic's messages");
     }
 
     #[test]
