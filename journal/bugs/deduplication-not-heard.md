@@ -12,9 +12,13 @@ holds the lease on the limits. Without that it can neither drop the send nor sto
 **Cost.** A producer that repeats an ID reconnects again and again while its owner has the word of neither etcd nor two seats. When etcd was cut off, paused or stopped for 10 to 14 s, such a producer waited for at most 1.9 s. The request is answered with an error while two
 seats of a shard are down. A cluster that has this policy asks etcd once a second for each lane, as one with limits does. No format changes.
 
-The seats give no word if a limit has changed, or a topic has grown, and only they or only the owner have heard of it. Such a producer then waits until etcd is back, and Go's client loses its whole connection
-several times a second. [The promise check](../promise-check.md#the-checks-after-f18268e) saw that last for 15 s.
-`known_issue_a_seat_that_has_missed_a_growth_answers_for_etcd` shows the seat's refusal, and the first test below what the producer then meets. No fix has been tried.
+**A seat that was behind its broker.** The seats gave no word if a limit had changed, or a topic had grown, and only the owner had heard of it. Such a producer then waited until etcd was back, and Go's client lost its whole connection
+several times a second. [The promise check](../promise-check.md#the-checks-after-f18268e) saw that last for 15 s. A seat answered only for the very change that it had last heard of, although all that a broker needs to know is that it has heard of no later one.
+
+It now answers for a later change too, and holds its next news back for that word as for any other. The broker adds its roll call to the question, and a seat that heard its last change under another one answers only as before, since a restored etcd
+uses revisions again. Older nodes ignore that addition. The tests are `a_seat_that_has_missed_a_growth_answers_for_etcd` and `a_seat_does_not_answer_for_a_higher_revision_that_a_restore_may_have_undone`.
+
+If the seats have heard of a change and the owner has not, they still refuse, and must: the change may be the one that turned the policy off. The first test below shows what the producer then meets.
 
 **A restore.** A restore of etcd brought the policy back as the backup had it, and it then dropped new messages with lower IDs. Nothing says which policy has changed since a backup,
 so it is now suspended everywhere, as the other limits are, until it is turned on again or `retention confirm` is run. To turn it on therefore writes the namespace's retention too, whose revision says

@@ -107,8 +107,9 @@ impl Seats {
             let seated = seen.addresses.iter().filter(|(name, _)| sets.iter().any(|set| set.contains(name)));
             let mut answers = JoinSet::new();
             for (name, address) in seated {
+                let LimitsVersion { roll_call, changed } = seen.version;
                 let (name, url) =
-                    (name.clone(), format!("http://{address}/limits/{}", seen.version.changed.0));
+                    (name.clone(), format!("http://{address}/limits/{}?{}", changed.0, roll_call.0));
                 answers.spawn(async move { transport::call::get(&url, PATIENCE).await.ok().map(|_| name) });
             }
             (seen.version, sets, answers)

@@ -10,8 +10,8 @@
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ledger::Revision;
 use ledger::meta::LimitsVersion;
+use ledger::{Revision, RollCallId};
 use records::LIMITS_LEASE;
 use storage_engine::limits_seen;
 use tokio::sync::Notify;
@@ -26,16 +26,19 @@ pub struct Word(Mutex<Spoken>);
 #[derive(Default)]
 struct Spoken {
     /// The newest change that the node has heard of.
-    heard: Option<Revision>,
-    /// When it last said that this was the newest.
+    heard: Option<LimitsVersion>,
+    /// When it last said that it knew of none after a broker's.
     given_at: Option<Instant>,
 }
 
 impl Word {
-    /// Whether the node knows of no change after this one.
-    pub fn give(&self, changed: Revision) -> bool {
+    /// Whether the node knows of no change after this one. It need not have heard of this one itself, but only
+    /// revisions under one roll call can be compared, since a restored store uses them again.
+    pub fn give(&self, changed: Revision, roll_call: Option<RollCallId>) -> bool {
         let mut spoken = self.spoken();
-        let is_current = spoken.heard == Some(changed);
+        let is_current = spoken.heard.is_some_and(|heard| {
+            heard.changed == changed || (heard.changed < changed && Some(heard.roll_call) == roll_call)
+        });
         if is_current {
             spoken.given_at = Some(Instant::now());
         }
@@ -44,10 +47,11 @@ impl Word {
 
     /// Returns once no broker can still rely on what the node has said of other limits than these. An earlier run of the
     /// node may have given its word for what it had `saved`, just before this one began.
-    async fn replace(&self, changed: Revision, saved: Option<Revision>) {
+    async fn replace(&self, version: LimitsVersion, saved: Option<Revision>) {
+        let changed = version.changed;
         let given_at = {
             let mut spoken = self.spoken();
-            let before = spoken.heard.replace(changed).unwrap_or_else(|| {
+            let before = spoken.heard.replace(version).map(|heard| heard.changed).unwrap_or_else(|| {
                 spoken.given_at = (saved.is_some() || changed != Revision::ABSENT).then(Instant::now);
                 saved.unwrap_or_default()
             });
@@ -88,7 +92,7 @@ impl LimitsKeeper {
         loop {
             news.notified().await;
             let (version, directory) = (self.ask().await?, self.directory.clone());
-            word.replace(version.changed, self.saved.map(|saved| saved.changed)).await;
+            word.replace(version, self.saved.map(|saved| saved.changed)).await;
             if self.saved != Some(version) {
                 let writing = tokio::task::spawn_blocking(move || limits_seen::write(&*directory, version));
                 if !writing.await.expect("a panic ends the process")? {
@@ -120,37 +124,53 @@ impl LimitsKeeper {
 mod tests {
     use super::*;
 
+    const CALL: Option<RollCallId> = Some(RollCallId(7));
+
+    fn version(changed: u64) -> LimitsVersion {
+        LimitsVersion { roll_call: RollCallId(7), changed: Revision(changed) }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_change_waits_only_for_a_word_that_may_have_been_given() {
         let word = Word::default();
         let waits = async |changed| {
             let began = Instant::now();
-            word.replace(Revision(changed), Some(Revision(1))).await;
+            word.replace(version(changed), Some(Revision(1))).await;
             began.elapsed() >= LIMITS_LEASE
         };
-        assert!(!word.give(Revision(1)) && waits(2).await);
-        assert!(!word.give(Revision(1)) && !waits(3).await);
-        assert!(word.give(Revision(3)) && !waits(3).await && waits(4).await);
-        assert!(!word.give(Revision(3)));
+        assert!(!word.give(Revision(1), CALL) && waits(2).await);
+        assert!(!word.give(Revision(1), CALL) && !waits(3).await);
+        assert!(word.give(Revision(3), CALL) && !waits(3).await && waits(4).await);
+        assert!(!word.give(Revision(3), CALL));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_change_just_after_a_restart_waits_for_the_last_runs_word() {
         let (word, began) = (Word::default(), Instant::now());
-        word.replace(Revision(1), Some(Revision(1))).await;
+        word.replace(version(1), Some(Revision(1))).await;
         assert!(began.elapsed().is_zero());
-        word.replace(Revision(2), Some(Revision(1))).await;
+        word.replace(version(2), Some(Revision(1))).await;
         assert!(began.elapsed() >= LIMITS_LEASE);
     }
 
     /// The node restarts, a topic grows, and etcd is lost when only the broker has heard of that. Without the word of its
-    /// seats, that broker sends a producer away at each ID that it repeats.
+    /// seats, that broker would send a producer away at each ID that it repeats.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "its broker waits for etcd")]
-    async fn known_issue_a_seat_that_has_missed_a_growth_answers_for_etcd() {
+    async fn a_seat_that_has_missed_a_growth_answers_for_etcd() {
         let (word, before, grown) = (Word::default(), Revision(1), Revision(2));
-        word.replace(before, Some(before)).await;
-        assert!(word.give(before));
-        assert!(word.give(grown), "its broker waits for etcd");
+        word.replace(version(1), Some(before)).await;
+        assert!(word.give(before, CALL));
+        tokio::time::advance(2 * LIMITS_LEASE).await;
+        assert!(word.give(grown, CALL), "its broker waits for etcd");
+        let began = Instant::now();
+        word.replace(version(3), Some(before)).await;
+        assert!(began.elapsed() >= LIMITS_LEASE && !word.give(grown, CALL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_seat_does_not_answer_for_a_higher_revision_that_a_restore_may_have_undone() {
+        let word = Word::default();
+        word.replace(version(1), Some(Revision(1))).await;
+        assert!(!word.give(Revision(2), Some(RollCallId(6))) && !word.give(Revision(2), None));
     }
 }

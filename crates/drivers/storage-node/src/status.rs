@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledger::{Key, Revision};
+use ledger::{Key, Revision, RollCallId};
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
-use transport::status::axum::http::StatusCode;
+use transport::status::axum::http::{StatusCode, Uri};
 use transport::status::axum::response::IntoResponse;
 use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
@@ -63,9 +63,10 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
     (StatusCode::SERVICE_UNAVAILABLE, text)
 }
 
-/// Says whether the change of the limits at this revision is the last that the node knows of.
-async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>) -> StatusCode {
-    if status.word.give(Revision(changed)) { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }
+/// Says whether the node knows of no change of the limits after this revision. The query is the asker's roll call.
+async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>, uri: Uri) -> StatusCode {
+    let roll_call = uri.query().and_then(|query| query.parse().ok()).map(RollCallId);
+    if status.word.give(Revision(changed), roll_call) { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }
 }
 
 /// Reads a whole generation from the disk, and lists each ledger's intact entries.
