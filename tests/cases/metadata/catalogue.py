@@ -157,6 +157,21 @@ def go_partitions_fall(folder):
         return drive([PROGRAMS / "go-clients", "partitions-fall", cluster.url], actions)
 
 
+def growth_not_heard(folder):
+    """A topic is to grow while two seats are cut off from etcd, and would vouch for its old count. Control: none is cut off."""
+    path = "persistent/public/default/scans/partitions"
+    with small_cluster(folder, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        cluster.must("PUT", path, 2)
+        require(wait_until(lambda: cluster.admin("POST", path, 3)[0] == 204, 90), "the topic cannot grow")
+        CONTROL or firewall.cut(["storage-0", "storage-1"], ["meta"])
+        cluster.admin("POST", path, 4)
+        early = not CONTROL and cluster.must("GET", path)["partitions"] == 4
+        firewall.heal()
+        require(wait_until(lambda: cluster.admin("POST", path, 4)[0] == 204, 90), "the topic cannot grow once the seats are back")
+        return not early, f"the new count was {'' if early else 'not '}told while two seats could vouch for the old one"
+
+
 def policy_not_heard(folder):
     """A TTL is lifted while a topic's owner reaches storage and clients, but not etcd."""
     topic = "persistent://t/n/topic"
@@ -344,6 +359,7 @@ CASES = (
     policy_of_a_namesake,
     partitions_at_start,
     go_partitions_fall,
+    growth_not_heard,
     plain_without_etcd,
     misspelt_policy,
 )

@@ -273,6 +273,39 @@ fn known_issue_a_list_of_topics_outlasts_a_short_loss_of_the_store() {
     assert!(!port.sent.iter().any(is_refusal), "the list is refused");
 }
 
+/// Whether Go is told a count by a lane that has just had its licence renewed, has heard these changes, and has lost the store.
+fn tells_go_from_memory(changes: Vec<Change>) -> bool {
+    let port = &mut Port::default();
+    let server = &mut server(port);
+    let go = ClientId(1);
+    let connect =
+        Connect { client_version: "Pulsar-Go-v0.21.0".into(), protocol_version: 20, ..Default::default() };
+    batch(server, port, [Input::ClientOpened(go), Input::Client(go, connect.into())]);
+    batch(server, port, changes.into_iter().map(change));
+    let check = port.limit_checks.pop();
+    let word = check.map(|id| Input::Cluster(lane::Input::Meta(id, MetaReply::Limits(Default::default()))));
+    batch(server, port, word.into_iter().chain([change(Change::Following(false))]));
+    port.sent.clear();
+    let question = PartitionedMetadata { topic: "t".into(), ..Default::default() };
+    server.handle(Now::default(), Input::Client(go, question.into()), port);
+    server.flush(Now::default(), port);
+    match &port.sent[..] {
+        [Command::PartitionedMetadataResponse(_)] => true,
+        [Command::Error(_)] => false,
+        sent => panic!("{sent:?}"),
+    }
+}
+
+#[test]
+fn go_is_told_no_partitions_from_memory_between_the_start_of_a_growth_and_its_new_count() {
+    let has = |count| Change::Partitions("public/default/t".into(), Some(count));
+    let grows = |topic: &str, to| Change::Growing(format!("public/default/{topic}").into(), Some(to));
+    assert!(!tells_go_from_memory(vec![has(3), grows("t", 4)]));
+    assert!(!tells_go_from_memory(vec![has(3), grows("t", 6), has(4)]));
+    assert!(tells_go_from_memory(vec![has(3), grows("t", 4), has(4)]));
+    assert!(tells_go_from_memory(vec![has(3), grows("other", 4)]));
+}
+
 #[test]
 fn one_namespaces_held_requests_leave_room_for_anothers() {
     let attach =

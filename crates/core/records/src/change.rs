@@ -32,6 +32,8 @@ pub enum Change {
     Policies(SmolStr, Option<Policies>),
     /// A partitioned topic's number of partitions.
     Partitions(TopicPath, Option<u32>),
+    /// The number that a growth under way may give it at any moment.
+    Growing(TopicPath, Option<u32>),
     /// Whether the watch is following the store. While it is not, every record may be stale.
     Following(bool),
 }

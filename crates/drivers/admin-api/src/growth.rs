@@ -18,6 +18,7 @@ use smol_str::SmolStr;
 use crate::api::{Api, DONE, Done};
 use crate::failure::Failure;
 use crate::owner::members_of;
+use crate::retention;
 
 /// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
 const COPIES_MAX: usize = 3;
@@ -39,6 +40,9 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     };
     let members = members_of(topic, partitions)?;
     let added = members.get(growth.from as usize..).unwrap_or_default();
+    if !added.is_empty() {
+        retention::await_heard(api, topic.namespace()).await?;
+    }
     let mut heirs = Heirs { api, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
     let outcome = async {
         // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.

@@ -47,6 +47,13 @@ pub async fn await_in_force(api: &Api, scope: &str) -> Result<(), Failure> {
     Ok(in_force.await.map_err(|_| Failure::unavailable(limits::NOT_IN_FORCE))??)
 }
 
+/// Returns once no broker takes the partitions that it remembers to be current, unless it has heard of a growth's start.
+pub async fn await_heard(api: &Api, namespace: &str) -> Result<(), Failure> {
+    let heard = limits::await_heard(&api.store, namespace, api.store.settings(), nearby(api));
+    let patience = api.broker.patience().max(2 * LIMITS_LEASE);
+    timeout(patience, heard).await.map_err(|_| Failure::unavailable(limits::NOT_HEARD))
+}
+
 fn nearby(api: &Api) -> impl Fn(&BrokerRecord) -> Option<u64> {
     |broker| api.broker.is_me(broker).then(|| api.broker.limits_heard())
 }

@@ -66,6 +66,8 @@ impl Event {
             Some(Change::Policies(namespace.into(), item.map(Item::decode).transpose()?))
         } else if let Some(topic) = under(key::PARTITIONED) {
             Some(Change::Partitions(topic.into(), item.map(Item::decode).transpose()?))
+        } else if let Some(topic) = under(key::GROWING) {
+            Some(Change::Growing(topic.into(), item.map(Item::decode).transpose()?))
         } else if self.key() == key::ROLL_CALL {
             item.map(Item::decode).transpose()?.map(Change::RollCall)
         } else if self.key() == key::MOVES {

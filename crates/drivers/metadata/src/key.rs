@@ -35,6 +35,8 @@ pub const LIMITS_CHANGED: &str = "/ledgerline/live/limits-changed";
 pub const RESTORED: &str = "/ledgerline/live/restored";
 pub const NAMESPACES: &str = "/ledgerline/live/namespace/";
 pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
+/// The number of partitions that a growth under way may give a topic at any moment.
+pub const GROWING: &str = "/ledgerline/live/growing/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 
 pub const TENANTS: &str = "/ledgerline/tenant/";
@@ -140,6 +142,10 @@ pub fn topic(path: &str) -> String {
 
 pub fn partitioned(path: &str) -> String {
     format!("{PARTITIONED}{path}")
+}
+
+pub fn growing(path: &str) -> String {
+    format!("{GROWING}{path}")
 }
 
 pub fn deletion(path: &str) -> String {

@@ -164,6 +164,21 @@ pub async fn await_in_force(
     Ok(())
 }
 
+/// What to tell the caller if [`await_heard`] takes too long.
+pub const NOT_HEARD: &str = "too few storage nodes have heard of the growth, so a broker could go on telling the old number \
+                             of partitions; repeat this once they run";
+
+/// Returns once every lane has either heard of the latest change, or knows that it may have missed one.
+pub async fn await_heard(
+    store: &impl Store,
+    namespace: &str,
+    settings: ClusterSettings,
+    nearby: impl Fn(&BrokerRecord) -> Option<u64>,
+) {
+    let seats = await_notes(store, None, 0, settings.replication.ack_quorum());
+    tokio::join!(seats, await_brokers(store, namespace, None, nearby));
+}
+
 /// The tenth allows for clocks that run at different rates.
 pub const LEASE_AT_MOST: Duration = LIMITS_LEASE.saturating_add(LIMITS_LEASE.checked_div(10).unwrap());
 

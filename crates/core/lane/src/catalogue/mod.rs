@@ -38,6 +38,8 @@ pub struct AdmissionId(pub u64);
 pub struct Catalogue {
     /// The partitioned topics, as last seen.
     partitions: BTreeMap<TopicPath, u32>,
+    /// What some of them are about to have. Other lanes may be telling that already.
+    growing: BTreeMap<TopicPath, u32>,
     inquiries: Inquiries<Asker>,
     /// Attaches that ask the same share one inquiry. Those of a new topic would otherwise race to list it.
     admissions: BTreeMap<Admission, AdmissionId>,
@@ -63,6 +65,7 @@ impl Catalogue {
     pub fn new(tuning: &Tuning) -> Self {
         Self {
             partitions: BTreeMap::new(),
+            growing: BTreeMap::new(),
             inquiries: Inquiries::new(tuning.inquiry_bytes),
             admissions: BTreeMap::new(),
             next_admission: AdmissionId(0),
@@ -79,6 +82,13 @@ impl Catalogue {
         match partitions {
             Some(partitions) => self.partitions.insert(topic, partitions),
             None => self.partitions.remove(&topic),
+        };
+    }
+
+    pub fn set_growing(&mut self, topic: TopicPath, partitions: Option<u32>) {
+        match partitions {
+            Some(partitions) => self.growing.insert(topic, partitions),
+            None => self.growing.remove(&topic),
         };
     }
 
@@ -192,13 +202,19 @@ impl Catalogue {
         out: &mut impl Protocol,
     ) {
         let response = match self.last_seen(question).filter(|_| answer.is_none() && self.has_followed) {
-            Some(seen @ Answer::Partitions(1..)) if !self.is_current => {
+            Some(seen @ Answer::Partitions(count @ 1..)) if self.may_exceed(question, count) => {
                 Response::Outdated(request_id, question, seen)
             }
             seen => Response::Catalogue(request_id, question, answer.or(seen)),
         };
         out.respond(client, response);
         self.release_reads(client, out);
+    }
+
+    /// Whether the topic may have more partitions than the lane remembers.
+    fn may_exceed(&self, question: &Question, count: u32) -> bool {
+        !self.is_current
+            || matches!(question, Question::Partitions { topic, .. } if self.growing.get(topic) > Some(&count))
     }
 
     /// What can be said when the metadata store does not answer.

@@ -439,6 +439,7 @@ impl Lane {
                 shards.shared.policies.set_partitions(topic.clone(), partitions);
                 self.catalogue.set_partitions(topic, partitions);
             }
+            Change::Growing(topic, partitions) => self.catalogue.set_growing(topic, partitions),
             Change::Following(following) => cluster.directory.set_following(following, now),
         }
     }

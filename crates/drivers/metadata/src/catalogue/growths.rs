@@ -1,15 +1,16 @@
 //! The record of a [growth](Growth) that is under way.
 //!
 //! New partitions get their subscriptions before they are listed. The record tells a deletion that they exist, and tells
-//! whoever repeats an interrupted growth where to go on.
+//! whoever repeats an interrupted growth where to go on. Brokers hear of it too, since one that loses the store from then on
+//! cannot know how many partitions the topic has.
 
 use ledger::{Revision, Versioned};
 use records::catalogue::Refusal;
 use records::intents::{Deletion, Growth, IntentId};
 
 use super::Failure;
-use crate::key;
 use crate::kv::{Op, Store, Txn, revision_of};
+use crate::{key, limits};
 
 /// Records that the topic which had this name at the revision `asked` is to have `partitions`. `None` if its own record
 /// has been rewritten since.
@@ -32,7 +33,11 @@ pub async fn begin(
         let fresh = Growth { id: IntentId(rand::random()), from: record.value, to: partitions };
         let growth =
             before.as_ref().map_or(fresh, |it| Growth { to: it.value.to.max(partitions), ..it.value });
-        let txn = Txn::of([Op::put(key::growth(topic), &growth)])
+        let mut writes = vec![Op::put(key::growth(topic), &growth)];
+        if growth.to > record.value {
+            writes.extend([Op::put(key::growing(topic), &growth.to), limits::announcement(store).await?]);
+        }
+        let txn = Txn::of(writes)
             .guarded(key::topic(topic), record.revision)
             .guarded(key::growth(topic), revision_of(&before))
             .guarded(key::deletion(topic), Revision::ABSENT);
@@ -50,12 +55,12 @@ pub async fn find(store: &impl Store, topic: &str) -> Result<Option<Versioned<Gr
 /// Records that the first `partitions` are listed, and have every subscription.
 pub async fn finish(store: &impl Store, topic: &str, id: IntentId, partitions: u32) -> Result<(), Failure> {
     while let Some(Versioned { revision, value }) = find(store, topic).await?.filter(|it| it.value.id == id) {
-        let op = if partitions >= value.to {
-            Op::Delete(key::growth(topic))
+        let txn = if partitions >= value.to {
+            Txn::of([key::growth(topic), key::growing(topic)].map(Op::Delete))
         } else {
-            Op::put(key::growth(topic), &Growth { from: value.from.max(partitions), ..value })
+            Txn::of([Op::put(key::growth(topic), &Growth { from: value.from.max(partitions), ..value })])
         };
-        if store.transact(Txn::of([op]).guarded(key::growth(topic), revision)).await?.guards_held {
+        if store.transact(txn.guarded(key::growth(topic), revision)).await?.guards_held {
             break;
         }
     }

@@ -73,6 +73,47 @@ async fn a_growth_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
     assert!(limits::changed(&store).await.unwrap() > before);
 }
 
+/// What the brokers' watch shows of a growth.
+async fn growing(store: &MemoryStore) -> Option<u32> {
+    store.get(crate::key::growing(TOPIC)).await.unwrap().map(|record| record.value)
+}
+
+#[tokio::test]
+async fn lanes_hear_of_a_growth_or_lose_their_licence_before_the_count_rises() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let (before, now) = (limits::changed(&store).await.unwrap(), deletions::now(&store).await.unwrap());
+    let growth = growths::begin(&store, TOPIC, 3, now).await.unwrap().unwrap();
+    assert!(limits::changed(&store).await.unwrap() > before);
+    assert_eq!(growing(&store).await, Some(3));
+    topics::grow(&store, TOPIC, 3, Some(growth.id)).await.unwrap();
+    growths::finish(&store, TOPIC, growth.id, 3).await.unwrap();
+    assert_eq!(growing(&store).await, None);
+
+    growths::begin(&store, TOPIC, 4, deletions::now(&store).await.unwrap()).await.unwrap().unwrap();
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    assert_eq!(growing(&store).await, None);
+}
+
+#[tokio::test]
+async fn the_deletion_of_a_partitioned_topic_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    let before = limits::changed(&store).await.unwrap();
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    assert!(limits::changed(&store).await.unwrap() > before);
+}
+
+/// No storage node has noted the deletion, so seats that are cut off with a broker still vouch for the old count.
+#[tokio::test]
+#[should_panic(expected = "Go can be told the old count")]
+async fn known_issue_a_topic_is_made_anew_with_more_partitions_only_once_no_lane_relies_on_the_old_count() {
+    let store = store();
+    topics::create(&store, TOPIC, 2).await.unwrap();
+    topics::remove(&store, TOPIC, None).await.unwrap();
+    assert!(topics::create(&store, TOPIC, 3).await.is_err(), "Go can be told the old count");
+}
+
 #[tokio::test]
 async fn a_name_is_plain_or_partitioned_and_partitions_only_grow() {
     let store = store();

@@ -272,11 +272,14 @@ pub async fn remove(
         }
         txn.then.extend([key::topic(topic), key::partitioned(topic), key::retention(topic)].map(Op::Delete));
         txn = txn.guarded(key::topic(topic), revision_of(&record)).guarded(key::retention(topic), retention);
-        txn.then.extend([key::deletion(topic), key::growth(topic)].map(Op::Delete));
+        txn.then.extend([key::deletion(topic), key::growth(topic), key::growing(topic)].map(Op::Delete));
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
             txn.then.extend(limits::forget(topic));
+        } else if record.as_ref().is_some_and(|record| record.value > 0) {
+            // It may be made anew with more partitions than a lane remembers.
+            txn.then.push(crate::starts::limits_changed());
         }
         // They are written only with the topic's record, so its guard covers them.
         if let Some(properties) = read.record::<Notes>(2)? {
