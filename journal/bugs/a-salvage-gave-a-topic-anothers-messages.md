@@ -15,7 +15,9 @@ messages from that owner or an earlier one, or a finished commit may give the sa
 come back under that name. What is left is then byte for byte the state of a topic that was never deleted and had no backlog. The salvage could only refuse every name that is older than a loss, unless its ledger has messages that are older too.
 That would rename every topic whose consumers had kept up.
 
-A cure in the writer has not been tried: a ledger could be held back until every generation that names its last topic has been deleted.
+**An attempt that was undone.** We held a deleted topic's ledger back until every generation of the state that could name it had been deleted. That takes a roll and a snapshot, which may be an hour away. Meanwhile the topic kept its place in
+the budget, so a namespace at its limit was refused a new topic although it had just deleted one, as `a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover` showed. To free the budget alone would let temporary topics
+grow a shard's table without a bound. To force a roll and a snapshot after each deletion has not been tried.
 
 **Test.** `a_name_from_an_unfinished_commit_is_not_given_to_a_later_owners_messages` and `a_name_from_a_commit_without_an_end_is_kept_if_anything_bears_it_out`.
 `known_issue_a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_its_ledgers_next_topic` is expected to fail.
