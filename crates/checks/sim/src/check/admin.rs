@@ -90,7 +90,7 @@ impl Checker {
                 self.await_answer(
                     CONSOLE,
                     id.0,
-                    Asked::Seek { topic, subscription: Some(name.to_string()), target },
+                    Asked::Seek { topic, subscription: Some(name.to_string()), target, time: None },
                 );
             }
             _ => {}

@@ -343,7 +343,7 @@ impl Checker {
         let now = self.now;
         let Some((asked_at, asked)) = self.asked.remove(&(line.socket, request_id)) else { return };
         match asked {
-            Asked::Seek { topic, subscription, target } => {
+            Asked::Seek { topic, subscription, target, time } => {
                 if succeeded {
                     probe::reached("client: a seek succeeds");
                     self.check_fresh(line, topic, asked_at, "a seek");
@@ -352,6 +352,9 @@ impl Checker {
                     subscription.and_then(|id| self.subscriptions.get_mut(&(topic, id)))
                 {
                     subscription.end_seek(now, asked_at, target, succeeded);
+                    if let Some(time) = time {
+                        subscription.allow_for_trim(now, &self.topics[topic].log, time);
+                    }
                 }
             }
             _ if !succeeded => {}

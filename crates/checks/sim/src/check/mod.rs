@@ -59,7 +59,7 @@ enum Asked {
     Producer { topic: usize, producer_id: u64, is_new: bool, millis: u64 },
     Subscribe { consumer_id: u64 },
     Ack { consumer_id: u64, covered: Vec<(Ordinal, Messages)> },
-    Seek { topic: usize, subscription: Option<String>, target: Ordinal },
+    Seek { topic: usize, subscription: Option<String>, target: Ordinal, time: Option<u64> },
     LastMessageId { topic: usize },
     Delete { topic: usize, last_id: (i64, i64) },
     Terminate { topic: usize },

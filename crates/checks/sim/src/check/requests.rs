@@ -215,9 +215,14 @@ impl Checker {
             }
             None => log.iter().take_while(|stored| Some(stored.publish_time) < seek.publish_time).count(),
         };
+        let time = seek.publish_time.filter(|_| self.retention.is_some());
         if let Some(name) = subscription.clone() {
-            self.subscriptions.get_mut(&(topic, name)).expect("it has attached").begin_seek(self.now, target);
+            let subscription = self.subscriptions.get_mut(&(topic, name)).expect("it has attached");
+            subscription.begin_seek(self.now, target);
+            if let Some(time) = time {
+                subscription.allow_for_trim(self.now, log, time);
+            }
         }
-        self.await_answer(socket, seek.request_id, Asked::Seek { topic, subscription, target });
+        self.await_answer(socket, seek.request_id, Asked::Seek { topic, subscription, target, time });
     }
 }

@@ -3,7 +3,7 @@
 //! An ack *may* count from the moment it reaches a broker, and *must* count from the moment its
 //! receipt leaves one. Between the two, either behaviour is right. A seek is treated the same way.
 
-use ledger::Incarnation;
+use ledger::{GenerationId, Incarnation};
 
 use super::Step;
 use super::topic::{Ordinal, Stored, Topic};
@@ -141,6 +141,13 @@ impl Subscription {
         self.acks.iter_mut().skip(target).for_each(|acks| acks.receipts.clear());
     }
 
+    /// A seek to a time begins at the first match that retention has kept, and a client can see a trim before the checker
+    /// does. So where publish times fall, it may skip an entry from before that time, unless a match precedes that in its ledger.
+    pub fn allow_for_trim(&mut self, now: Step, log: &[Stored], time: u64) {
+        let times = log.iter().map(|stored| (stored.position.generation, stored.publish_time));
+        behind_a_trim(times, time).into_iter().for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
+    }
+
     /// A seek that arrived at `arrived_at` is answered. If it failed, it may still have applied.
     pub fn end_seek(&mut self, now: Step, arrived_at: Step, target: Ordinal, succeeded: bool) {
         self.seeks_open -= 1;
@@ -154,5 +161,30 @@ impl Subscription {
                 self.skipped_at = 0;
             }
         }
+    }
+}
+
+/// The entries from before `time` that follow a match, but only in earlier generations.
+fn behind_a_trim(log: impl Iterator<Item = (GenerationId, u64)>, time: u64) -> Vec<Ordinal> {
+    let (mut matched_in, mut found) = (None, Vec::new());
+    for (ordinal, (generation, published)) in log.enumerate() {
+        if published >= time {
+            matched_in = Some(generation);
+        } else if matched_in.is_some_and(|earlier| earlier < generation) {
+            found.push(ordinal);
+        }
+    }
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seek_by_time_may_skip_only_older_entries_that_a_trim_can_have_put_first() {
+        let log = [(1, 10), (2, 20), (2, 10), (3, 10), (3, 30), (3, 10), (4, 20)];
+        let log = log.map(|(generation, time)| (GenerationId(generation), time));
+        assert_eq!(behind_a_trim(log.into_iter(), 20), [3]);
     }
 }
