@@ -18,6 +18,7 @@ has sent it away, since a new attach tells the length. The doubling from one to 
 A queue of over 131,072 would need too much padding, so that consumer's seek to an ID is refused, with an error that says so.
 
 A client that cannot read an entry does not count it. Once it has acked that entry, or given back an encrypted one, and still owes permits at two looks of housekeeping, it is sent away, which resets its count.
+So is one [whose queue has shrunk](a-paced-consumer-stalled-after-a-nack.md).
 
 The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/seekers.rs`). So every later owner knows, and a restarted application
 is not slowed. The consumer's own seek to a time before that ID fails with an error, and it goes on where it was. If another consumer or an operator takes the subscription back there, it is refused with an error that says to create it anew.
@@ -29,7 +30,7 @@ A consumer that is not durable is paced too. It then names the same ID at each a
 
 - A client that passes over much of a long batch, as after a seek into it, grants early, and needs more padding while it holds that batch. Releases 0.17 and 0.18 [queue an empty list](old-go-panicked-at-a-second-reconnection.md) for a batch of padding,
   and so panicked at the next seek. That padding now consists of middle chunks of a message that does not exist, which every release counts and drops, with a warning for each.
-- An application that nacked one message of a batch, and took over ten seconds for the rest, was sent away. It got that batch from its start again and again, and never finished it. A nack now counts only for an encrypted entry.
+- An application that nacked one message of a batch, and took over ten seconds for the rest, was sent away. It got that batch from its start again and again, and never finished it. The nack of a batch now counts only if that is encrypted.
 - After a seek to a time before its ID, the consumer was refused, and its application's next `Seek` never returned. So that seek to a time is now refused instead, unless it comes while the consumer is not attached.
 - An application that always nacked a message of some batch, and took longer for the rest than its nack's delay, got nothing but that batch. What is given back goes before new entries, and a paced consumer takes only one.
   Its nacks now wait until it has been sent half a queue of new messages, unless there are none, or it has been ready for one for a second. To wait for just one new entry left the real client crawling.

@@ -334,6 +334,11 @@ def go_consumers_after_seeks(site):
     return go(cluster, "consumers-after-seeks", unload=cluster.unload)
 
 
+@case
+def go_seeker_short_of_memory(site):
+    return go(Cluster(site), "seeker-short-of-memory")
+
+
 def go_through_faults(site, name):
     cluster = Cluster(site)
     return go(cluster, name, unload=cluster.unload, restart=lambda: cluster.restart(cluster.owner(), signal.SIGKILL))

@@ -22,7 +22,7 @@ struct Go {
     /// Until it is this long, the queue doubles when the next message is handed over, once for each entry.
     queue_max: u32,
     may_grow: bool,
-    counted: u32,
+    counted: i32,
     taken: Vec<u64>,
 }
 
@@ -86,9 +86,26 @@ impl Go {
     }
 
     fn count(&mut self, messages: u32) {
-        self.counted += messages;
-        if self.counted >= (self.queue_size / 2).max(1) {
-            self.rig.tell(A, Flow { consumer_id: 0, permits: std::mem::take(&mut self.counted) });
+        self.counted += messages as i32;
+        if self.counted >= (self.queue_size as i32 / 2).max(1) {
+            self.rig.tell(A, Flow { consumer_id: 0, permits: std::mem::take(&mut self.counted) as u32 });
+        }
+    }
+
+    /// A queue that scales by itself is halved when its client is short of memory, and the difference is taken off the count.
+    fn shrink(&mut self) {
+        self.counted -= self.queue_size.div_ceil(2) as i32;
+        self.queue_size /= 2;
+    }
+
+    /// Lets half a minute pass, and attaches again if it has been sent away.
+    fn idle(&mut self) {
+        for _ in 0..6 {
+            self.rig.wait(5000);
+            self.read();
+        }
+        if self.rig.inspect().subscriptions[0].consumers.is_empty() {
+            self.attach();
         }
     }
 
@@ -333,8 +350,78 @@ fn gos_consumer_may_finish_a_batch_slowly_after_its_application_has_given_one_me
     go.attach();
     go.take(1);
     go.rig.ask(A, redeliver(&ids[2..3]));
-    (0..20).for_each(|_| go.rig.wait(5000));
-    assert_eq!(go.rig.heard(A), []);
+    let attaches = go.request.request_id;
+    (0..4).for_each(|_| go.idle());
+    assert_eq!((go.request.request_id, go.queue.len(), go.queue[0].2), (attaches, 1, 6));
+    assert_eq!(go.take_all(), 1);
+    assert_eq!(go.request.request_id, attaches);
+    assert!(go.taken.contains(&11));
+}
+
+#[test]
+fn gos_consumer_goes_on_after_a_nack_although_its_queue_has_shrunk() {
+    for kind in [SubType::Shared, SubType::KeyShared, SubType::Exclusive] {
+        for (first, size) in [(1, 2), (1, 3), (1, 4), (1, 1000), (2, 4), (2, 16), (2, 125)] {
+            let (mut go, ids) = Go::new(kind);
+            go.seek(ids[first]);
+            go.queue_size = size;
+            go.attach();
+            go.shrink();
+            go.take(7);
+            go.rig.tell(A, redeliver(&ids[first..=first]));
+            go.idle();
+            assert_eq!(go.take_all(), 1);
+            assert!(go.taken.contains(&11), "{kind:?} with a queue of {size} gets only {:?}", go.taken);
+        }
+    }
+}
+
+#[test]
+fn a_nack_counts_as_a_redelivery_although_its_consumer_is_sent_away_for_its_count() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[1]);
+    go.attach();
+    go.rig.tell(A, redeliver(&ids[1..2]));
+    (0..3).for_each(|_| go.rig.wait(5000));
+    assert!(matches!(go.rig.heard(A)[..], [Command::CloseConsumer(_)]));
+    go.rig.ask(A, subscribe(SubType::Shared));
+    go.rig.flow(A, 1);
+    go.rig.wait(2000);
+    assert!(go.rig.heard(A).iter().any(|it| matches!(it, Command::Message(it) if it.redelivery_count == 1)));
+}
+
+#[test]
+#[should_panic(expected = "it gets no more")]
+fn known_issue_gos_consumer_goes_on_without_an_ack_although_its_queue_has_shrunk() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[1]);
+    go.queue_size = 2;
+    go.attach();
+    go.shrink();
+    go.take(1);
+    go.idle();
+    assert_eq!(go.queue.len(), 1, "it gets no more");
+}
+
+/// Two of the client's threads count, so what they add at the same moment comes in one grant.
+#[test]
+fn gos_consumer_goes_on_after_a_nack_although_a_grant_was_taken_for_a_doubling() {
+    for (kind, nacked) in [(SubType::KeyShared, 2..3), (SubType::Exclusive, 2..3), (SubType::Exclusive, 0..0)]
+    {
+        let (mut go, ids) = Go::new(kind);
+        go.seek(ids[2]);
+        go.queue_size = 4;
+        go.attach();
+        go.queue.clear();
+        for messages in [3, 4] {
+            go.count(messages);
+            go.read();
+        }
+        go.rig.tell(A, redeliver(&ids[nacked]));
+        go.idle();
+        assert_eq!(go.take_all(), 1);
+        assert!(go.taken.contains(&11), "{kind:?} gets only {:?}", go.taken);
+    }
 }
 
 #[test]

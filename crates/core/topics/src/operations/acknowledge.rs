@@ -219,12 +219,13 @@ pub fn redeliver(
     let oldest = offsets.iter().min().copied();
     // Its client gives back the permits of all that it had queued.
     subscription.consumer(handle).first_grant = None;
-    let pace = subscription.consumer(handle).pace.as_mut().filter(|_| oldest.is_some());
-    let is_put_off = pace.is_some_and(|pace| pace.on_redeliver(&offsets));
+    let offsets = (!request.ids.is_empty()).then_some(offsets);
+    let pace = subscription.consumer(handle).pace.as_mut();
+    let is_put_off = pace.is_some_and(|pace| pace.on_redeliver(offsets.as_deref()));
     // A reader gives back only what it cannot decrypt, and will never ack that.
     subscription.consumer(handle).opening.take_if(|it| matches!(it, Opening::OneAtATime { .. }));
     if !is_put_off {
-        subscription.redeliver(handle, (!request.ids.is_empty()).then_some(offsets), request.epoch);
+        subscription.redeliver(handle, offsets, request.epoch);
     }
     if let Some(offset) = oldest {
         readers::note_given_back(shard, key, handle, offset, cx);

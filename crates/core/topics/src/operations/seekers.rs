@@ -137,7 +137,8 @@ pub fn settle(consumer: &mut Consumer, start: MessageId, request: &ConsumerOptio
 /// Evicts the consumers whose clients do not count their permits as they were taken to.
 pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     let subscriptions = shard.table[ledger].subscriptions.iter_mut();
-    let miscounted: Vec<_> = subscriptions.flat_map(|subscription| subscription.review_paces()).collect();
+    let miscounted: Vec<_> =
+        subscriptions.flat_map(|subscription| subscription.review_paces(cx.events)).collect();
     for address in miscounted {
         detach::evict(shard, address, cx);
     }

@@ -9,6 +9,9 @@
 //! A queue may double by itself, and the client then adds the growth to its count. That brings a grant which is larger
 //! than a step, but so does a batch that it passes over. More padding tells the two apart, since it draws another grant
 //! that has the size of the step as it now is.
+//!
+//! It may also be halved, and the client then takes that off its count, so that the last grant never comes. A consumer that
+//! is known to be miscounted is sent away, which resets its count and loses nothing.
 
 use std::time::Duration;
 
@@ -18,7 +21,7 @@ use ledger::log::Log;
 use super::Subscription;
 use super::chunks::piece_of;
 use super::round::Round;
-use crate::api::{Address, Events};
+use crate::api::{Address, Event, Events};
 use crate::entries::{CachedEntry, Offset, metadata_of};
 
 /// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
@@ -62,10 +65,14 @@ struct Debt {
     growth: Growth,
     /// Since when it has been seen to owe nothing.
     paid_since: Option<Time>,
-    /// Whether that entry is encrypted. A client gives back no other without counting it.
-    is_encrypted: bool,
-    /// Whether it has asked for such an entry again.
+    /// Whether a client that gives that entry back has nothing left of it. So it is with one message, or an encrypted entry.
+    goes_back_whole: bool,
+    /// Whether it has asked for that entry again.
     is_given_back: bool,
+    /// Whether it has been sent a queue of padding since, to show its step.
+    is_probed: bool,
+    /// Whether a grant was smaller than a step, so that the queue is shorter than it is taken to be.
+    has_small_grant: bool,
     /// Whether housekeeping has seen that it is done with that entry, and still owes permits.
     is_overdue: bool,
 }
@@ -95,6 +102,7 @@ impl Pace {
             return (permits <= PACED_QUEUE_MAX).then_some((permits, 0));
         };
         let is_irregular = permits > self.step();
+        self.debt.has_small_grant |= permits < self.step();
         let padding = self.debt.padding.min(permits);
         self.debt.padding -= padding;
         let mut probe = 0;
@@ -136,7 +144,7 @@ impl Pace {
             self.advance = self.advance.saturating_add(entry.summary.messages());
         }
         self.unsent_from = self.unsent_from.max(offset + 1);
-        self.debt.is_encrypted = metadata_of(&entry.body).is_encrypted;
+        self.debt.goes_back_whole = entry.summary.messages() == 1 || metadata_of(&entry.body).is_encrypted;
         self.debt.held = Some(offset);
         self.pad()
     }
@@ -157,11 +165,12 @@ impl Pace {
         messages
     }
 
-    /// Notes the entries that it asks for again. Its application may do that in the middle of a batch. Returns whether they
-    /// are put off, until [`Subscription::follow_pace`] takes them back.
-    pub fn on_redeliver(&mut self, offsets: &[Offset]) -> bool {
+    /// Notes the entries that it asks for again, or with `None` that it asks for all. Its application may do that in the middle
+    /// of a batch. Returns whether they are put off, until [`Subscription::follow_pace`] takes them back.
+    pub fn on_redeliver(&mut self, offsets: Option<&[Offset]>) -> bool {
         let debt = &mut self.debt;
-        debt.is_given_back |= debt.is_encrypted && debt.held.is_some_and(|held| offsets.contains(&held));
+        debt.is_given_back |= debt.held.is_some_and(|held| offsets.is_none_or(|it| it.contains(&held)));
+        let Some(offsets) = offsets.filter(|it| !it.is_empty()) else { return false };
         let is_put_off = self.queue.is_some() && self.nacks.len() + offsets.len() <= NACKS_MAX;
         if is_put_off {
             self.nacks.extend(offsets);
@@ -202,17 +211,30 @@ impl Subscription {
 
     /// The consumers whose counts have been in doubt since the last call, as when they owe permits for an entry that they
     /// are done with because they could not read it. A new attach resets their count.
-    pub fn review_paces(&mut self) -> Vec<Address> {
-        let mut miscounted = Vec::new();
+    ///
+    /// One that has given a batch back may be slow with the rest of it, or miscounted. It would never ack that batch, so
+    /// it is sent padding, whose grants tell.
+    pub fn review_paces(&mut self, events: &mut impl Events) -> Vec<Address> {
+        let (mut miscounted, mut nacks) = (Vec::new(), Vec::new());
         for consumer in &mut self.consumers {
-            let Some(Pace { debt, .. }) = consumer.pace.as_deref_mut() else { continue };
+            let Some(pace) = consumer.pace.as_deref_mut() else { continue };
+            let debt = &mut pace.debt;
             let is_done = debt.held.map_or(debt.growth == Growth::Suspected, |held| {
-                debt.owed > 0 && (debt.is_given_back || self.cursor.is_acked(held))
+                debt.owed > 0 && ((debt.is_given_back && debt.goes_back_whole) || self.cursor.is_acked(held))
             });
-            let is_in_doubt = is_done || debt.growth == Growth::Unknown;
+            let is_in_doubt =
+                is_done || debt.growth == Growth::Unknown || (debt.has_small_grant && debt.owed > 0);
             if std::mem::replace(&mut debt.is_overdue, is_in_doubt) && is_in_doubt {
                 miscounted.push(consumer.address);
+                nacks.push((consumer.handle, std::mem::take(&mut pace.nacks)));
+            } else if !is_in_doubt && debt.is_given_back && debt.owed > 0 && !debt.is_probed {
+                debt.is_probed = true;
+                events.emit(consumer.address, Event::LatePadding(pace.add_padding(2 * pace.step())));
             }
+        }
+        // They count as redeliveries, or an entry that always ends like this would never reach a dead letter topic.
+        for (handle, nacks) in nacks {
+            self.redeliver(handle, Some(nacks), None);
         }
         miscounted
     }
