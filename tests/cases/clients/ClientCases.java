@@ -25,6 +25,26 @@ public class ClientCases extends TopicCases {
         Runtime.getRuntime().halt(0);
     }
 
+    /** It subscribes to a pattern when etcd has just gone, and again when the brokers have noticed that. */
+    static String patternThroughAnOutage() throws Exception {
+        client.newProducer().topic(TOPIC).create().send(new byte[1]);
+        cause("fail");
+        var subscribes = new ArrayList<CompletableFuture<Consumer<byte[]>>>();
+        for (String name : List.of("early", "late")) {
+            var builder = client.newConsumer().topicsPattern(TOPIC + ".*").subscriptionName(name);
+            subscribes.add(builder.subscriptionInitialPosition(SubscriptionInitialPosition.Earliest).subscribeAsync());
+            Thread.sleep(4000);
+        }
+        cause("heal");
+        try {
+            int served = 0;
+            for (var subscribe : subscribes) served += subscribe.get().receive(30, SECONDS) == null ? 0 : 1;
+            return verdict(served == 2, served + " of 2 consumers got the message");
+        } catch (ExecutionException error) {
+            return verdict(false, "the subscribe raised " + error.getCause());
+        }
+    }
+
     /** It takes 260 ms over each of its first 500 messages. Control: it takes no time. */
     static String slowConsumer() throws Exception {
         int small = 0, large = 0;

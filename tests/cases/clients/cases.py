@@ -97,6 +97,15 @@ def python_inherits_a_begun_batch(site):
 
 
 @case
+def java_pattern_through_an_outage(site):
+    """etcd is away for eight seconds. Control: it stays."""
+    cluster = Cluster(site)
+    members = [] if CONTROL else cluster.named("meta")
+    fail, heal = (lambda: [cluster.end(name) for name in members]), (lambda: [cluster.start(name) for name in members])
+    return java(cluster, "patternThroughAnOutage", fail=fail, heal=heal)
+
+
+@case
 def java_slow_consumer_of_chunks(site):
     cluster, _ = with_large_message(site)
     return with_backlog(cluster, java(cluster, "slowConsumer"))

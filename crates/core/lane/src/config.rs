@@ -33,7 +33,8 @@ pub struct Tuning {
     pub message_bytes_max: usize,
     /// Whether the balancer may move shards.
     pub balance: bool,
-    /// How long a lookup or an attach waits for a takeover. Keep it within the clients' operation timeout.
+    /// How long a lookup or an attach waits for a takeover, and a list of topics for the metadata store. Keep it
+    /// within the clients' operation timeout.
     pub hold_seconds: u64,
     /// A client that has been silent for this long is pinged, and after twice as long it is dropped.
     pub keep_alive_seconds: NonZeroU32,

@@ -75,6 +75,7 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 asks_before_attaching: true,
+                asks_again_for_a_list: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,
@@ -92,6 +93,7 @@ impl Dialect {
                 dies_of_a_refused_send: true,
                 attaches_after_closing: true,
                 miscredits_chunks: true,
+                asks_again_for_a_list: true,
                 starts_afresh_when_attached: true,
                 ..official
             },

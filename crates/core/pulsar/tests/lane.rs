@@ -1,5 +1,7 @@
 //! What only a whole lane can get wrong.
 
+use std::ops::RangeInclusive;
+
 use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request, Status, Welcome};
@@ -258,19 +260,75 @@ fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth(
     assert_eq!(count(other, "t", later), Some(3));
 }
 
-/// Java's client gives that error to the application that subscribes to a pattern.
-#[test]
-#[should_panic(expected = "the list is refused")]
-fn known_issue_a_list_of_topics_outlasts_a_short_loss_of_the_store() {
-    let port = &mut Port::default();
-    let server = &mut server(port);
+/// A lane that has been asked for a list of topics by a client of this version, while it `is_following` or not.
+fn asked_for_a_list(port: &mut Port, version: &str, is_following: bool) -> Server {
+    let mut server = server(port);
     let client = ClientId(1);
+    let connect = Connect { client_version: version.into(), protocol_version: 20, ..Default::default() };
     let list = pulsar_wire::GetTopicsOfNamespace { namespace: "public/default".into(), ..Default::default() };
-    batch(server, port, [Input::ClientOpened(client), Input::Client(client, Connect::default().into())]);
-    batch(server, port, [Input::Cluster(lane::Input::Change(Change::Following(false)))]);
-    batch(server, port, [Input::Client(client, list.into())]);
-    let is_refusal = |it: &Command| matches!(it, Command::Error(it) if it.message.contains("metadata store"));
-    assert!(!port.sent.iter().any(is_refusal), "the list is refused");
+    batch(&mut server, port, [Input::ClientOpened(client), Input::Client(client, connect.into())]);
+    port.sent.clear();
+    batch(&mut server, port, [change(Change::Following(is_following)), Input::Client(client, list.into())]);
+    server
+}
+
+/// Flushes the lane ten times in each of these seconds, and then gives it `inputs`.
+fn pass(
+    server: &mut Server,
+    port: &mut Port,
+    seconds: RangeInclusive<u64>,
+    inputs: impl IntoIterator<Item = Input>,
+) {
+    let at = |tenth| Now { time: ledger::Time(tenth * 100_000), wall: ledger::WallTime(tenth * 100) };
+    let last = seconds.end() * 10 + 9;
+    (seconds.start() * 10..=last).for_each(|tenth| server.flush(at(tenth), port));
+    let end = at(last);
+    inputs.into_iter().for_each(|input| server.handle(end, input, port));
+    server.flush(end, port);
+    server.lane.check_invariants();
+}
+
+/// Java's client gives a refusal to the application that subscribes to a pattern.
+#[test]
+fn a_list_of_topics_outlasts_a_short_loss_of_the_store() {
+    for is_following in [false, true] {
+        let port = &mut Port::default();
+        let server = &mut asked_for_a_list(port, "Pulsar-Java-v4.2.4", is_following);
+        let reply = |id, answer| Input::Cluster(lane::Input::Catalogue(id, answer));
+        let failure = port.questions.pop().map(|id| reply(id, None));
+        batch(server, port, failure.into_iter().chain([change(Change::Following(false))]));
+        pass(server, port, 0..=17, [change(Change::Following(true))]);
+        assert_eq!(port.sent, [], "the list is refused");
+        pass(server, port, 18..=18, []);
+        let [id] = port.questions[..] else { panic!("{:?}", port.questions) };
+        let list = records::catalogue::TopicList { names: Vec::new(), is_filtered: false };
+        pass(server, port, 19..=19, [reply(id, Some(Answer::Topics(list)))]);
+        assert!(matches!(port.sent[..], [Command::GetTopicsOfNamespaceResponse(_)]), "{:?}", port.sent);
+    }
+}
+
+#[test]
+fn a_list_of_topics_is_refused_before_its_client_times_out_and_at_once_if_that_can_ask_elsewhere() {
+    for (version, seconds) in [("Pulsar-Java-v4.2.4", 21), ("Pulsar-Go-v0.21.0", 0), ("Pulsar-CPP-v4.1.0", 0)]
+    {
+        let port = &mut Port::default();
+        let server = &mut asked_for_a_list(port, version, false);
+        pass(server, port, 0..=seconds, []);
+        assert!(matches!(port.sent[..], [Command::Error(_)]), "{version}: {:?}", port.sent);
+    }
+}
+
+#[test]
+fn a_list_of_topics_is_not_asked_for_again_once_its_client_has_gone() {
+    for is_following in [false, true] {
+        let port = &mut Port::default();
+        let server = &mut asked_for_a_list(port, "Pulsar-Java-v4.2.4", is_following);
+        let failure = port.questions.pop().map(|id| Input::Cluster(lane::Input::Catalogue(id, None)));
+        batch(server, port, [Input::ClientClosed(ClientId(1))].into_iter().chain(failure));
+        pass(server, port, 1..=1, [change(Change::Following(true))]);
+        pass(server, port, 2..=3, []);
+        assert!(port.questions.is_empty() && port.sent.is_empty());
+    }
 }
 
 /// Whether Go is told a count by a lane that has just had its licence renewed, has heard these changes, and has lost the store.

@@ -45,6 +45,8 @@ pub struct Inquiries<A> {
     readers: FxHashMap<ClientId, Reads<A>>,
     unsent: VecDeque<Inquiry<A>>,
     in_flight: BTreeMap<MetaId, Inquiry<A>>,
+    /// Reads that the store has not answered, and that are to be asked again. They still count as ahead.
+    put_off: Vec<Inquiry<A>>,
 }
 
 impl<A> Inquiries<A> {
@@ -54,6 +56,7 @@ impl<A> Inquiries<A> {
             readers: FxHashMap::default(),
             unsent: VecDeque::new(),
             in_flight: BTreeMap::new(),
+            put_off: Vec::new(),
         }
     }
 
@@ -92,12 +95,25 @@ impl<A> Inquiries<A> {
         self.readers.get(&client).is_some_and(|reads| !reads.waiting.is_empty())
     }
 
-    /// Drops the reads that have not left a client's queue.
+    /// Drops the reads that have not left a client's queue, or have been put off.
     pub fn forget(&mut self, client: ClientId) {
-        self.readers.remove(&client);
+        if self.readers.remove(&client).is_some() {
+            self.put_off.retain(|inquiry| inquiry.reader != Some(client));
+        }
     }
 
-    /// The next question to ask. Hand it to [`Self::asked`] or to [`Self::finish`].
+    /// Keeps a read until [`Self::ask_again`], or drops it if its client has gone.
+    pub fn put_off(&mut self, inquiry: Inquiry<A>) {
+        if inquiry.reader.is_some_and(|client| self.readers.contains_key(&client)) {
+            self.put_off.push(inquiry);
+        }
+    }
+
+    pub fn ask_again(&mut self) {
+        self.unsent.extend(self.put_off.drain(..));
+    }
+
+    /// The next question to ask. Hand it to [`Self::asked`], [`Self::put_off`] or [`Self::finish`].
     pub fn next(&mut self) -> Option<Inquiry<A>> {
         self.unsent.pop_front()
     }
@@ -111,6 +127,12 @@ impl<A> Inquiries<A> {
         let recalled =
             self.in_flight.extract_if(.., |_, it| matches!(it.question, Question::Partitions { .. }));
         self.unsent.extend(recalled.map(|(_, inquiry)| inquiry));
+    }
+
+    /// Puts off the read that has had this reply, if it `may_wait`. Returns whether it did.
+    pub fn put_off_if(&mut self, id: MetaId, may_wait: impl Fn(&A) -> bool) -> bool {
+        let inquiry = self.in_flight.extract_if(id..=id, |_, it| may_wait(&it.asker)).next();
+        inquiry.map(|(_, inquiry)| self.put_off(inquiry)).is_some()
     }
 
     /// The question that this reply answers, which is then finished.
@@ -133,8 +155,8 @@ impl<A> Inquiries<A> {
     /// Panics if a client's count of reads differs from what it stands for.
     pub fn check_invariants(&self) {
         for (&client, reads) in &self.readers {
-            let ahead =
-                self.unsent.iter().chain(self.in_flight.values()).filter(|it| it.reader == Some(client));
+            let all = self.unsent.iter().chain(self.in_flight.values()).chain(&self.put_off);
+            let ahead = all.filter(|it| it.reader == Some(client));
             assert_eq!(reads.ahead, ahead.count(), "a client's queue counts the reads that have left it");
         }
     }

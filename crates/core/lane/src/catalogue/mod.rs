@@ -2,7 +2,8 @@
 //!
 //! The watched records could be a moment behind the command that created a topic, so the metadata store itself is
 //! asked. While it does not answer, partitions are given as last seen, so that clients can still reach the topics
-//! that exist. A lane that cannot know that it has heard of every growth says so with its answer.
+//! that exist. A lane that cannot know that it has heard of every growth says so with its answer. A list of topics cannot be
+//! given from memory, so it waits for the store, unless its client would rather ask another broker.
 
 mod bookmarks;
 mod head_starts;
@@ -12,8 +13,8 @@ mod watchers;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledger::ShardId;
 use ledger::meta::MetaId;
+use ledger::{ShardId, Time};
 use records::TopicPath;
 use records::catalogue::{Admission, Answer, Question};
 use topics::ClientId;
@@ -57,8 +58,15 @@ pub struct Catalogue {
 
 #[derive(Clone, Copy, Debug)]
 enum Asker {
-    Client { client: ClientId, request_id: u64 },
+    Client { client: ClientId, request_id: u64, until: Option<Time> },
     Attaches(ShardId, AdmissionId),
+}
+
+impl Asker {
+    /// Whether it is better served by a later answer than by a refusal now.
+    fn may_wait(&self, now: Time) -> bool {
+        matches!(*self, Self::Client { until: Some(until), .. } if now < until)
+    }
 }
 
 impl Catalogue {
@@ -92,11 +100,19 @@ impl Catalogue {
         };
     }
 
-    /// Queues a client's question.
-    pub fn ask(&mut self, client: ClientId, request_id: u64, question: Question, out: &mut impl Protocol) {
+    /// Queues a client's question. If it is for a list, it may wait `until` then for the metadata store.
+    pub fn ask(
+        &mut self,
+        client: ClientId,
+        request_id: u64,
+        question: Question,
+        until: Option<Time>,
+        out: &mut impl Protocol,
+    ) {
+        let until = until.filter(|_| matches!(question, Question::Topics(_)));
         let has_large_answer = matches!(question, Question::Topics(_) | Question::Schema { .. });
         match self.inquiries.push(
-            Asker::Client { client, request_id },
+            Asker::Client { client, request_id, until },
             question,
             has_large_answer.then_some(client),
         ) {
@@ -127,6 +143,12 @@ impl Catalogue {
         self.admissions.clear();
     }
 
+    /// Asks again for what the metadata store has not answered.
+    pub fn tick(&mut self, cluster: &mut Cluster, out: &mut impl Protocol) {
+        self.watchers.tick(&mut cluster.env, out);
+        self.inquiries.ask_again();
+    }
+
     /// Passes on the queued questions.
     pub fn flush(&mut self, cluster: &mut Cluster, out: &mut impl Protocol) {
         for (id, question) in self.watchers.unsent.drain(..) {
@@ -138,9 +160,13 @@ impl Catalogue {
             // In the catalogue's queue they would wait for each timeout ahead of them, and keep clients from attaching.
             self.inquiries.recall_partitions();
         }
+        let has_lost_store = !is_following && self.has_followed;
         while let Some(inquiry) = self.inquiries.next() {
             match inquiry.asker {
-                Asker::Client { client, request_id } if !is_following && self.has_followed => {
+                asker if has_lost_store && asker.may_wait(cluster.env.now.time) => {
+                    self.inquiries.put_off(inquiry)
+                }
+                Asker::Client { client, request_id, .. } if has_lost_store => {
                     self.inquiries.finish(&inquiry);
                     self.respond(client, request_id, &inquiry.question, None, out);
                 }
@@ -161,6 +187,9 @@ impl Catalogue {
         cluster: &mut Cluster,
         out: &mut impl Protocol,
     ) -> Option<(ShardId, AdmissionId, Option<Answer>)> {
+        if answer.is_none() && self.inquiries.put_off_if(id, |asker| asker.may_wait(cluster.env.now.time)) {
+            return None;
+        }
         match self.inquiries.answered(id) {
             Some(Inquiry { asker: Asker::Attaches(shard, id), question, .. }) => {
                 let Question::Admit(admission) = question else {
@@ -169,7 +198,7 @@ impl Catalogue {
                 self.admissions.remove(&admission);
                 return Some((shard, id, answer));
             }
-            Some(Inquiry { asker: Asker::Client { client, request_id }, question, .. }) => {
+            Some(Inquiry { asker: Asker::Client { client, request_id, .. }, question, .. }) => {
                 self.respond(client, request_id, &question, answer, out);
             }
             None => self.watchers.on_answer(id, answer, &mut cluster.env, out),

@@ -293,7 +293,7 @@ impl Lane {
         self.shards.alerts.review(&self.shards.table, &self.cluster.env);
         self.unreadable.hand_over(&self.shards.table, &mut self.cluster);
         self.attaching(out).tick();
-        self.catalogue.watchers.tick(&mut self.cluster.env, out);
+        self.catalogue.tick(&mut self.cluster, out);
         self.cluster.directory.tick(now);
         self.review_moves(out);
         self.put_off_moves();

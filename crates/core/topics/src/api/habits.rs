@@ -84,6 +84,8 @@ pub struct Habits {
     pub miscredits_chunks: bool,
     /// A producer attaches again only if its connection is closed.
     pub ignores_eviction: bool,
+    /// If a list of topics is refused for now, it asks again by itself, and at another broker if it knows one.
+    pub asks_again_for_a_list: bool,
 }
 
 impl Habits {
