@@ -376,7 +376,7 @@ Four scenarios ran with the seed 697492, with up to six times as many runnable t
 **37. A Go reader missed a message when its broker was killed** (`reader-gap-free`, in `storm`; breaks B4 and D5). [Its client queued an entry of a connection that it had closed](bugs/go-read-a-closed-connection.md), as in finding 25,
 but this time a failed write had closed it, and a fifth of a second was enough.
 
-**38. Java's subscribe to a pattern failed while its broker had no etcd** (`no-fatal-error`, in `mixed` and `moves`; breaks D24). [Such a broker refuses to list topics](bugs/a-list-of-topics-was-refused.md).
+**38. Java's subscribe to a pattern failed while its broker had no etcd** (`no-fatal-error`, in `mixed` and `moves`; breaks D24). [Such a broker refused to list topics](bugs/a-list-of-topics-was-refused.md).
 
 In `tls`, three of Java's producers took 32 s to open for the first time, which fails B11. Nothing in that process opened for its first 30 s, while Python's and Go's clients opened within two. So it seems to have been starved as it started.
 

@@ -101,8 +101,13 @@ def java_pattern_through_an_outage(site):
     """etcd is away for eight seconds. Control: it stays."""
     cluster = Cluster(site)
     members = [] if CONTROL else cluster.named("meta")
-    fail, heal = (lambda: [cluster.end(name) for name in members]), (lambda: [cluster.start(name) for name in members])
-    return java(cluster, "patternThroughAnOutage", fail=fail, heal=heal)
+
+    def fail():
+        for name in members:
+            del site.pids[f"{name}'s etcd"]  # It dies with its member.
+            cluster.end(name)
+
+    return java(cluster, "patternThroughAnOutage", fail=fail, heal=lambda: [cluster.start(name) for name in members])
 
 
 @case
@@ -584,6 +589,14 @@ def old_go_consumer_through_two_moves(site):
         cluster.begin_unload(cluster.http_port)
         time.sleep(3)
     return process.poll() is None, "it lived" if process.poll() is None else f"its process ended with status {process.returncode}"
+
+
+@case
+def old_go_consumer_listens_late(site):
+    """A consumer of release 0.17 is sent away after its subscribe is answered, and before it listens. Control: it is of the latest release."""
+    cluster = Cluster(site)
+    command = [PROGRAMS / ("go-producers" if CONTROL else "go-0.17.0-producers"), "listen-late", cluster.url, TOPIC]
+    return drive(command, {"unload": lambda: (cluster.unload(), time.sleep(0.5)), "publish": lambda: cluster.publish(numbers(1))})
 
 
 REFUSER = """

@@ -72,6 +72,12 @@ impl Scene {
         }
     }
 
+    /// How often the broker closes a consumer in so many seconds.
+    fn closes_within(&mut self, seconds: u32) -> usize {
+        (0..4 * seconds).for_each(|_| self.rig.tick(None));
+        self.heard().iter().filter(|command| matches!(command, Command::CloseConsumer(_))).count()
+    }
+
     fn lose_shard(&mut self) {
         self.rewrite(|change| match change {
             Change::Broker(_, Some(record)) => Some(Change::Broker(
@@ -159,6 +165,41 @@ fn known_issue_a_question_is_answered_although_its_broker_is_cut_off() {
     server.turn_away(scene.client, "it must go", port);
     let is_error = |command: &Command| matches!(command, Command::Error(_));
     assert!(!port.heard.iter().any(is_error), "the question has failed");
+}
+
+/// Its client drops a close that it reads just after the answer to its subscribe.
+#[test]
+fn an_old_consumer_of_gos_that_is_closed_just_after_its_answer_is_closed_again() {
+    for version in ["Pulsar-Go-v0.17.0", "Pulsar-Go-v0.19.0"] {
+        for send_away in [Scene::unload, Scene::lose_shard] {
+            let mut scene = Scene::new(version);
+            send_away(&mut scene);
+            scene.heard();
+            assert_eq!(scene.closes_within(2), 2, "its client may not have listened yet");
+            assert_eq!(scene.closes_within(20), 2);
+        }
+    }
+}
+
+#[test]
+fn no_close_is_repeated_that_was_heard_or_could_hit_the_next_subscribe() {
+    for version in ["Pulsar-Go-v0.20.0", "Pulsar-Go-version-unknown", "Pulsar-Java-v4.2.4"] {
+        let mut scene = Scene::new(version);
+        scene.unload();
+        assert_eq!(scene.closes_within(5), 0, "{version}");
+    }
+    for sequel in [Command::from(reader()), CloseConsumer::default().into()] {
+        let mut scene = Scene::new("Pulsar-Go-v0.19.0");
+        scene.unload();
+        scene.ask(pulsar_wire::Lookup { topic: TOPIC.into(), ..Default::default() });
+        let heard = scene.ask(Frame { command: sequel, body: None });
+        assert!(matches!(heard[..], [Command::Success(_) | Command::Renamed(_), ..]), "{heard:?}");
+        assert_eq!(scene.closes_within(5), 0);
+    }
+    let mut scene = Scene::new("Pulsar-Go-v0.19.0");
+    assert_eq!(scene.closes_within(6), 0);
+    scene.unload();
+    assert_eq!(scene.closes_within(5), 0);
 }
 
 #[test]

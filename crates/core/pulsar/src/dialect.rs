@@ -163,6 +163,11 @@ pub fn ignores_try_again(connect: &Connect) -> bool {
     cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY)
 }
 
+/// Whether the client listens for a consumer only once its subscribe has been answered. It must name its release.
+pub fn listens_late(connect: &Connect) -> bool {
+    is_go_before(connect, [0, 20]) && !is_go_before(connect, [0, 1])
+}
+
 /// Empty for any other client.
 fn cpp_release(connect: &Connect) -> impl Iterator<Item = u32> {
     release(connect.client_version.strip_prefix("Pulsar-CPP-v").unwrap_or_default())

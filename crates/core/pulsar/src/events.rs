@@ -20,6 +20,7 @@ use topics::{
 use crate::dialect::marked;
 use crate::expected::Expected;
 use crate::port::Clients;
+use crate::reminders::Reminders;
 use crate::returning::Returning;
 use crate::sessions::Session;
 use crate::subscribing::Subscribing;
@@ -44,6 +45,11 @@ impl<C: Clients> Wire<'_, C> {
 
     fn returning(&mut self, client: ClientId) -> Option<&mut Returning> {
         self.1.get_mut(client)?.returning.as_deref_mut()
+    }
+
+    fn reminders(&mut self, to: Address) -> Option<&mut Reminders> {
+        let Attachment::Consumer(_) = to.attachment else { return None };
+        self.1.get_mut(to.client)?.reminders.as_deref_mut()
     }
 
     /// Sends batches of empty messages that are all marked as acked. They have no id, so no ack of one can do harm.
@@ -148,9 +154,15 @@ impl<C: Clients> Events for Wire<'_, C> {
                 {
                     returning.on_answer(id);
                 }
+                if let Some(reminders) = self.reminders(to) {
+                    reminders.on_success(id, request_id);
+                }
                 Success { request_id }.into()
             }
             Event::Marked(request_id, name, mark) => {
+                if let Some(reminders) = self.reminders(to) {
+                    reminders.on_success(id, request_id);
+                }
                 let consumer_name = marked(name, mark);
                 Command::Renamed(
                     ConsumerStatsResponse { request_id, consumer_name, ..Default::default() }.into(),
@@ -168,6 +180,9 @@ impl<C: Clients> Events for Wire<'_, C> {
                 if let (Attachment::Consumer(_), Some(returning)) = (to.attachment, self.returning(to.client))
                 {
                     returning.on_eviction(id);
+                }
+                if let Some(reminders) = self.reminders(to) {
+                    reminders.on_eviction(id);
                 }
                 close(to.attachment, urls(next, self.0.uses_tls()))
             }

@@ -13,6 +13,7 @@ mod events;
 mod expected;
 mod giving_up;
 mod port;
+mod reminders;
 mod requests;
 mod returning;
 mod server;

@@ -6,17 +6,18 @@ use budget::LogRate;
 use lane::{ClientId, ClientTable, Lane, LaneConfig, Peers, Protocol};
 use ledger::{Now, Time};
 use pulsar_wire::{
-    Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, NO_REQUEST, PROTOCOL_VERSION,
-    ServerError, Success,
+    CloseConsumer, Command, Connect, Connected, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags, Frame, NO_REQUEST,
+    PROTOCOL_VERSION, ServerError, Success,
 };
 use topics::admin::{Outcome, RequestId};
 use topics::{Address, Attachment, Event, Events, Habits, RefusalKind, Request};
 
 use crate::authorisation::Judgement;
-use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again};
+use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again, listens_late};
 use crate::events::{Wire, url};
 use crate::giving_up::LateCloses;
 use crate::port::{Clients, Input};
+use crate::reminders::Rounds;
 use crate::requests::{Parsed, parse};
 use crate::sessions::{KeepAlive, KeySource, Session, Silence, Tokens};
 
@@ -29,6 +30,7 @@ pub struct Server {
     tokens: Option<Tokens>,
     keep_alive: KeepAlive,
     late_closes: LateCloses,
+    reminder_rounds: Rounds,
     message_bytes_max: usize,
     /// Limits the log lines that clients can cause.
     log_rate: LogRate,
@@ -42,6 +44,7 @@ impl Server {
             tokens: token_keys.map(Tokens::new),
             keep_alive: KeepAlive::new(Duration::from_secs(config.tuning.keep_alive_seconds.get().into())),
             late_closes: LateCloses::default(),
+            reminder_rounds: Rounds::default(),
             message_bytes_max: config.tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE),
             log_rate: LogRate::default(),
             lane: Lane::new(config, now),
@@ -93,6 +96,10 @@ impl Server {
             if self.sessions.get_mut(client).is_some() {
                 out.send(client, &Success { request_id }.into(), None);
             }
+        }
+        for (client, consumer_id) in self.reminder_rounds.pop_due(&mut self.sessions, lane_time) {
+            let close = CloseConsumer { consumer_id, request_id: NO_REQUEST, ..Default::default() };
+            out.send(client, &close.into(), None);
         }
         for closed in self.lane.flush(&mut Wire(out, &mut self.sessions)) {
             self.sessions.remove(closed);
@@ -156,6 +163,13 @@ impl Server {
         if let (Command::Producer(producer), Some(reason)) = (&frame.command, session.bar_to_publishing) {
             out.send(client, &Command::error(producer.request_id, ServerError::NotAllowed, reason), None);
             return;
+        }
+        match (&mut session.reminders, &frame.command) {
+            (Some(reminders), Command::Subscribe(it)) => {
+                reminders.on_subscribe(it.consumer_id, it.request_id)
+            }
+            (Some(reminders), Command::CloseConsumer(it)) => reminders.on_close(it.consumer_id),
+            _ => {}
         }
         let mut parsed = parse(client, frame);
         if let Parsed::Request(_, Request::Send(_, body)) = &mut parsed
@@ -269,6 +283,10 @@ impl Server {
         session.unanswered = (dialect == Dialect::Cpp).then(Box::default);
         session.giving_up = (dialect == Dialect::Go).then(Box::default);
         session.returning = (dialect == Dialect::Go).then(Box::default);
+        if listens_late(connect) {
+            session.reminders = Some(Box::default());
+            self.reminder_rounds.add(client);
+        }
         self.lane.client_identified(
             client,
             &connect.client_version,

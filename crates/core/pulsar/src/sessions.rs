@@ -10,6 +10,7 @@ use security::TokenKeys;
 
 use crate::authorisation::{Authorisation, Judgement};
 use crate::giving_up::GivingUp;
+use crate::reminders::Reminders;
 use crate::returning::Returning;
 use crate::subscribing::Subscribing;
 use crate::unanswered::Unanswered;
@@ -32,6 +33,8 @@ pub struct Session {
     pub subscribing: Option<Box<Subscribing>>,
     /// Present if its client can forget a consumer that subscribes again too soon.
     pub returning: Option<Box<Returning>>,
+    /// Present if its client can miss a close that comes just after the answer to a subscribe.
+    pub reminders: Option<Box<Reminders>>,
     /// Present if a producer that is refused for good forgets its open batch.
     pub giving_up: Option<Box<GivingUp>>,
     /// Present if its client may take a request for done when the connection ends under it.
@@ -71,6 +74,7 @@ impl Session {
             commands: 0,
             subscribing: None,
             returning: None,
+            reminders: None,
             giving_up: None,
             unanswered: None,
             bar_to_publishing: None,

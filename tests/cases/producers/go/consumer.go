@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/apache/pulsar-client-go/pulsar"
@@ -37,4 +38,43 @@ func ackOutOfTurn(url, topic string) error {
 	say("ready")
 	_, err = bufio.NewReader(os.Stdin).ReadString('\n')
 	return err
+}
+
+// slowLog holds the client up once, between the answer to a subscribe and the moment at which it listens for that consumer.
+type slowLog struct {
+	log.Logger
+	once *sync.Once
+}
+
+func (l slowLog) SubLogger(log.Fields) log.Logger { return l }
+
+func (l slowLog) Info(words ...any) {
+	if len(words) == 1 && words[0] == "Connected consumer" {
+		l.once.Do(func() { cause("unload") })
+	}
+}
+
+func cause(action string) {
+	say("DO", action)
+	_, _ = bufio.NewReader(os.Stdin).ReadString('\n')
+}
+
+// listenLate has its topic unloaded just after its subscribe is answered, and then waits for a message.
+func listenLate(url, topic string) error {
+	client, err := pulsar.NewClient(pulsar.ClientOptions{URL: url, Logger: slowLog{log.DefaultNopLogger(), new(sync.Once)}})
+	if err != nil {
+		return err
+	}
+	consumer, err := client.Subscribe(pulsar.ConsumerOptions{Topic: topic, SubscriptionName: "billing"})
+	if err != nil {
+		return err
+	}
+	cause("publish")
+	select {
+	case <-consumer.Chan():
+		say("ok", "the message came")
+	case <-time.After(30 * time.Second):
+		say("BROKEN", "the message did not come in 30 s")
+	}
+	return nil
 }

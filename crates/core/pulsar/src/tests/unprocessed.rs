@@ -345,17 +345,6 @@ fn gos_consumer_does_not_wait_for_a_grant_that_has_crossed_its_seek() {
 }
 
 #[test]
-#[should_panic(expected = "its client may not listen yet")]
-fn known_issue_an_old_consumer_of_gos_is_not_closed_just_after_its_answer() {
-    let mut rig = Rig::new();
-    greet(&mut rig, A, "Pulsar-Go-v0.19.0");
-    rig.ask(A, subscribe(SubType::Shared));
-    super::operator::run(&mut rig, Verb::Unload);
-    let heard = rig.heard(A);
-    assert!(!matches!(heard[..], [Command::CloseConsumer(_)]), "its client may not listen yet");
-}
-
-#[test]
 fn gos_consumer_without_a_queue_does_not_wait_longer_for_each_reconnection_that_it_has_slept_through() {
     let (mut rig, request) = sent_back(SubType::Exclusive);
     // Its application is busy through several reconnections, and then calls with a short deadline.

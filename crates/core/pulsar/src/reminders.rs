@@ -1,0 +1,99 @@
+//! Closing a consumer of Go's before 0.20 again, in case it was not listening yet.
+//!
+//! That client begins to listen for a consumer a moment after it has read the answer to its subscribe. It drops a
+//! `CloseConsumer` that comes in between, and then waits for messages for ever. Nothing shows whether it did. But a
+//! second close can do no harm: a client that has heard the first listens on this connection again only after the answer
+//! to another subscribe, and none is sent after that answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lane::{ClientId, ClientTable};
+use ledger::Time;
+
+use crate::sessions::Session;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// A close that comes this many rounds after the answer is taken as heard. The client logs each that it does not need.
+const EARLY_ROUNDS: u32 = 20;
+/// An early close is repeated after 1, 4, 16 and so on rounds, up to this many.
+const LAST_ROUND: u32 = 256;
+/// So many consumers are remembered. Ids rise, so the lowest is most likely of one that has gone.
+const REMEMBERED_MAX: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// It waits for the answer to this request.
+    Subscribing(u64),
+    Answered,
+    ClosedEarly,
+}
+
+/// One connection's consumers that may not be listening, each with the rounds that it has been at its stage.
+#[derive(Debug, Default)]
+pub struct Reminders(BTreeMap<u64, (Stage, u32)>);
+
+impl Reminders {
+    pub fn on_subscribe(&mut self, consumer_id: u64, request_id: u64) {
+        self.0.insert(consumer_id, (Stage::Subscribing(request_id), 0));
+        if self.0.len() > REMEMBERED_MAX {
+            self.0.pop_first();
+        }
+    }
+
+    /// The consumer has closed itself.
+    pub fn on_close(&mut self, consumer_id: u64) {
+        self.0.remove(&consumer_id);
+    }
+
+    pub fn on_success(&mut self, consumer_id: u64, request_id: u64) {
+        self.advance(consumer_id, Stage::Subscribing(request_id), Stage::Answered);
+    }
+
+    pub fn on_eviction(&mut self, consumer_id: u64) {
+        self.advance(consumer_id, Stage::Answered, Stage::ClosedEarly);
+    }
+
+    fn advance(&mut self, consumer_id: u64, from: Stage, to: Stage) {
+        if let Some(known) = self.0.get_mut(&consumer_id).filter(|(stage, _)| *stage == from) {
+            *known = (to, 0);
+        }
+    }
+
+    /// Lets a round pass, and calls `remind` for each consumer that is to be closed again.
+    fn pass_round(&mut self, mut remind: impl FnMut(u64)) {
+        self.0.retain(|&consumer_id, (stage, rounds)| {
+            *rounds += 1;
+            if *stage == Stage::ClosedEarly && rounds.is_power_of_two() && rounds.ilog2() % 2 == 0 {
+                remind(consumer_id);
+            }
+            *rounds < if *stage == Stage::Answered { EARLY_ROUNDS } else { LAST_ROUND }
+        });
+    }
+}
+
+/// Counts the rounds, for the connections that have [`Reminders`].
+#[derive(Debug, Default)]
+pub struct Rounds {
+    clients: Vec<ClientId>,
+    due: Time,
+}
+
+impl Rounds {
+    pub fn add(&mut self, client: ClientId) {
+        self.clients.push(client);
+    }
+
+    /// The consumers that are to be closed again now.
+    pub fn pop_due(&mut self, sessions: &mut ClientTable<Session>, now: Time) -> Vec<(ClientId, u64)> {
+        let mut due = Vec::new();
+        if self.due <= now {
+            self.due = now + ROUND;
+            self.clients.retain(|&client| {
+                let reminders = sessions.get_mut(client).and_then(|session| session.reminders.as_mut());
+                reminders.map(|it| it.pass_round(|consumer_id| due.push((client, consumer_id)))).is_some()
+            });
+        }
+        due
+    }
+}
