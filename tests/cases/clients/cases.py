@@ -96,18 +96,38 @@ def python_inherits_a_begun_batch(site):
     return with_backlog(cluster, (backlog(cluster) == 0, f"it read {read}"))
 
 
-@case
-def java_pattern_through_an_outage(site):
-    """etcd is away for eight seconds. Control: it stays."""
-    cluster = Cluster(site)
+def outage(cluster):
+    """The actions that take etcd away, and bring it back. Control: it stays."""
     members = [] if CONTROL else cluster.named("meta")
 
     def fail():
         for name in members:
-            del site.pids[f"{name}'s etcd"]  # It dies with its member.
+            del cluster.site.pids[f"{name}'s etcd"]  # It dies with its member.
             cluster.end(name)
 
-    return java(cluster, "patternThroughAnOutage", fail=fail, heal=lambda: [cluster.start(name) for name in members])
+    return fail, lambda: [cluster.start(name) for name in members]
+
+
+@case
+def java_pattern_through_an_outage(site):
+    cluster = Cluster(site)
+    fail, heal = outage(cluster)
+    return java(cluster, "patternThroughAnOutage", fail=fail, heal=heal)
+
+
+@case
+def python_pattern_through_an_outage(site):
+    cluster = Cluster(site)
+    cluster.publish(numbers(1))
+    fail, heal = outage(cluster)
+    fail()
+    time.sleep(4)
+    threading.Timer(4, heal).start()
+    try:
+        consumer = cluster.python_client().subscribe(re.compile(f"{TOPIC}.*"), "billing", **EARLIEST)
+    except pulsar.PulsarException as error:
+        return False, f"the subscribe raised {error}"
+    return consumer.receive(30_000).data() == b"0", "the message came"
 
 
 @case

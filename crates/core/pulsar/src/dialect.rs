@@ -75,7 +75,6 @@ impl Dialect {
             Self::Cpp => Habits {
                 counting: Counting::Recounting,
                 asks_before_attaching: true,
-                asks_again_for_a_list: true,
                 shares_size_max: true,
                 keeps_permit_of_start: true,
                 starts_afresh_when_attached: true,

@@ -8,12 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lane::{ClientId, ClientTable};
-use ledger::Time;
-
-use crate::sessions::Session;
-
-const ROUND: Duration = Duration::from_millis(250);
+/// How often [`Reminders::pass_round`] is to be called.
+pub const ROUND: Duration = Duration::from_millis(250);
 /// A close that comes this many rounds after the answer is taken as heard. The client logs each that it does not need.
 const EARLY_ROUNDS: u32 = 20;
 /// An early close is repeated after 1, 4, 16 and so on rounds, up to this many.
@@ -61,7 +57,7 @@ impl Reminders {
     }
 
     /// Lets a round pass, and calls `remind` for each consumer that is to be closed again.
-    fn pass_round(&mut self, mut remind: impl FnMut(u64)) {
+    pub fn pass_round(&mut self, mut remind: impl FnMut(u64)) {
         self.0.retain(|&consumer_id, (stage, rounds)| {
             *rounds += 1;
             if *stage == Stage::ClosedEarly && rounds.is_power_of_two() && rounds.ilog2() % 2 == 0 {
@@ -69,31 +65,5 @@ impl Reminders {
             }
             *rounds < if *stage == Stage::Answered { EARLY_ROUNDS } else { LAST_ROUND }
         });
-    }
-}
-
-/// Counts the rounds, for the connections that have [`Reminders`].
-#[derive(Debug, Default)]
-pub struct Rounds {
-    clients: Vec<ClientId>,
-    due: Time,
-}
-
-impl Rounds {
-    pub fn add(&mut self, client: ClientId) {
-        self.clients.push(client);
-    }
-
-    /// The consumers that are to be closed again now.
-    pub fn pop_due(&mut self, sessions: &mut ClientTable<Session>, now: Time) -> Vec<(ClientId, u64)> {
-        let mut due = Vec::new();
-        if self.due <= now {
-            self.due = now + ROUND;
-            self.clients.retain(|&client| {
-                let reminders = sessions.get_mut(client).and_then(|session| session.reminders.as_mut());
-                reminders.map(|it| it.pass_round(|consumer_id| due.push((client, consumer_id)))).is_some()
-            });
-        }
-        due
     }
 }

@@ -17,9 +17,8 @@ use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again, l
 use crate::events::{Wire, url};
 use crate::giving_up::LateCloses;
 use crate::port::{Clients, Input};
-use crate::reminders::Rounds;
 use crate::requests::{Parsed, parse};
-use crate::sessions::{KeepAlive, KeySource, Session, Silence, Tokens};
+use crate::sessions::{KeepAlive, KeySource, ReminderRounds, Session, Silence, Tokens};
 
 /// A lane that speaks Pulsar's protocol.
 pub struct Server {
@@ -30,7 +29,7 @@ pub struct Server {
     tokens: Option<Tokens>,
     keep_alive: KeepAlive,
     late_closes: LateCloses,
-    reminder_rounds: Rounds,
+    reminder_rounds: ReminderRounds,
     message_bytes_max: usize,
     /// Limits the log lines that clients can cause.
     log_rate: LogRate,
@@ -44,7 +43,7 @@ impl Server {
             tokens: token_keys.map(Tokens::new),
             keep_alive: KeepAlive::new(Duration::from_secs(config.tuning.keep_alive_seconds.get().into())),
             late_closes: LateCloses::default(),
-            reminder_rounds: Rounds::default(),
+            reminder_rounds: ReminderRounds::default(),
             message_bytes_max: config.tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE),
             log_rate: LogRate::default(),
             lane: Lane::new(config, now),

@@ -10,7 +10,7 @@ use security::TokenKeys;
 
 use crate::authorisation::{Authorisation, Judgement};
 use crate::giving_up::GivingUp;
-use crate::reminders::Reminders;
+use crate::reminders::{ROUND, Reminders};
 use crate::returning::Returning;
 use crate::subscribing::Subscribing;
 use crate::unanswered::Unanswered;
@@ -58,6 +58,13 @@ pub struct KeepAlive {
     /// A client that has been silent for this long is pinged, and after twice as long it is dropped.
     interval: Duration,
     swept_at: Time,
+}
+
+/// Counts the rounds, for the connections that have [`Reminders`].
+#[derive(Debug, Default)]
+pub struct ReminderRounds {
+    clients: Vec<ClientId>,
+    due: Time,
 }
 
 /// What to do about a silent client.
@@ -149,5 +156,24 @@ impl KeepAlive {
             }
         };
         sessions.iter().filter_map(judge).collect()
+    }
+}
+
+impl ReminderRounds {
+    pub fn add(&mut self, client: ClientId) {
+        self.clients.push(client);
+    }
+
+    /// The consumers that are to be closed again now.
+    pub fn pop_due(&mut self, sessions: &mut ClientTable<Session>, now: Time) -> Vec<(ClientId, u64)> {
+        let mut due = Vec::new();
+        if self.due <= now {
+            self.due = now + ROUND;
+            self.clients.retain(|&client| {
+                let reminders = sessions.get_mut(client).and_then(|session| session.reminders.as_mut());
+                reminders.map(|it| it.pass_round(|consumer_id| due.push((client, consumer_id)))).is_some()
+            });
+        }
+        due
     }
 }

@@ -309,7 +309,8 @@ fn a_list_of_topics_outlasts_a_short_loss_of_the_store() {
 
 #[test]
 fn a_list_of_topics_is_refused_before_its_client_times_out_and_at_once_if_that_can_ask_elsewhere() {
-    for (version, seconds) in [("Pulsar-Java-v4.2.4", 21), ("Pulsar-Go-v0.21.0", 0), ("Pulsar-CPP-v4.1.0", 0)]
+    for (version, seconds) in
+        [("Pulsar-Java-v4.2.4", 21), ("Pulsar-Go-v0.21.0", 0), ("Pulsar-CPP-v4.1.0", 21)]
     {
         let port = &mut Port::default();
         let server = &mut asked_for_a_list(port, version, false);
