@@ -8,6 +8,7 @@
 
 - Java's raises its count of partitions first, and so never tries again. The partitions that it found together stay paused. A pattern consumer does try again, unless a periodic check
   was queued at the failure. Its queue of updates then stops for good.
+  Nor does it try again if it had got as far as making that topic's consumer. It keeps the failed one in its list, and so takes the topic for subscribed.
 - Python's lists the topic, or counts the partition, before it subscribes, and so never tries again.
 - Go's closes the consumers of all its old partitions, and keeps using them. It never repeats a first subscribe, so it needs no outage: in the promise check, the new partition moved between its lookup and its subscribe.
 
