@@ -430,8 +430,8 @@ Every other verdict has a cause that came before.
 
 ## The checks at c2a6fd2
 
-All eleven scenarios ran with the seeds 79258, 395724 and 205029, and three with 201297 by the check as it was at `e6206ed`. Six more ran at `ce8e3e9` with 132238. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts.
-**Under 1,213 faults 3,578,875 messages were acknowledged. One of them was not stored, by the late receipt of finding 1. No other was lost or stored twice, and no node crashed.** One finding was new.
+All eleven scenarios ran with the seeds 79258, 395724 and 205029, and three with 201297 by the check as it was at `e6206ed`. Eleven more ran at `ce8e3e9`, with 132238 and 785980. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts.
+**Under 1,292 faults 3,983,055 messages were acknowledged. One of them was not stored, by the late receipt of finding 1. No other was lost or stored twice, and no node crashed.** One finding was new.
 
 **42. Two Java consumers each got one message of a partition late** (`subscription-order`, in `known-network` with 79258; breaks B4 and D18). Nothing was lost, and the wire was in order.
 [Their topic had grown during their first subscribe](bugs/java-reordered-after-a-growth.md). A consumer of a pattern does the same after any growth, which the check's workload does not have. This is open.
@@ -442,4 +442,5 @@ The other verdicts have causes that came before. Errors, false answers and repea
 - While every disk was slow, a Go producer with the default settings waited 43 s. Its attaches took up to 7 s, and [the returns of other producers](bugs/attach-overtook-its-own-sends.md) cost it the connection seven times. Others gave up each attach after 5 s, as in finding 24, or were unloaded during each.
 - At `ce8e3e9` a key stalled behind a batch that Python never acked, as in finding 26.
 - At `ce8e3e9` Java's pattern consumer [never read one topic whose first subscribe had timed out](bugs/a-new-topics-subscribe-timed-out.md), although it found later ones. The check does not recognise that form, and counts it as broken.
+- At `ce8e3e9`, under TLS, two of Python's readers were told at the same moment that no message was left. Their last questions had timed out after a cut, so their connection probably ended then, but the tap cannot show it.
 - The older check failed five promises on the wire alone, for chunks in a row, for Go's padding, and for the negative sequence ID that a returning Python producer is told. The present rules found none of these faults in the same records.
