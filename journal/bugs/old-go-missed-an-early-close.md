@@ -10,10 +10,14 @@ Readers of release 0.17 with queues of 1 to 1,000 met the same, with that line i
 (`pulsar/src/reminders.rs`). That ends when the consumer subscribes again on that connection, or closes itself. A repeat cannot meet the next attach: one that crosses a subscribe is read
 before its answer, and so is dropped for the same reason as the first. Later releases listen from before their subscribe, so they get no repeat, and nor does a client that names no release.
 
+**That was not enough.** A client that stood still for over five seconds, as a paused process does, read the answer and a later close together, and still waited for ever. A consumer that has missed a close
+grants permits once it listens, or, if it has no queue, once its application waits. So any close is also repeated at each grant that follows it, until the consumer subscribes again on that connection.
+
 **Rejected.** To hold the close back until the first grant. A consumer without a queue grants nothing until its application calls, and a grant can be left over from the earlier attachment.
 
-**Cost.** A client that did hear the first close, and has gone to another connection, logs up to five warnings that it has no such consumer. One that stands still for over five seconds
-between the answer and its listening can still miss a close.
+**Cost.** A client that did hear the first close, and has gone to another connection, logs up to five warnings that it has no such consumer. It logs one more for each grant that
+has crossed a close. A connection remembers 4,096 closed consumers.
 
 **Tests.** `an_old_consumer_of_gos_that_is_closed_just_after_its_answer_is_closed_again` and `no_close_is_repeated_that_was_heard_or_could_hit_the_next_subscribe`.
-The case `clients/old-go-consumer-listens-late` forces the moment with release 0.17, by a logger that is slow just there.
+The case `clients/old-go-consumer-listens-late` forces the moment with release 0.17, by a logger that is slow just there. The longer standstill is in
+`an_old_consumer_of_gos_that_grants_after_its_close_is_closed_again_however_late` and `clients/old-go-consumer-stands-still-before-it-listens`.

@@ -611,12 +611,21 @@ def old_go_consumer_through_two_moves(site):
     return process.poll() is None, "it lived" if process.poll() is None else f"its process ended with status {process.returncode}"
 
 
-@case
-def old_go_consumer_listens_late(site):
-    """A consumer of release 0.17 is sent away after its subscribe is answered, and before it listens. Control: it is of the latest release."""
+def listen_late(site, seconds):
+    """A consumer of release 0.17 is sent away so long after its subscribe is answered, and before it listens. Control: it is of the latest release."""
     cluster = Cluster(site)
     command = [PROGRAMS / ("go-producers" if CONTROL else "go-0.17.0-producers"), "listen-late", cluster.url, TOPIC]
-    return drive(command, {"unload": lambda: (cluster.unload(), time.sleep(0.5)), "publish": lambda: cluster.publish(numbers(1))})
+    return drive(command, {"unload": lambda: (time.sleep(seconds), cluster.unload(), time.sleep(0.5)), "publish": lambda: cluster.publish(numbers(1))})
+
+
+@case
+def old_go_consumer_listens_late(site):
+    return listen_late(site, 0)
+
+
+@case
+def old_go_consumer_stands_still_before_it_listens(site):
+    return listen_late(site, 7)
 
 
 REFUSER = """

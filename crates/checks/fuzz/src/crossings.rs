@@ -181,6 +181,32 @@ fn an_old_consumer_of_gos_that_is_closed_just_after_its_answer_is_closed_again()
     }
 }
 
+/// It may have stood still since before the answer to its subscribe, and so have dropped the close.
+#[test]
+fn an_old_consumer_of_gos_that_grants_after_its_close_is_closed_again_however_late() {
+    let grant = || Flow { consumer_id: 0, permits: 10 };
+    for (version, closes) in [("Pulsar-Go-v0.19.0", 1), ("Pulsar-Go-v0.20.0", 0)] {
+        for send_away in [Scene::unload, Scene::lose_shard] {
+            let mut scene = Scene::new(version);
+            scene.closes_within(6);
+            send_away(&mut scene);
+            scene.heard();
+            assert_eq!(scene.closes_within(20), 0);
+            // The first grant may be left over from an earlier attachment, and go out before the client listens.
+            for _ in 0..2 {
+                scene.rig.send(scene.client, grant());
+                assert_eq!(scene.closes_within(0), closes, "{version}");
+            }
+        }
+    }
+    let mut scene = Scene::new("Pulsar-Go-v0.19.0");
+    scene.unload();
+    scene.ask(pulsar_wire::Lookup { topic: TOPIC.into(), ..Default::default() });
+    scene.ask(reader());
+    let heard = scene.ask(grant());
+    assert!(heard.len() == 3 && heard.into_iter().filter_map(id_of).eq(scene.ids), "it has attached again");
+}
+
 #[test]
 fn no_close_is_repeated_that_was_heard_or_could_hit_the_next_subscribe() {
     for version in ["Pulsar-Go-v0.20.0", "Pulsar-Go-version-unknown", "Pulsar-Java-v4.2.4"] {

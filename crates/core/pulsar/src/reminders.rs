@@ -4,13 +4,16 @@
 //! `CloseConsumer` that comes in between, and then waits for messages for ever. Nothing shows whether it did. But a
 //! second close can do no harm: a client that has heard the first listens on this connection again only after the answer
 //! to another subscribe, and none is sent after that answer.
+//!
+//! So a close that follows the answer closely is repeated by the clock. But the client may stand still for any time, and then
+//! read the two together. It grants permits once it listens, so any close is also repeated at each grant that follows it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How often [`Reminders::pass_round`] is to be called.
 pub const ROUND: Duration = Duration::from_millis(250);
-/// A close that comes this many rounds after the answer is taken as heard. The client logs each that it does not need.
+/// A close that comes this many rounds after the answer is not repeated by the clock. The client logs each needless one.
 const EARLY_ROUNDS: u32 = 20;
 /// An early close is repeated after 1, 4, 16 and so on rounds, up to this many.
 const LAST_ROUND: u32 = 256;
@@ -25,21 +28,28 @@ enum Stage {
     ClosedEarly,
 }
 
-/// One connection's consumers that may not be listening, each with the rounds that it has been at its stage.
+/// What is known of one connection's consumers.
 #[derive(Debug, Default)]
-pub struct Reminders(BTreeMap<u64, (Stage, u32)>);
+pub struct Reminders {
+    /// Those that may not be listening, each with the rounds that it has been at its stage.
+    recent: BTreeMap<u64, (Stage, u32)>,
+    /// Those that have been sent a close, and have not subscribed since.
+    closed: BTreeSet<u64>,
+}
 
 impl Reminders {
     pub fn on_subscribe(&mut self, consumer_id: u64, request_id: u64) {
-        self.0.insert(consumer_id, (Stage::Subscribing(request_id), 0));
-        if self.0.len() > REMEMBERED_MAX {
-            self.0.pop_first();
+        self.closed.remove(&consumer_id);
+        self.recent.insert(consumer_id, (Stage::Subscribing(request_id), 0));
+        if self.recent.len() > REMEMBERED_MAX {
+            self.recent.pop_first();
         }
     }
 
     /// The consumer has closed itself.
     pub fn on_close(&mut self, consumer_id: u64) {
-        self.0.remove(&consumer_id);
+        self.recent.remove(&consumer_id);
+        self.closed.remove(&consumer_id);
     }
 
     pub fn on_success(&mut self, consumer_id: u64, request_id: u64) {
@@ -48,17 +58,29 @@ impl Reminders {
 
     pub fn on_eviction(&mut self, consumer_id: u64) {
         self.advance(consumer_id, Stage::Answered, Stage::ClosedEarly);
+        // A close that goes before the answer is of the earlier attachment.
+        if !matches!(self.recent.get(&consumer_id), Some((Stage::Subscribing(_), _))) {
+            self.closed.insert(consumer_id);
+            if self.closed.len() > REMEMBERED_MAX {
+                self.closed.pop_first();
+            }
+        }
+    }
+
+    /// Whether a grant from this consumer shows that it may have missed a close.
+    pub fn is_closed(&self, consumer_id: u64) -> bool {
+        self.closed.contains(&consumer_id)
     }
 
     fn advance(&mut self, consumer_id: u64, from: Stage, to: Stage) {
-        if let Some(known) = self.0.get_mut(&consumer_id).filter(|(stage, _)| *stage == from) {
+        if let Some(known) = self.recent.get_mut(&consumer_id).filter(|(stage, _)| *stage == from) {
             *known = (to, 0);
         }
     }
 
     /// Lets a round pass, and calls `remind` for each consumer that is to be closed again.
     pub fn pass_round(&mut self, mut remind: impl FnMut(u64)) {
-        self.0.retain(|&consumer_id, (stage, rounds)| {
+        self.recent.retain(|&consumer_id, (stage, rounds)| {
             *rounds += 1;
             if *stage == Stage::ClosedEarly && rounds.is_power_of_two() && rounds.ilog2() % 2 == 0 {
                 remind(consumer_id);

@@ -97,8 +97,7 @@ impl Server {
             }
         }
         for (client, consumer_id) in self.reminder_rounds.pop_due(&mut self.sessions, lane_time) {
-            let close = CloseConsumer { consumer_id, request_id: NO_REQUEST, ..Default::default() };
-            out.send(client, &close.into(), None);
+            close_again(client, consumer_id, out);
         }
         for closed in self.lane.flush(&mut Wire(out, &mut self.sessions)) {
             self.sessions.remove(closed);
@@ -168,6 +167,9 @@ impl Server {
                 reminders.on_subscribe(it.consumer_id, it.request_id)
             }
             (Some(reminders), Command::CloseConsumer(it)) => reminders.on_close(it.consumer_id),
+            (Some(reminders), Command::Flow(it)) if reminders.is_closed(it.consumer_id) => {
+                close_again(client, it.consumer_id, out)
+            }
             _ => {}
         }
         let mut parsed = parse(client, frame);
@@ -339,4 +341,9 @@ impl Server {
             self.lane.client_closed(client, &mut Wire(out, &mut self.sessions));
         }
     }
+}
+
+fn close_again(client: ClientId, consumer_id: u64, out: &mut impl Clients) {
+    let close = CloseConsumer { consumer_id, request_id: NO_REQUEST, ..Default::default() };
+    out.send(client, &close.into(), None);
 }
