@@ -12,6 +12,6 @@ At first the mark was only in the owner's memory, so a stale ack still counted i
 repeats the seek's record until all that the topic then held has been sent again. The record itself is not new, and means the same to an earlier build.
 
 **Cost.** An application that seeks, and then acks without a receipt a message that it has not been sent again, gets that message again. So does one whose ack without a receipt crosses a takeover
-during the replay, or soon after it.
+during the replay, or soon after it, or while the subscription has been sent nothing since its seek.
 
 **Test.** `an_ack_that_was_gathered_before_a_seek_does_not_count_after_it`, `an_ack_from_before_a_seek_does_not_count_at_a_later_owner`.

@@ -45,7 +45,15 @@ Go's client reads the cursor for nothing else, so it need not be known whether i
 **Why no broker can mend it wholly.** That `HasNext` says yes to a reader that is not inclusive only if the cursor's entry is before the last. So in the last batch such a reader must be given a start before that batch, and then keeps the message that it has sought to,
 unless the broker leaves that out. An inclusive reader sends the same bytes, and would lose it.
 
-**Tests.** `gos_reader_is_told_the_message_that_it_has_sought_to_as_its_cursor` and `topics/go-reader-seeks-twice`. `topics/go-reader-seeks-twice-into-the-last-batch` is expected to fail, by chance.
+**Tests.** `gos_reader_is_told_the_message_that_it_has_sought_to_as_its_cursor` and `topics/go-reader-seeks-twice`. `topics/go-reader-seeks-twice-into-the-last-batch` is expected to fail, by chance, and `known_issue_gos_reader_is_told_the_message_that_it_has_sought_to_after_a_move` always.
+
+## Go's `HasNext` is true just after a seek to the last message
+
+**How it showed.** A reader that was not inclusive sought to the topic's last message and was at once told that another followed. `Next` then waited. Nothing is lost.
+
+**Cause.** The client takes the sought ID for its start only when it reconnects. Until then it compares the last ID with its old start, and asks no broker if the last ID that it remembers is above that. So no broker can mend it, and no fix was tried.
+
+**Test.** `topics/go-has-next-after-a-seek` is expected to fail, by chance.
 
 ## Go's `HasNext` is false for a reader of the latest until it has taken a message
 

@@ -22,3 +22,15 @@ They were not simply given the habit of later releases, which also passes over w
 `known_issue_the_only_permit_of_a_named_reader_of_javas_2_8_is_not_lost_with_its_start` is expected to fail.
 
 **Tests.** `a_reader_without_a_queue_skips_nothing_although_its_first_ack_is_late`, `the_only_permit_of_a_reader_is_not_lost_with_the_entry_that_it_discards`.
+
+## A Java reader with a queue of zero
+
+**How it showed.** Readers of 2.7.5, 2.8.4, 2.10.6 and 4.2.4 with `receiverQueueSize(0)` were created without an error, and `readNext` then waited for ever. Nothing is lost.
+
+**Cause.** A consumer without a queue has a class of its own in Java's client, which grants a permit for each call. A reader is always built on the ordinary class. That grants the size of its queue when it attaches,
+and more only for messages that have come. So such a reader never grants a permit. By its source, Apache Pulsar's broker too sends nothing to a consumer that has none; it was not run.
+
+**Why no broker can mend it.** It would have to send messages that nobody has asked for. But C++'s reader without a queue, or a Java consumer that is paused, is just as silent until its application asks, and a consumer without a queue drops what comes before that.
+For that reason no fix was built.
+
+**Test.** `topics/java-reader-without-a-queue` is expected to fail.

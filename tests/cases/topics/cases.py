@@ -242,6 +242,11 @@ def go_has_next_at_latest(site):
 
 
 @case
+def go_has_next_after_a_seek(site):
+    return go(Cluster(site), "has-next-after-a-seek")
+
+
+@case
 def go_reader_seeks_twice(site):
     return go(Cluster(site), "reader-seeks-twice")
 
@@ -820,6 +825,12 @@ class Relay:
         for client in self.clients:
             with contextlib.suppress(OSError):
                 client.shutdown(socket.SHUT_RDWR)
+
+
+@case
+def java_reader_without_a_queue(site):
+    """A reader has a queue of zero, and a message waits for it. Control: it has a queue of one."""
+    return java(Cluster(site), "reader-without-a-queue")
 
 
 @case

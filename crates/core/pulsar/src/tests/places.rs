@@ -38,6 +38,13 @@ fn read(rig: &mut Rig, client: ClientId, request: Subscribe) -> Vec<u64> {
     rig.received(client)
 }
 
+/// What a reader of Go's is sent once the quiet after a seek is over.
+fn read_after_quiet(rig: &mut Rig, client: ClientId, request: Subscribe) -> Vec<u64> {
+    rig.consume(client, request, 100);
+    rig.wait(150);
+    rig.received(client)
+}
+
 /// Attaches a reader of Go's, and returns the name that its client gives from then on.
 fn go_reader(rig: &mut Rig, client: ClientId, request: Subscribe) -> String {
     let name = match &rig.ask(client, request.clone())[..] {
@@ -1145,7 +1152,7 @@ fn gos_reader_is_not_sent_the_last_message_that_it_took_unless_it_seeks_to_it() 
         request_id += 2;
         let again = |request_id| Subscribe { consumer_name: name.clone(), ..nth(request_id, start) };
         rig.ask(A, again(request_id));
-        read(rig, A, again(request_id + 1))
+        read_after_quiet(rig, A, again(request_id + 1))
     };
     assert_eq!(come_back(&mut rig, ids[0]), [0], "it may be inclusive");
     take(&mut rig, A, &ids[..1]);
@@ -1173,7 +1180,7 @@ fn gos_reader_is_not_sent_its_start_again_once_it_has_acked_it() {
         request_id += 2;
         let again = |request_id| Subscribe { consumer_name: name.clone(), ..nth(request_id, ids[1]) };
         rig.ask(A, again(request_id));
-        read(rig, A, again(request_id + 1))
+        read_after_quiet(rig, A, again(request_id + 1))
     };
     for _ in 0..2 {
         assert_eq!(come_back(&mut rig), [2], "its client would hand it over again");
@@ -1351,7 +1358,7 @@ fn gos_reader_that_asks_after_a_seek_to_a_time_does_not_get_the_batch_before() {
         rig.ask(A, again(2, start));
         rig.flow(A, 100);
         // `HasNext` has taken the entry before for its start.
-        assert_eq!(read(&mut rig, A, again(3, ids[1])), [2]);
+        assert_eq!(read_after_quiet(&mut rig, A, again(3, ids[1])), [2]);
         rig.crash();
         rig.ask(B, again(4, ids[1]));
         rig.ask(B, again(5, ids[1]));
@@ -1387,6 +1394,95 @@ fn gos_reader_is_told_the_message_that_it_has_sought_to_as_its_cursor() {
 }
 
 #[test]
+#[should_panic(expected = "its client would hand earlier messages over")]
+fn known_issue_gos_reader_is_told_the_message_that_it_has_sought_to_after_a_move() {
+    let mut rig = rig_for(GO);
+    let batch = rig.fill_with(3, |_, it| it.batch_size = Some(3))[1];
+    let consumer_name = go_reader(&mut rig, A, nth(1, MessageId::EARLIEST));
+    let sought = AckId { batch_index: Some(1), ..AckId::new(batch.ledger, batch.entry) };
+    rig.ask(A, Seek { message_id: Some(sought), ..Seek::default() });
+    rig.crash();
+    let again = |id| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, batch) };
+    rig.ask(A, again(2));
+    rig.consume(A, again(3), 100);
+    rig.received(A);
+    let heard = rig.ask(A, pulsar_wire::GetLastMessageId::default());
+    let [Command::GetLastMessageIdResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+    let cursor = answer.mark_delete_position.map(|it| (it.entry, it.batch_index)).unwrap();
+    assert!(cursor <= (batch.entry, Some(1)), "its client would skip messages");
+    assert_eq!(cursor, (batch.entry, Some(1)), "its client would hand earlier messages over");
+}
+
+/// Its client acks what it discards, even while its seek is under way, and sends that ack up to 100 ms later.
+#[test]
+fn gos_reader_skips_nothing_for_an_ack_from_before_its_seek() {
+    for (acked, moves) in [(1, false), (3, false), (3, true)] {
+        let mut rig = rig_for(GO);
+        let ids = rig.fill(5);
+        let consumer_name = go_reader(&mut rig, A, nth(1, ids[acked]));
+        let again = |id| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, ids[1]) };
+        assert_eq!(rig.received(A), [acked as u64]);
+        rig.ask(A, Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() });
+        rig.ask(A, again(2));
+        rig.flow(A, 100);
+        if moves {
+            rig.crash();
+        }
+        rig.wait(1_000);
+        for id in 3.. {
+            match rig.ask(A, again(id))[..] {
+                [Command::Success(_)] => break,
+                [Command::CloseConsumer(_), Command::Success(_)] => rig.flow(A, 100),
+                _ => assert_eq!(id, 3, "it is asked again only once"),
+            }
+        }
+        assert_eq!(take(&mut rig, A, &ids[acked..=acked]), [0; 0]);
+        rig.flow(A, 100);
+        rig.wait(100);
+        let mut read = rig.received(A);
+        for id in &ids[1..3] {
+            read.extend(take(&mut rig, A, &[*id]));
+        }
+        assert_eq!(read, [1, 2, 3, 4], "it had acked {acked}");
+    }
+}
+
+#[test]
+fn gos_reader_that_has_been_served_since_its_seek_may_ack_across_a_reconnection() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(3);
+    let consumer_name = go_reader(&mut rig, A, nth(1, ids[0]));
+    let again = |id| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, ids[1]) };
+    rig.ask(A, Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() });
+    assert_eq!(read_after_quiet(&mut rig, A, again(2)), [1]);
+    for id in 3.. {
+        match rig.ask(A, again(id))[..] {
+            [Command::Success(_)] => break,
+            [Command::CloseConsumer(_), Command::Success(_)] => rig.flow(A, 100),
+            _ => assert_eq!(id, 3, "it is asked again only once"),
+        }
+    }
+    take(&mut rig, A, &ids[1..2]);
+    rig.flow(A, 100);
+    rig.wait(1_000);
+    assert_eq!(rig.received(A), [2]);
+}
+
+/// While its client holds such an ack back, it takes that message for a duplicate.
+#[test]
+fn gos_reader_is_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek() {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill_with(2, |_, it| it.batch_size = Some(3));
+    let consumer_name = go_reader(&mut rig, A, nth(1, ids[0]));
+    assert_eq!(rig.messages(A).len(), 1);
+    rig.ask(A, Seek { message_id: Some(AckId::new(ids[0].ledger, ids[0].entry)), ..Seek::default() });
+    rig.consume(A, Subscribe { consumer_name, ..nth(2, ids[0]) }, 100);
+    assert_eq!(rig.messages(A).len(), 0, "its client would drop this");
+    rig.wait(200);
+    assert_eq!(rig.messages(A).len(), 1);
+}
+
+#[test]
 fn gos_reader_that_would_never_keep_what_it_has_sought_to_is_told_so() {
     let (mut rig, ids, again) = sought_back();
     for request_id in 2..32 {
@@ -1403,7 +1499,7 @@ fn gos_reader_that_seeks_to_the_time_of_its_start_is_served_since_it_may_be_incl
     assert_eq!(read(&mut rig, A, again(2, ids[0])), [0; 0], "it may be about to ask");
     rig.wait(2_000);
     rig.heard(A);
-    assert_eq!(read(&mut rig, A, again(3, ids[0])), [0]);
+    assert_eq!(read_after_quiet(&mut rig, A, again(3, ids[0])), [0]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Attaching consumers. The first consumer of a subscription creates it.
 
+use std::time::Duration;
+
 use budget::Limit;
 use ledger::WallTime;
 use ledger::log::Log;
@@ -30,6 +32,9 @@ pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
 
 /// For so many earlier answers at most a grant is awaited. A consumer without a queue heeds none, so its count would only grow.
 const EARLIER_ANSWERS_MAX: u8 = 3;
+
+/// Go's client holds an ack back for 100 ms, and meanwhile drops that message if it comes again.
+const GATHERED_ACKS: Duration = Duration::from_millis(150);
 
 /// Checks a consumer, and finds or creates its subscription.
 pub fn admit_consumer(
@@ -109,12 +114,17 @@ pub fn admit_consumer(
             let resumed = reader.as_ref().and_then(|reader| reader.resumption(topic, asked));
             let start = resumed.unwrap_or(asked);
             let may_have_sought = reader.as_ref().is_some_and(|reader| reader.may_have_just_sought(topic));
+            let doubted = reader.as_ref().and_then(|reader| reader.doubts_acks_from(topic, start));
             let key =
                 create::create_subscription(shard, ledger, &request.subscription, request.durable, start, cx);
             let subscription = shard.table.subscription(key).0;
             subscription.search = search.filter(|_| resumed.is_none());
             subscription.began_at = start;
             subscription.may_lack_its_quiet = may_have_sought;
+            subscription.unsent_since_seek = doubted.unwrap_or(Offset::MAX);
+            if doubted == Some(start) {
+                subscription.quiet_until = cx.now.time + GATHERED_ACKS;
+            }
             key
         }
     };

@@ -67,6 +67,7 @@ pub fn set(
         began_at_id: false,
         index: None,
         sought_index: None,
+        is_at_its_seek: false,
         reason: StartReason::Chosen,
         subscription: None,
         client: None,

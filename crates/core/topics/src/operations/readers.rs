@@ -271,6 +271,21 @@ impl<'a> Arrival<'a> {
         })
     }
 
+    fn is_at_its_seek(&self, topic: &Topic, start: Offset) -> bool {
+        self.place(topic)
+            .is_some_and(|it| (it.reason == StartReason::Sought || it.is_at_its_seek) && it.origin == start)
+    }
+
+    /// The first entry for which an ack may be from before its last seek, if its subscription is made anew at `start`.
+    /// Go's client can send such acks after it has attached again, even twice.
+    pub fn doubts_acks_from(&self, topic: &Topic, start: Offset) -> Option<Offset> {
+        if self.habits.misplaces_readers && self.is_at_its_seek(topic, start) {
+            return Some(start);
+        }
+        // It may have sought at another owner. If not, only an ack can show that it has taken the entry at its start.
+        (self.opens_slowly(topic) && self.may_have_just_sought(topic)).then_some(start + 1)
+    }
+
     /// The first entry that it may not have finished, if it is returning.
     pub fn unfinished_from(&self, topic: &Topic, asked: Offset) -> Option<Offset> {
         match self.is_forgetful {
@@ -342,6 +357,8 @@ impl<'a> Arrival<'a> {
                 .place(topic)
                 .filter(|it| it.asked == Some(start))
                 .and_then(|it| it.sought_index),
+            is_at_its_seek: self.is_at_its_seek(topic, floor)
+                && (discards_since.is_some() || consumer.is_sent_back),
             reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),

@@ -44,6 +44,7 @@ pub fn note_seek(
         began_at_id: false,
         index: None,
         sought_index: None,
+        is_at_its_seek: false,
         reason: StartReason::Sought,
         subscription: None,
         client: None,

@@ -42,6 +42,8 @@ pub struct Place {
     pub index: Option<u32>,
     /// The index that it named with `asked` in a seek at this owner, if its client may replace that start with the cursor.
     pub sought_index: Option<u32>,
+    /// Whether it has been sent back from each attach since its seek, and so has had nothing. Only this owner knows.
+    pub is_at_its_seek: bool,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
     /// Its subscription, while it is attached.
@@ -253,6 +255,7 @@ impl Place {
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
             was_closed: false,
             sought_index: None,
+            is_at_its_seek: false,
             began_at_id,
             index,
             reason,
