@@ -2,7 +2,7 @@
 
 use ledger::LedgerId;
 use message::{Body, Metadata, append_numbered_to_batch};
-use pulsar_wire::{Connect, FeatureFlags, Frame, Producer};
+use pulsar_wire::{Command, Connect, FeatureFlags, Frame, Producer};
 
 use super::deduplication::{HOUSEKEEPING, again, by_number};
 use super::rig::*;
@@ -780,6 +780,49 @@ fn python_s_repeat_from_zero_loses_nothing_if_its_broker_dies_as_it_drops_the_on
         rig.send_frames(A, frames[cut..].iter().cloned());
         rig.send_frames(A, (1..6).map(|id| numbered(200 + id as usize, id)));
         assert_eq!(rig.stored(), [0, 1, 2, 3, 100, 104, 105], "{confirmations}, {kept:?}, {cut}");
+    }
+}
+
+#[test]
+fn python_goes_on_after_a_pause_although_its_pong_comes_while_its_first_repeat_is_being_saved() {
+    for confirmations in 0..12 {
+        let mut rig = Rig::tuned(|tuning| tuning.unread_receipts_max = 4);
+        rig.shared.policies.set_deduplication("public/default".into(), true);
+        rig.connect(A, PYTHON);
+        rig.produce(A, producer("p"));
+        rig.send_all(A, 0..4);
+        run_from_zero(&mut rig, 1, 0);
+        rig.send_all(A, 4..8);
+        [2, 8].into_iter().for_each(|id| rig.tell(A, numbered(10 + id as usize, id)));
+        (0..confirmations).for_each(|_| _ = rig.confirm_one());
+        (0..8).for_each(|_| rig.pong(A));
+        rig.settle();
+        let heard = rig.heard(A);
+        assert!(
+            matches!(heard[..], [.., Command::SendReceipt(_), Command::CloseProducer(_)]),
+            "it is not told to resend after {confirmations}: {heard:?}"
+        );
+    }
+}
+
+#[test]
+fn python_s_repeat_from_zero_loses_nothing_if_its_broker_dies_again_among_the_resends() {
+    for (first, second) in
+        crash_points().take(36).flat_map(|it| crash_points().take(36).map(move |other| (it, other)))
+    {
+        let mut rig = attached(PYTHON);
+        rig.send_all(A, 0..4);
+        let frames = run_from_zero(&mut rig, 1, 6);
+        let mut answered = 0;
+        for (confirmations, kept) in [first, second] {
+            frames[answered..].iter().for_each(|frame| rig.tell(A, frame.clone()));
+            (0..confirmations).for_each(|_| _ = rig.confirm_one());
+            answered += rig.receipts(A).len();
+            rig.take_over(|ledger| Some(ledger) == kept);
+            rig.produce(A, again("p"));
+        }
+        rig.send_frames(A, frames[answered..].iter().cloned());
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 100, 104, 105], "{first:?}, {second:?}");
     }
 }
 

@@ -4,7 +4,7 @@ use message::{Body, Metadata};
 use pulsar_wire::{CloseProducer, Command, Frame, KeyValue, Producer, ServerError, SubType};
 use records::Retention;
 
-use super::deduplication::{JAVA, again, by_number};
+use super::deduplication::{HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
 
 #[test]
@@ -436,4 +436,24 @@ fn no_receipt_follows_one_that_was_withheld_although_the_topic_is_deleted() {
     assert_eq!(super::operator::run(&mut rig, topics::admin::Verb::Delete), topics::admin::Outcome::Done);
     let heard = rig.heard(A);
     assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+}
+
+#[test]
+fn no_receipt_follows_one_that_was_withheld_however_long_it_waits_for_its_time_to_be_saved() {
+    let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
+    let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.produce(A, producer("p"));
+    (0..2).for_each(|nth| rig.tell(A, send_with(&metadata("p", 7), nth)));
+    rig.tick(1_000);
+    // The second entry is confirmed while the first one's commit is under way, and so waits for the next.
+    while rig.detached.is_empty() {
+        assert!(rig.confirm_one());
+    }
+    (0..8).for_each(|_| rig.tick(HOUSEKEEPING));
+    rig.settle();
+    let heard = rig.heard(A);
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+    (0..8).for_each(|_| rig.wait(HOUSEKEEPING));
+    assert_eq!(rig.name_bytes(), 0, "the name goes once nothing waits");
 }

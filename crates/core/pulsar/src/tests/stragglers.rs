@@ -257,6 +257,29 @@ fn the_twin_of_an_older_entry_is_stored_and_the_entries_behind_that_are_still_re
 }
 
 #[test]
+fn stored_twins_far_back_double_nothing_when_they_are_resent_after_a_repeated_attach() {
+    for later in [1, 253, 254, 255, 600] {
+        let mut rig = Rig::new();
+        [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+        let pending = Vec::from_iter([5, 5].into_iter().chain(6..6 + later));
+        rig.produce(C, again("p"));
+        rig.send_all(C, pending.iter().copied());
+        rig.disconnect(C);
+        rig.produce(A, attach(2));
+        rig.produce(A, attach(3));
+        (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+        write(&mut rig, pending.iter().copied());
+        rig.settle();
+        assert!(matches!(rig.heard(A)[..], [Command::SendReceipt(_), Command::CloseProducer(_)]));
+        rig.ask(A, attach(4));
+        rig.disconnect(A);
+        rig.produce(B, attach(5));
+        rig.send_all(B, pending[1..].iter().copied());
+        assert_eq!(rig.stored(), pending, "{later}");
+    }
+}
+
+#[test]
 fn late_resends_after_a_repeated_attach_are_each_stored_once_whether_copies_or_twins_follow() {
     // So many sends were stored without a receipt, and so many more are pending. Without copies, the last has a twin.
     for (stored, more) in (0..4).flat_map(|stored| (0..3).map(move |more| (stored, more))).skip(1) {

@@ -97,6 +97,8 @@ pub struct Names {
     pub(super) review: Option<Box<Review>>,
     /// Once the topic is deleted, the names whose last sends still get no receipts.
     unanswered: Vec<NameId>,
+    /// How many receipts of each name wait for their times to be saved. Only the name knows whether they may be sent.
+    pub(super) undated: BTreeMap<NameId, u32>,
 }
 
 /// Attaching and detaching.
@@ -427,6 +429,18 @@ impl Names {
             self.on_absent(id, rule);
         }
         self.settle();
+    }
+
+    /// The receipt for the entry that has just been stored must wait. Its name does not expire meanwhile.
+    pub fn postpone_receipt(&mut self, id: NameId) {
+        *self.undated.entry(id).or_default() += 1;
+    }
+
+    /// Such a receipt waits no more.
+    pub fn release_receipt(&mut self, id: NameId) {
+        if let Some(count) = self.undated.remove(&id).filter(|&count| count > 1) {
+            self.undated.insert(id, count - 1);
+        }
     }
 
     /// Whether the receipt for an entry that is confirmed now must be withheld, and its producer sent away.

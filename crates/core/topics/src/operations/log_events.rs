@@ -20,6 +20,7 @@ pub fn on_confirmed(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     while let Some((ticket, action)) = shard.pending.pop(confirmed) {
+        let waiter = if let Action::Dated(address, _) = action { Some(address) } else { None };
         let Some(action) = dating::admit(shard, action, &cx.shared.policies) else { continue };
         let mut own_entry =
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
@@ -29,6 +30,7 @@ pub fn on_confirmed(
             Action::AwaitCommit(_) => {}
             Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),
             Action::Receipt(send, offset, is_early_chunk) => {
+                shard.table[send.ledger].producers.names.release_receipt(send.name);
                 publish::answer_new(shard, &send, offset, is_early_chunk, cx)
             }
             Action::Dated(..) => unreachable!("an action is postponed only once"),
@@ -58,6 +60,13 @@ pub fn on_confirmed(
             Action::Deleted(ledger) => shard.table[ledger].life = Life::Deleted,
             Action::Terminated(ledger) => operator::terminated(shard, ledger),
             Action::Wake(ledger) => shard.agenda.wake(ledger),
+        }
+        // A paused producer's pong may have come while this waited, and no other need follow.
+        if let Some(address) = waiter.filter(|address| !shard.undated.contains_key(address))
+            && let Some((ledger, producer)) = attach_producer::producer_at(shard, address, cx)
+            && shard.table[ledger].producers.names.is_paused(producer.name)
+        {
+            publish::resume(shard, address, ledger, producer, cx);
         }
     }
 }

@@ -298,6 +298,7 @@ pub fn published(
     shard.agenda.wake(topic.ledger);
     let is_early_chunk = chunk.and_then(|it| it.chunk).is_some_and(|chunk| !chunk.is_last());
     if must_wait {
+        shard.table[publish.ledger].producers.names.postpone_receipt(publish.name);
         dating::postpone(shard, publish.address, Action::Receipt(*publish, offset, is_early_chunk));
     } else {
         answer_new(shard, publish, offset, is_early_chunk, cx);
