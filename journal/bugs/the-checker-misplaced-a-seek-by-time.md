@@ -9,7 +9,7 @@ the metadata store, so the checker expected the seek to land on the trimmed entr
 The workload means to avoid seeks by time where times fall and retention trims. It overlooked that a repeated message makes them fall.
 
 **Fix.** The workload stays as it is. Under a retention policy, the checker lets a seek by time skip an entry whose own time is before the one sought, if every earlier match is in an earlier ledger, and so may have been trimmed
-(`check/subscription.rs`). It judges every other entry as before, and nothing changes where times rise or nothing is trimmed.
+(`check/subscription.rs`). A delivery shows where the seek has landed at the latest, so all that follows one is owed again. It judges every other entry as before, and nothing changes where times rise or nothing is trimmed.
 
 **Cost.** None to the product, which is unchanged.
 

@@ -353,7 +353,7 @@ impl Checker {
                 {
                     subscription.end_seek(now, asked_at, target, succeeded);
                     if let Some(time) = time {
-                        subscription.allow_for_trim(now, &self.topics[topic].log, time);
+                        subscription.allow_for_trim(&self.topics[topic].log, time);
                     }
                 }
             }

@@ -215,12 +215,13 @@ impl Checker {
             }
             None => log.iter().take_while(|stored| Some(stored.publish_time) < seek.publish_time).count(),
         };
-        let time = seek.publish_time.filter(|_| self.retention.is_some());
+        let may_trim = self.retention.is_some_and(|it| it.age_seconds.or(it.bytes).is_some());
+        let time = seek.publish_time.filter(|_| may_trim);
         if let Some(name) = subscription.clone() {
             let subscription = self.subscriptions.get_mut(&(topic, name)).expect("it has attached");
             subscription.begin_seek(self.now, target);
             if let Some(time) = time {
-                subscription.allow_for_trim(self.now, log, time);
+                subscription.allow_for_trim(log, time);
             }
         }
         self.await_answer(socket, seek.request_id, Asked::Seek { topic, subscription, target, time });

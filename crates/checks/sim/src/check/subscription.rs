@@ -3,6 +3,8 @@
 //! An ack *may* count from the moment it reaches a broker, and *must* count from the moment its
 //! receipt leaves one. Between the two, either behaviour is right. A seek is treated the same way.
 
+use std::collections::BTreeSet;
+
 use ledger::{GenerationId, Incarnation};
 
 use super::Step;
@@ -25,6 +27,7 @@ struct Receipt {
     broker: Option<Incarnation>,
 }
 
+#[cfg_attr(test, derive(Default))]
 pub struct Subscription {
     acks: Vec<Acks>,
     starts_at_latest: bool,
@@ -38,6 +41,8 @@ pub struct Subscription {
     skipped_at: Step,
     /// The first entry that it has delivered since its last seek, and so had not lost to retention by then.
     first_delivered: Option<Ordinal>,
+    /// The entries that a seek by time has skipped if retention had taken the matches before them.
+    behind_a_trim: BTreeSet<Ordinal>,
 }
 
 impl Subscription {
@@ -50,6 +55,7 @@ impl Subscription {
             sought_at: 0,
             skipped_at: 0,
             first_delivered: None,
+            behind_a_trim: BTreeSet::new(),
         };
         if starts_at_latest {
             for ordinal in 0..topic.log.len() {
@@ -70,7 +76,8 @@ impl Subscription {
     pub fn owed(&self, ordinal: Ordinal, stored: &Stored) -> Messages {
         let is_before_start =
             self.starts_at_latest && self.created_at.is_none_or(|created| stored.written_at < created);
-        if !stored.is_message || is_before_start || stored.expired || stored.written_at < self.skipped_at {
+        let is_skipped = stored.written_at < self.skipped_at || self.behind_a_trim.contains(&ordinal);
+        if !stored.is_message || is_before_start || stored.expired || is_skipped {
             return 0;
         }
         stored.all_messages() & !self.acks.get(ordinal).map_or(0, |acks| acks.requested)
@@ -104,6 +111,8 @@ impl Subscription {
     pub fn note_delivery(&mut self, ordinal: Ordinal, requested_at: Step) {
         if self.is_steady_since(requested_at) {
             self.first_delivered = Some(self.first_delivered.map_or(ordinal, |first| first.min(ordinal)));
+            // The seek has landed no later than this.
+            self.behind_a_trim.retain(|&skipped| skipped < ordinal);
         }
     }
 
@@ -143,9 +152,9 @@ impl Subscription {
 
     /// A seek to a time begins at the first match that retention has kept, and a client can see a trim before the checker
     /// does. So where publish times fall, it may skip an entry from before that time, unless a match precedes that in its ledger.
-    pub fn allow_for_trim(&mut self, now: Step, log: &[Stored], time: u64) {
+    pub fn allow_for_trim(&mut self, log: &[Stored], time: u64) {
         let times = log.iter().map(|stored| (stored.position.generation, stored.publish_time));
-        behind_a_trim(times, time).into_iter().for_each(|ordinal| self.note_ack(now, ordinal, Messages::MAX));
+        self.behind_a_trim.extend(behind_a_trim(times, time));
     }
 
     /// A seek that arrived at `arrived_at` is answered. If it failed, it may still have applied.
@@ -157,6 +166,7 @@ impl Subscription {
             (0..target).for_each(|ordinal| self.note_receipt(now, None, ordinal, Messages::MAX));
             let undone = self.acks.iter_mut().skip(target).filter(|acks| acks.last_requested_at < arrived_at);
             undone.for_each(|acks| acks.requested = 0);
+            self.behind_a_trim.clear();
             if self.skipped_at < arrived_at {
                 self.skipped_at = 0;
             }
@@ -186,5 +196,13 @@ mod tests {
         let log = [(1, 10), (2, 20), (2, 10), (3, 10), (3, 30), (3, 10), (4, 20)];
         let log = log.map(|(generation, time)| (GenerationId(generation), time));
         assert_eq!(behind_a_trim(log.into_iter(), 20), [3]);
+    }
+
+    #[test]
+    fn a_seek_by_time_has_skipped_nothing_that_follows_a_delivery() {
+        let mut subscription = Subscription::default();
+        subscription.behind_a_trim.extend([3, 7]);
+        subscription.note_delivery(5, 1);
+        assert_eq!(subscription.behind_a_trim, [3].into());
     }
 }
