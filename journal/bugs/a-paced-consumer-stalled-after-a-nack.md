@@ -15,18 +15,20 @@ once it had acked that entry. An entry that is nacked is not acked until it has 
 - It has given back an entry of one message, so it has handed over all of it.
 - It has made a grant that is smaller than a step, so its queue is shorter than the broker believes.
 
-A consumer that has given back a batch may just be slow with the rest. It is sent two steps of padding, once, and the grants for those show the step.
+A consumer that has given back a batch may just be slow with the rest. It is sent two steps of padding, and the grants for those show the step. That is repeated at the 4th look, the 16th and so on.
 
 **What failed at first.** Nacks that were waiting for their turn were dropped with the consumer, so their entries came again with the same count of redeliveries. With the real client, two large entries then shrank
 the queue anew after each attach, and would never have reached a dead letter topic. Those nacks now count (`a_nack_counts_as_a_redelivery_although_its_consumer_is_sent_away_for_its_count`).
 
+The padding was at first sent only once, so a queue that shrank after that stalled as before (`gos_consumer_goes_on_although_its_queue_shrinks_long_after_its_nack`).
+
 **Rejected.** To forgive the permits, and go on without a new attach, would be quicker. But a nack can be for an earlier delivery, and the next entry would then be queued behind one in hand, which risks a loss. To send a consumer away for any nack had been tried before. A slow application then never finished a batch.
 
-**Cost.** An application that nacks a message, and is still busy with that batch at housekeeping's next look, has a queue's length of warnings in its client's log. A consumer whose queue has shrunk pauses for up to 15 s,
+**Cost.** An application that nacks a message, and is still busy with that batch at housekeeping's next look, has a queue's length of warnings in its client's log, and again whenever that time has grown fourfold. A consumer whose queue has shrunk pauses for up to 15 s,
 and then gets what it had not acked again.
 
 **What is left.** A consumer whose queue has shrunk may grant nothing at all, and then looks like one whose application has not taken the entry. It goes on once the application acks or nacks that entry. If the application
-first waits for more messages, it waits until the next reconnection. A queue that shrinks to one from two or three keeps its step, so there the nack of a batch does not help either. To send away every consumer that is silent for long would have
+first waits for more messages, it waits until the next reconnection. A queue that shrinks to one from two or three keeps its step, as does one that goes from five by two to four, so there the nack of a batch does not help either. To send away every consumer that is silent for long would have
 slow applications get their messages twice, and a slow batch never end. And since unacked entries come first after an attach, an application that nacks without end the very entries that
 shrink its queue gets only those.
 

@@ -14,6 +14,7 @@ so long that the entry's last message completes a grant. The client passes over 
 A queue may scale by itself. It doubles when a message is handed over, and the client adds the growth to its count. That brings a grant which is larger than a step, but so does a batch that it passes over. So after any such grant the broker
 sends a whole queue of padding, and looks at the next. If that has the old step, nothing has grown. If it has twice that, the broker follows. Otherwise the queue has reached its limit, and the consumer is sent nothing more until housekeeping
 has sent it away, since a new attach tells the length. The doubling from one to two looks just like a message. So after each of the first two entries, a queue of one must grant one permit too many, or ack, or wait for 3 s.
+A client that is short of memory [puts that doubling off](a-late-doubling-was-taken-for-a-message.md), so after each later entry it waits for 10 ms.
 
 A queue of over 131,072 would need too much padding, so that consumer's seek to an ID is refused, with an error that says so.
 
@@ -46,7 +47,7 @@ An entry that it cannot decrypt holds up the later ones. No other consumer is af
 through ten faults.
 
 **What is left.** Three queues can still lose a message. One whose limit is a power of two plus one grows by a single permit at the end, and no grant looks any different for it. One that first doubles within a batch has granted as much as a fixed
-queue of one when a message is still in hand, and only time tells them apart: it is misjudged if the application leaves that message for 3 s, or if the client puts that doubling off for want of memory. To wait for the ack instead would stall a fixed queue whose
+queue of one when a message is still in hand, and only time tells them apart: it is misjudged if the application leaves that message for 3 s, or for 10 ms if the client has put that doubling off for want of memory. To wait for the ack instead would stall a fixed queue whose
 application acks late. And the length of a very long queue is unknown if the seek overtakes its first grant, or comes while the consumer is not attached. Its seek has then succeeded, and it is not paced.
 
 The pacing cannot end while the consumer lives. Any reconnection with a queue would move its start ID, however far the subscription has gone on, and what is before the new one would be discarded.

@@ -263,6 +263,27 @@ fn known_issue_a_queue_of_gos_is_kept_empty_if_its_application_stalls_as_it_firs
     assert_eq!(go.queue.len(), 1, "it would discard the entry in its hand");
 }
 
+/// Its client puts the doubling off while it is short of memory.
+#[test]
+fn a_queue_of_one_that_doubles_late_is_kept_empty() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[0]);
+    go.queue_size = 1;
+    go.attach();
+    while go.taken.len() < 3 {
+        go.take(1);
+    }
+    go.queue.clear();
+    go.queue_size = 2;
+    for _ in 0..2 {
+        go.count(1);
+        go.rig.wait(1);
+    }
+    go.read();
+    assert_eq!(go.queue.len(), 1, "it would discard the entry in its hand");
+    assert_eq!(go.take_all(), 1);
+}
+
 #[test]
 fn a_queue_of_one_that_does_not_grow_is_served_without_acks() {
     let (mut go, ids) = Go::new(SubType::Exclusive);
@@ -374,6 +395,22 @@ fn gos_consumer_goes_on_after_a_nack_although_its_queue_has_shrunk() {
             assert!(go.taken.contains(&11), "{kind:?} with a queue of {size} gets only {:?}", go.taken);
         }
     }
+}
+
+#[test]
+fn gos_consumer_goes_on_although_its_queue_shrinks_long_after_its_nack() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[2]);
+    go.queue_size = 16;
+    go.attach();
+    go.take(1);
+    go.rig.tell(A, redeliver(&ids[2..3]));
+    go.idle();
+    go.shrink();
+    go.take(6);
+    (0..4).for_each(|_| go.idle());
+    assert_eq!(go.take_all(), 1);
+    assert!(go.taken.contains(&11), "it gets only {:?}", go.taken);
 }
 
 #[test]

@@ -27,10 +27,13 @@ use crate::entries::{CachedEntry, Offset, metadata_of};
 /// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
 pub const PACED_QUEUE_MAX: u32 = 1 << 17;
 /// A queue of one doubles at its first message, and grants that like a message. The client may discard the entry of its
-/// start, so it is watched for this many entries.
+/// start, so it is watched longer for this many entries.
 const ENTRIES_WATCHED: u8 = 2;
 /// How long nothing follows such an entry, unless it is acked or one more permit comes.
 const DOUBLING_PATIENCE: Duration = Duration::from_secs(3);
+/// The same, for its later entries. A client that is short of memory puts the doubling off, but then grants it right
+/// after the message that brings it about.
+const LATE_DOUBLING_PATIENCE: Duration = Duration::from_millis(10);
 /// Nacks wait for new entries only until the consumer has been ready for one this long.
 const NACK_PATIENCE: Duration = Duration::from_secs(1);
 /// Further nacks do not wait.
@@ -41,7 +44,7 @@ const NACKS_MAX: usize = 1024;
 pub struct Pace {
     /// Its length, which at first is its first grant.
     queue: Option<u32>,
-    /// For how many more entries a queue of one may double unseen.
+    /// For how many more entries a queue of one is likely to double.
     watched: u8,
     debt: Debt,
     /// The entries that it has asked for again. Those go before new ones, and could take every turn. So they wait for half
@@ -69,8 +72,8 @@ struct Debt {
     goes_back_whole: bool,
     /// Whether it has asked for that entry again.
     is_given_back: bool,
-    /// Whether it has been sent a queue of padding since, to show its step.
-    is_probed: bool,
+    /// How often housekeeping has seen it owe permits since.
+    looks: u32,
     /// Whether a grant was smaller than a step, so that the queue is shorter than it is taken to be.
     has_small_grant: bool,
     /// Whether housekeeping has seen that it is done with that entry, and still owes permits.
@@ -122,11 +125,11 @@ impl Pace {
         if self.debt.growth == Growth::Unknown {
             return Some((permits - padding, 0));
         }
-        if self.watched > 0 && self.debt.held.is_some() && permits > self.debt.owed {
+        if self.queue == Some(1) && self.debt.held.is_some() && permits > self.debt.owed {
             (self.queue, self.watched) = (Some(2), 0);
         }
         self.debt.owed = self.debt.owed.saturating_sub(permits);
-        if self.debt.owed == 0 && (self.watched == 0 || self.debt.held.is_none()) {
+        if self.debt.owed == 0 && (self.queue != Some(1) || self.debt.held.is_none()) {
             self.debt = Debt::default();
         }
         Some((permits - padding, if is_irregular { probe + self.pad() } else { 0 }))
@@ -186,12 +189,13 @@ impl Subscription {
         let consumer = &mut self.consumers[index];
         let Some(pace) = &mut consumer.pace else { return };
         let paid_since = (pace.debt.owed == 0).then(|| *pace.debt.paid_since.get_or_insert(now));
-        if let Some((held, since)) = pace.debt.held.zip(paid_since).filter(|_| pace.watched > 0) {
-            if self.cursor.is_acked(held) || since + DOUBLING_PATIENCE <= now {
-                (pace.debt, pace.watched) = (Debt::default(), pace.watched - 1);
+        if let Some((held, since)) = pace.debt.held.zip(paid_since).filter(|_| pace.queue == Some(1)) {
+            let patience = if pace.watched > 0 { DOUBLING_PATIENCE } else { LATE_DOUBLING_PATIENCE };
+            if self.cursor.is_acked(held) || since + patience <= now {
+                (pace.debt, pace.watched) = (Debt::default(), pace.watched.saturating_sub(1));
                 self.sharing.may_unpark = true;
             } else {
-                round.wake_after(since + DOUBLING_PATIENCE - now);
+                round.wake_after(since + patience - now);
             }
         }
         if pace.nacks.is_empty() {
@@ -213,7 +217,7 @@ impl Subscription {
     /// are done with because they could not read it. A new attach resets their count.
     ///
     /// One that has given a batch back may be slow with the rest of it, or miscounted. It would never ack that batch, so
-    /// it is sent padding, whose grants tell.
+    /// it is sent padding, whose grants tell. Its queue may yet shrink, so that is repeated ever more seldom.
     pub fn review_paces(&mut self, events: &mut impl Events) -> Vec<Address> {
         let (mut miscounted, mut nacks) = (Vec::new(), Vec::new());
         for consumer in &mut self.consumers {
@@ -227,9 +231,11 @@ impl Subscription {
             if std::mem::replace(&mut debt.is_overdue, is_in_doubt) && is_in_doubt {
                 miscounted.push(consumer.address);
                 nacks.push((consumer.handle, std::mem::take(&mut pace.nacks)));
-            } else if !is_in_doubt && debt.is_given_back && debt.owed > 0 && !debt.is_probed {
-                debt.is_probed = true;
-                events.emit(consumer.address, Event::LatePadding(pace.add_padding(2 * pace.step())));
+            } else if !is_in_doubt && debt.is_given_back && debt.owed > 0 {
+                debt.looks = debt.looks.saturating_add(1);
+                if debt.looks == 4_u32.pow(debt.looks.ilog(4)) {
+                    events.emit(consumer.address, Event::LatePadding(pace.add_padding(2 * pace.step())));
+                }
             }
         }
         // They count as redeliveries, or an entry that always ends like this would never reach a dead letter topic.
