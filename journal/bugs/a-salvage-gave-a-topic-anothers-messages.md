@@ -11,13 +11,17 @@ messages from that owner or an earlier one, or a finished commit may give the sa
 
 **Cost.** A topic can come back as `lost-*` although its name was right, if the loss took the end of its only commit and all that the same owner wrote later, and its messages are all from later owners. No format changed.
 
-**What stays open.** A deleted topic's ledger is given to a new topic once its messages have gone. If the loss takes both the deletion and the creation, and leaves an older record of the first name, the new topic's messages
-come back under that name. What is left is then byte for byte the state of a topic that was never deleted and had no backlog. The salvage could only refuse every name that is older than a loss, unless its ledger has messages that are older too.
-That would rename every topic whose consumers had kept up.
+**A deleted topic's name.** A deleted topic's ledger was given to a new topic once its messages had gone. If the loss took both the deletion and the creation, and left an older record of the first name, the new topic's messages
+came back under that name. No salvage can tell, since what is left is byte for byte the state of a topic that was never deleted and had no backlog.
 
-**An attempt that was undone.** We held a deleted topic's ledger back until every generation of the state that could name it had been deleted. That takes a roll and a snapshot, which may be an hour away. Meanwhile the topic kept its place in
-the budget, so a namespace at its limit was refused a new topic although it had just deleted one, as `a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover` showed. To free the budget alone would let temporary topics
-grow a shard's table without a bound. To force a roll and a snapshot after each deletion has not been tried.
+So the ledger is now held back until every generation of the state that could name its last topic has been deleted, and until etcd lists none of that topic's entries. That takes a roll and a snapshot. Up to 128 ledgers of a shard simply wait for those, and
+their topics stop counting against the budget as soon as before. With more, the shard brings the roll and the snapshot about, and deleted topics go on counting meanwhile, which bounds its table.
 
-**Test.** `a_name_from_an_unfinished_commit_is_not_given_to_a_later_owners_messages` and `a_name_from_a_commit_without_an_end_is_kept_if_anything_bears_it_out`.
-`known_issue_a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_its_ledgers_next_topic` is expected to fail.
+That costs a shard up to 128 idle places in its table, and one roll and one snapshot for each 128 deletions. After a burst of deletions, the budget is free again ten to fifteen seconds later than it was. A new owner cannot know how old a deletion is, so it holds every idle ledger back
+until its own first snapshot, and topics that are made before that add places. A ledger that an earlier build has reused is exposed until the generations from before that have gone. No format changed.
+
+**An attempt that was undone.** We first held every such ledger back without hastening anything. The roll and the snapshot may be an hour away. Meanwhile the topic kept its place in
+the budget, so a namespace at its limit was refused a new topic although it had just deleted one, as `a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover` showed.
+
+**Test.** `a_name_from_an_unfinished_commit_is_not_given_to_a_later_owners_messages`, `a_name_from_a_commit_without_an_end_is_kept_if_anything_bears_it_out`,
+`a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_a_later_one` and `topics_that_come_and_go_take_few_ledger_ids_and_few_rolls`.

@@ -55,6 +55,31 @@ fn a_deleted_topic_starts_afresh_and_its_ledger_is_reused_once_it_is_empty() {
 }
 
 #[test]
+fn topics_that_come_and_go_take_few_ledger_ids_and_few_rolls() {
+    for (takeover_every, ledgers_max) in [(usize::MAX, 200), (7, 300)] {
+        let (mut rig, mut rolls) = (Rig::new(), 0);
+        for round in 1..=50 {
+            for _ in 0..20 {
+                rig.consume(A, subscribe(SubType::Shared), 0);
+                assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+                rig.heard(A);
+            }
+            rig.wait(5_000);
+            if rig.log.wants_roll {
+                rolls += 1;
+                rig.roll();
+            }
+            if round % takeover_every == 0 {
+                rig.crash();
+            }
+        }
+        rig.fill(1);
+        let highest = rig.log.ledgers.keys().map(|(_, ledger)| ledger.0).max().unwrap();
+        assert!(highest <= ledgers_max && rolls <= 8, "ledger {highest}, after {rolls} rolls");
+    }
+}
+
+#[test]
 fn a_topic_that_is_made_anew_has_higher_ids_and_takes_no_old_acks() {
     for has_lower_ledger_free in [false, true] {
         let mut rig = Rig::new();

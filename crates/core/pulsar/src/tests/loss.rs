@@ -1,11 +1,11 @@
 //! After an operator has given up entries that no disk has.
 
 use formats::STATE_LEDGER;
-use ledger::log::LogEvent;
+use ledger::log::{Log, LogEvent};
 use ledger::meta::Cause;
 use ledger::{LedgerId, Payload};
 use pulsar_wire::{MessageId, Producer, SubType};
-use topics::admin::Verb;
+use topics::admin::{Outcome, Verb};
 
 use super::operator::run;
 use super::rig::*;
@@ -94,6 +94,32 @@ fn publish_to(rig: &mut Rig, topic: &str) -> MessageId {
     rig.settle();
     rig.disconnect(B);
     rig.receipts(B)[0]
+}
+
+#[test]
+fn a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_a_later_one() {
+    for has_takeover in [false, true] {
+        let mut rig = Rig::new();
+        rig.consume(A, subscribe(SubType::Shared), 0);
+        rig.roll();
+        let before = rig.log.open_generation();
+        assert_eq!(run(&mut rig, Verb::Delete), Outcome::Done);
+        rig.heard(A);
+        if has_takeover {
+            rig.crash();
+        }
+        (0..3).for_each(|_| rig.wait(5_000));
+        publish_to(&mut rig, "another");
+        rig.roll();
+        let later = rig
+            .log
+            .ledgers
+            .iter_mut()
+            .filter(|((id, ledger), _)| *id >= before && *ledger == LedgerId::STATE);
+        later.for_each(|(_, entries)| entries.fill(Payload::lost()));
+        salvage(&mut rig);
+        assert_eq!(rig.unacked(), [0; 0], "it has another topic's messages");
+    }
 }
 
 /// The shard goes on as if nothing had been stored after the generations that are in `kept`.

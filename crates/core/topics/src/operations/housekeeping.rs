@@ -1,6 +1,6 @@
 //! Looking over a shard's topics every few seconds, to let go of old ledgers, producer names and lost readers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ledger::log::Log;
@@ -13,11 +13,15 @@ use crate::deduplication::Elapsed;
 use crate::settings::TIMER_RESOLUTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
+use crate::stored::Record;
 use crate::subscription::Appetite;
 use crate::topic::{Life, ROLL_BYTES_MIN, overdue};
 
 /// A shard may roll this many times in a row for less than [`ROLL_BYTES_MIN`].
 const SMALL_ROLLS_BURST: u32 = 4;
+/// So many ledger ids of deleted topics may wait for a roll and a snapshot at nobody's cost. Beyond that the shard brings
+/// those about, and meanwhile the namespaces go on paying.
+const HELD_LEDGERS_MAX: usize = 128;
 /// What it costs to review a name, if that has it forgotten.
 const STEPS_PER_NAME: usize = 4;
 /// A client grants its first permits once all its partitions have subscribed, which takes 30 s at most by default.
@@ -102,10 +106,15 @@ impl Housekeeper {
         let open_for = self.open_for(shard.id, cx);
         let mut expired_bytes = 0;
         let mut overdue_bytes = 0;
+        let mut emptied = Vec::new();
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
             topic.entries.shrink(cx.now.wall);
             topic.subscriptions.shrink();
+            if topic.life == Life::Deleted {
+                let named_until = *topic.named_until.get_or_insert(shard.writer.last_generation());
+                emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));
+            }
             if topic.life != Life::Live {
                 expired_bytes += clear_away(shard, ledger, cx);
                 continue;
@@ -138,6 +147,7 @@ impl Housekeeper {
                 overdue_bytes += overdue(&shard.table[ledger], policy, self.opened.0, open_for, cx.now.wall);
             }
         }
+        free_ledgers(shard, emptied, cx);
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;
         let interval = Duration::from_secs(cx.shared.tuning.small_roll_seconds);
         if is_worth_it || (expired_bytes > 0 && self.small_rolls.admit(self.opened.0, cx.now.time, interval))
@@ -200,11 +210,45 @@ fn review_names(
 
 /// Trims a deleted topic's chain until nothing is left. Returns how many of its bytes only a roll can free.
 fn clear_away(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) -> u64 {
-    let topic = &shard.table[ledger];
-    if topic.life == Life::Deleted && topic.entries.chain.links().is_empty() {
-        shard.table.free(ledger);
-    }
     retention::apply_retention(shard, ledger, Retention { age_seconds: Some(0), ..Retention::default() }, cx)
+}
+
+/// Frees the ledger ids of these deleted topics, whose chains are empty, once nothing that is stored speaks of them. A
+/// salvage might otherwise put the old name over a new topic's messages, or the new name over the old ones.
+fn free_ledgers(
+    shard: &mut Shard,
+    emptied: Vec<(LedgerId, GenerationId)>,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if emptied.is_empty() {
+        return;
+    }
+    let (closed, open) = (cx.log.closed(), cx.log.open_generation());
+    let state_from =
+        closed.iter().find(|it| it.ledgers.contains_key(&LedgerId::STATE)).map_or(open, |it| it.id);
+    let (mut unnamed, mut held, mut held_by_open) = (BTreeSet::new(), Vec::new(), 0);
+    for (ledger, named_until) in emptied {
+        if named_until < state_from {
+            unnamed.insert(ledger);
+        } else {
+            held.push(ledger);
+            held_by_open += usize::from(named_until >= open);
+        }
+    }
+    if !unnamed.is_empty() {
+        // A trim reaches the metadata store some time after it has emptied the chain.
+        closed.iter().flat_map(|it| it.ledgers.keys()).for_each(|ledger| _ = unnamed.remove(ledger));
+        unnamed.into_iter().for_each(|ledger| shard.table.free(ledger));
+    }
+    if held.len() <= HELD_LEDGERS_MAX {
+        held.into_iter().for_each(|ledger| shard.table[ledger].charge = None);
+    } else if held_by_open > HELD_LEDGERS_MAX {
+        cx.log.request_roll();
+    } else {
+        // Any record will do to bring the snapshot about.
+        shard.writer.record(held[0], &Record::trimmed(shard.table[held[0]].entries.chain.start()), cx.now);
+        shard.writer.release_closed(cx.log);
+    }
 }
 
 /// Tells the next owner where the subscriptions' delayed entries are.

@@ -446,14 +446,6 @@ mod tests {
         }
     }
 
-    /// The second generation is lost. It said that the topic was deleted, and that another was given its ledger.
-    #[test]
-    #[should_panic(expected = "it has another topic's messages")]
-    fn known_issue_a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_its_ledgers_next_topic() {
-        let entries = [entry((1, 1), WHOLE, &[(1, "freight")]), entry((3, 1), WHOLE, &[])];
-        assert_ne!(names(&entries, Some((3, 1))), ["freight"], "it has another topic's messages");
-    }
-
     #[test]
     fn a_topic_whose_ordinal_is_lost_does_not_take_anothers() {
         let namer = LostTopicNamer { shard: ShardId(0), shards: 1 };

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use budget::Charge;
 use ledger::log::Log;
-use ledger::{ClosedGeneration, LedgerId, Now, Payload, Position, ShardId, Time};
+use ledger::{ClosedGeneration, GenerationId, LedgerId, Now, Payload, Position, ShardId, Time};
 
 use super::snapshot::Snapshot;
 use crate::api::Events;
@@ -138,6 +138,11 @@ impl Writer {
         let oldest = self.chain.links().first().map(|link| link.generation);
         self.snapshot_wanted |=
             oldest.zip(log.closed().last()).is_some_and(|(oldest, last)| oldest <= last.id);
+    }
+
+    /// The generation of the last entry that is confirmed.
+    pub fn last_generation(&self) -> GenerationId {
+        self.chain.links().last().map(|link| link.generation).unwrap_or_default()
     }
 
     /// Writes a snapshot at once if an operator has given up entries that a successor would read. Only this owner's

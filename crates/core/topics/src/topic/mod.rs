@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use budget::Limit;
 use ledger::meta::LimitsVersion;
-use ledger::{LedgerId, ShardId, Time, WallTime};
+use ledger::{GenerationId, LedgerId, ShardId, Time, WallTime};
 use message::Metadata;
 use records::TopicName;
 use records::intents::IntentId;
@@ -45,7 +45,7 @@ pub enum Life {
     Live,
     /// Deleted, but some of its entries may not be confirmed yet.
     Dying,
-    /// All that is left is a chain to trim.
+    /// All that is left is a chain to trim, and its name in the state ledger.
     Deleted,
     /// Its ledger id can go to a new topic, which carries on from the same offset.
     Free,
@@ -79,6 +79,8 @@ pub struct Topic {
     pub limits_seen: Option<LimitsVersion>,
     /// When to look again at the consumers that are to be evicted after their quiet.
     pub evictions_at: Option<Time>,
+    /// If it is deleted, the last generation whose state may name it.
+    pub named_until: Option<GenerationId>,
     /// What its namespace pays for it. It has none while the state ledger is being loaded.
     pub charge: Option<TopicCharge>,
 }
@@ -104,6 +106,7 @@ impl Topic {
             ttl_edition: 0,
             limits_seen: None,
             evictions_at: None,
+            named_until: None,
             charge: None,
         }
     }

@@ -126,11 +126,12 @@ impl Table {
         self.iter_mut().for_each(|topic| leftovers.take(&mut topic.producers.names));
     }
 
-    /// Lets a deleted topic's ledger id be used again, once its entries have all gone.
+    /// Lets a deleted topic's ledger id be used again, once its entries and its name have all gone.
     pub fn free(&mut self, ledger: LedgerId) {
         assert_ne!(self[ledger].life, Life::Live, "a live topic keeps its ledger id");
         self[ledger].life = Life::Free;
         self[ledger].charge = None;
+        self[ledger].named_until = None;
         self.free.insert(ledger);
     }
 
