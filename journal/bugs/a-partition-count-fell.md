@@ -16,17 +16,23 @@ the client keeps what it has. Other clients are answered as before, since they n
 a change of its own, which tells brokers the number to come (`live/growing/`). The request then waits, as a lift of a limit does, until every lane has either heard that or lost its lease, and only then raises the number. A lane that has heard of
 a higher number to come than the one it has tells Go nothing about that topic from memory.
 
-The third gap was a topic that is deleted and made anew with more partitions. The deletion of a partitioned topic now counts as a change too, so a broker that misses it loses its lease. But nothing waits for that, so the first two gaps stay open for such a topic.
-To wait would have to hold up every creation of a partitioned topic, also a client's first use of one, for three seconds whenever a broker is dead, and fail it while two seats are down. That has not been built.
+The third gap was a topic that is deleted and made anew. A first attempt only counted the deletion as a change. Nothing waited for that, so the first two gaps stayed open. To have the creation wait would hold up every
+client's first use of a partitioned topic. So the deletion waits instead. Once its owners have deleted the partitions, it announces the largest number as the one to come, and frees the name only when that has been heard.
+
+**Former seats.** A broker that was cut off from etcd together with its seats went on asking them after another had taken its shard over. A growth waits for the present seats alone, so that broker told the old number for as long as the cut lasted.
+A lane that loses a shard now has its broker forget that shard's seats. Even former seats that had heard of the growth left a lease running for 2.5 s. So if an ack quorum of any nodes have not noted the change, the request waits for a lease and a second more.
+
+**What it assumes.** A deposed broker meets the fence of its former seats before it hears their word, or within a second of the takeover. It sends them heartbeats on the connections that it has, and opens new ones for their word.
+In three runs that paused such a broker through the takeover and the growth, it told nothing when it woke. If the word did come first, the old number could be told for three seconds.
 
 **Cost.** A cluster with a partitioned topic reads etcd once a second for each lane, as one with a limit does. A growth is refused in the moment after an election in etcd. A broker that misses a growth loses its lease on the
 limits too, so its subscriptions wait at an expired message until it reaches etcd. Without etcd, Go opens a partitioned topic only through a broker that has a shard and has missed nothing, and asks for up to its
 operation timeout.
 
-A growth takes 3.3 s longer while a broker is dead or cut off, and is answered with an error while two seats of a shard are down or cut off from etcd. Until a growth that failed has been repeated, Go cannot open that topic without etcd. A broker that misses the deletion
+A growth, or the deletion of a partitioned topic, takes 3.3 s longer while a broker is dead or cut off, and 4.3 s longer while two storage nodes are. It is answered with an error while two seats of a shard are down or cut off from etcd. A deletion then keeps its
+name from being used until they are back. Until a growth that failed has been repeated, Go cannot open that topic without etcd. A broker that misses the deletion
 of a partitioned topic waits as one that misses a growth does. The format `metadata` has one more key, which older brokers pass over.
 
 **Test.** `go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth`, `a_growth_ends_the_licence_of_a_lane_that_does_not_hear_of_it`, and the case `metadata/go-partitions-fall`.
 For the gaps, `go_is_told_no_partitions_from_memory_between_the_start_of_a_growth_and_its_new_count`, `lanes_hear_of_a_growth_or_lose_their_licence_before_the_count_rises`,
-`the_deletion_of_a_partitioned_topic_ends_the_licence_of_a_lane_that_does_not_hear_of_it` and the case `metadata/growth-not-heard`.
-`known_issue_a_topic_is_made_anew_with_more_partitions_only_once_no_lane_relies_on_the_old_count` is expected to fail.
+`lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_licence_before_its_name_is_free`, and the cases `metadata/growth-not-heard`, `metadata/deletion-not-heard` and `metadata/growth-behind-old-seats`.

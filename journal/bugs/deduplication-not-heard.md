@@ -17,6 +17,7 @@ several times a second. [The promise check](../promise-check.md#the-checks-after
 
 It now answers for a later change too, and holds its next news back for that word as for any other. The broker adds its roll call to the question, and a seat that heard its last change under another one answers only as before, since a restored etcd
 uses revisions again. So the first change after a cold start of etcd may still need the seats to have heard of it. Older nodes ignore that addition. The tests are `a_seat_that_has_missed_a_growth_answers_for_etcd` and `a_seat_does_not_answer_for_a_higher_revision_that_a_restore_may_have_undone`.
+In the case `metadata/repeats-ahead-of-the-seats`, the longest wait fell from 26 s to under 0.1 s.
 
 If the seats have heard of a change and the owner has not, they still refuse, and must: the change may be the one that turned the policy off. The first test below shows what the producer then meets.
 

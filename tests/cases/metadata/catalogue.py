@@ -9,10 +9,18 @@ import pulsar
 import wire
 from firewall import Firewall
 from harness import CONTROL, PROGRAMS, require, wait_until
-from members import EARLIEST, drain, make_namespace, small_cluster, stock_client, try_to_send
+from members import EARLIEST, Cluster, drain, make_namespace, small_cluster, stock_client, try_to_send
 from subscribers import drive
 
 PARTITIONS = 21
+
+
+def go_is_told(cluster, broker, topic):
+    """The number of partitions that a broker gives Go's client, if any."""
+    port, go = cluster.nodes[broker]["ports"][0], ("Pulsar-Go-v0.21.0", 20)
+    with contextlib.suppress(wire.Refused), wire.Connection(port, client=go) as connection:
+        fields = connection.expect(PARTITIONS + 1, wire.frame(PARTITIONS, (1, topic), (2, 1)))
+        return None if fields.get(3) else fields.get(1, 0)
 
 
 def partitions_of(port, topic):
@@ -172,6 +180,42 @@ def growth_not_heard(folder):
         return not early, f"the new count was {'' if early else 'not '}told while two seats could vouch for the old one"
 
 
+def deletion_not_heard(folder):
+    """A topic is to be made anew while a broker and two of its seats are cut off from etcd. Control: none is cut off."""
+    topic, path = "persistent://public/default/scans", "persistent/public/default/scans/partitions"
+    with small_cluster(folder, brokers=2) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        cluster.must("PUT", path, 2)
+        require(wait_until(lambda: cluster.admin("POST", path, 3)[0] == 204, 90), "the topic cannot grow")
+        require(wait_until(lambda: cluster.metric("broker_shards", "broker-1"), 60), "the second broker has no shard")
+        CONTROL or firewall.cut(["broker-1", "storage-0", "storage-1"], ["meta"])
+        cluster.admin("DELETE", path, timeout=60)
+        is_new = cluster.admin("PUT", path, 5, timeout=60)[0] == 204
+        time.sleep(5)
+        told = go_is_told(cluster, "broker-1", topic)
+        firewall.heal()
+        require(is_new or wait_until(lambda: cluster.admin("PUT", path, 5)[0] == 204, 90), "the topic cannot be made anew")
+        return not (is_new and told == 3), f"Go was told of {told} partitions while the topic had {5 if is_new else 'yet to go'}"
+
+
+def growth_behind_old_seats(folder):
+    """A broker is cut off from etcd with its seats, and loses its shard. Then a topic grows. Control: only the broker is, and Go asks late."""
+    topic, path = "persistent://public/default/scans", "persistent/public/default/scans/partitions"
+    with Cluster(folder, "broker:threads=2", meta=1, storage=6, brokers=2, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        cluster.must("PUT", path, 2)
+        require(wait_until(lambda: cluster.admin("POST", path, 3)[0] == 204, 90), "the topic cannot grow")
+        owner, other = sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
+        require(cluster.publish([(topic, "the-seats-mark")]), "the healthy cluster acknowledged nothing")
+        seats = cluster.holders(["the-seats-mark"])["the-seats-mark"]
+        firewall.cut([owner, *([] if CONTROL else seats)], ["meta"])
+        require(wait_until(lambda: cluster.metric("broker_shards", other) == 1, 60), "the shard is not taken over")
+        require(wait_until(lambda: cluster.admin("POST", path, 4, broker=other)[0] == 204, 90), "the topic cannot grow again")
+        time.sleep(5 if CONTROL else 0)
+        told = [go_is_told(cluster, owner, topic) for _ in range(16) if not time.sleep(0.5)]
+        return 3 not in told, f"once the topic had 4 partitions, the deposed broker told Go {told}"
+
+
 def policy_not_heard(folder):
     """A TTL is lifted while a topic's owner reaches storage and clients, but not etcd."""
     topic = "persistent://t/n/topic"
@@ -274,6 +318,21 @@ def repeats_without_etcd(folder):
         return is_exact and longest < 10, f"each ID is stored once: {is_exact}; the longest wait was {longest:.1f} s"
 
 
+def repeats_ahead_of_the_seats(folder):
+    """The same for a shorter time, after a change of a limit that only the broker has heard of. Control: there is no change."""
+    with small_cluster(folder, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        make_namespace(cluster, {"deduplicationEnabled": True})
+
+        def fault():
+            firewall.cut(["storage"], ["meta"])
+            CONTROL or cluster.admin("POST", "namespaces/t/n/messageTTL", 3600, timeout=2)
+            cluster.kill("meta")
+
+        longest, _, is_exact = send_with_repeats(cluster, fault, 30, lambda: firewall.heal() or cluster.up("meta"))
+        return is_exact and longest < 10, f"each ID is stored once: {is_exact}; the longest wait was {longest:.1f} s"
+
+
 def repeats_after_a_restore(folder):
     """Pulsar's deduplication is suspended by a restore, while a producer that repeats IDs shares its client with another."""
     with small_cluster(folder, shards=1) as cluster:
@@ -351,6 +410,7 @@ CASES = (
     policy_not_heard,
     deduplication_not_heard,
     repeats_without_etcd,
+    repeats_ahead_of_the_seats,
     repeats_after_a_restore,
     partitions_return,
     deletion_interrupted,
@@ -360,6 +420,8 @@ CASES = (
     partitions_at_start,
     go_partitions_fall,
     growth_not_heard,
+    deletion_not_heard,
+    growth_behind_old_seats,
     plain_without_etcd,
     misspelt_policy,
 )

@@ -4,7 +4,7 @@
 //! 2. Each owner checks that its partition is unused, and *holds* it: its attaches now go to the catalogue.
 //! 3. The catalogue records that the deletion is decided. Until then it can be called off, and nothing has changed.
 //! 4. Each owner deletes its partition, if this deletion holds it. A later topic of that name is not held.
-//! 5. The catalogue forgets the topic and the deletion together.
+//! 5. The catalogue forgets the topic and the deletion together, once no broker can tell its number of partitions from memory.
 //!
 //! Whoever repeats a decided deletion does the last two steps too. If nobody does, [the brokers](crate::unfinished) do.
 
@@ -14,15 +14,16 @@ use ::topics::admin::{Condition, Outcome, Verb};
 use axum::http::StatusCode;
 use ledger::Revision;
 use metadata::catalogue::deletions::{self, Start};
-use metadata::catalogue::topics;
-use records::TopicName;
+use metadata::catalogue::{Share, topics};
 use records::intents::{Deletion, IntentId};
+use records::{TopicName, namespace_of};
 use smol_str::SmolStr;
 use tokio::time::sleep;
 
-use crate::api::{Api, DONE, Done};
+use crate::api::{Api, Broker, DONE, Done};
 use crate::failure::Failure;
 use crate::owner::members_of;
+use crate::retention;
 
 /// How often the author of a deletion shows that it is still at work.
 pub const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -101,8 +102,22 @@ pub async fn delete(
     };
     let members = members_of(topic, deletion.partitions)?;
     api.ask_all(&members, &deletion_verb(deletion.id)).await?;
-    topics::remove(&api.store, path, Some(deletion.id)).await?;
+    forget(&*api.broker, &api.store, path, deletion.id, api.broker.patience()).await?;
     Ok(true)
+}
+
+/// The last step, after which the name is free.
+pub async fn forget(
+    me: &dyn Broker,
+    store: &Share,
+    path: &str,
+    id: IntentId,
+    patience: Duration,
+) -> Result<(), Failure> {
+    if deletions::announce(store, path, id).await? {
+        retention::await_heard(me, store, namespace_of(path), patience).await?;
+    }
+    Ok(topics::remove(store, path, Some(id)).await?)
 }
 
 pub fn deletion_verb(id: IntentId) -> Verb {

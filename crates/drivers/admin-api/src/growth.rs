@@ -41,7 +41,7 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
     let members = members_of(topic, partitions)?;
     let added = members.get(growth.from as usize..).unwrap_or_default();
     if !added.is_empty() {
-        retention::await_heard(api, topic.namespace()).await?;
+        retention::await_heard(&*api.broker, &api.store, topic.namespace(), api.broker.patience()).await?;
     }
     let mut heirs = Heirs { api, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
     let outcome = async {

@@ -1,15 +1,17 @@
 //! How long messages are kept, in Pulsar's units, and the routes by which a topic differs from its namespace.
 
+use std::time::Duration;
+
 use axum::Json;
 use ledger::BrokerRecord;
-use metadata::catalogue::topics;
+use metadata::catalogue::{Share, topics};
 use metadata::{cluster, limits};
 use records::{LIMITS_LEASE, Retention};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::api::{Api, DONE, Done, Reading, if_set};
+use crate::api::{Api, Broker, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::input::{Body, Query};
 use crate::path::{NAMESPACE, Names, TOPIC};
@@ -34,7 +36,7 @@ async fn limits_heard(api: Api, _: Names) -> Json<u64> {
 pub async fn await_change(api: &Api, names: &Names) -> Done {
     let saved = timeout(api.broker.patience(), limits::await_saved(&api.store, api.store.settings()));
     let (saved, ()) =
-        tokio::join!(saved, limits::await_brokers(&api.store, names.namespace(), None, nearby(api)));
+        tokio::join!(saved, limits::await_brokers(&api.store, names.namespace(), None, nearby(&*api.broker)));
     saved.map_or_else(|_| Err(Failure::unavailable(limits::NOT_SAVED)), |()| DONE)
 }
 
@@ -42,20 +44,27 @@ pub async fn await_change(api: &Api, names: &Names) -> Done {
 pub async fn await_in_force(api: &Api, scope: &str) -> Result<(), Failure> {
     // A change that is under way waits for one lease at most.
     let (settings, aged) = (api.store.settings(), api.broker.limits_aged());
-    let in_force =
-        timeout(2 * LIMITS_LEASE, limits::await_in_force(&api.store, scope, settings, aged, nearby(api)));
+    let in_force = timeout(
+        2 * LIMITS_LEASE,
+        limits::await_in_force(&api.store, scope, settings, aged, nearby(&*api.broker)),
+    );
     Ok(in_force.await.map_err(|_| Failure::unavailable(limits::NOT_IN_FORCE))??)
 }
 
-/// Returns once no broker takes the partitions that it remembers to be current, unless it has heard of a growth's start.
-pub async fn await_heard(api: &Api, namespace: &str) -> Result<(), Failure> {
-    let heard = limits::await_heard(&api.store, namespace, api.store.settings(), nearby(api));
-    let patience = api.broker.patience().max(2 * LIMITS_LEASE);
-    timeout(patience, heard).await.map_err(|_| Failure::unavailable(limits::NOT_HEARD))
+/// Returns once no broker takes the partitions that it remembers to be current, unless it has heard what was last
+/// announced. It waits for two leases, however short its `patience`.
+pub async fn await_heard(
+    me: &dyn Broker,
+    store: &Share,
+    namespace: &str,
+    patience: Duration,
+) -> Result<(), Failure> {
+    let heard = limits::await_heard(store, namespace, store.settings(), nearby(me));
+    timeout(patience.max(2 * LIMITS_LEASE), heard).await.map_err(|_| Failure::unavailable(limits::NOT_HEARD))
 }
 
-fn nearby(api: &Api) -> impl Fn(&BrokerRecord) -> Option<u64> {
-    |broker| api.broker.is_me(broker).then(|| api.broker.limits_heard())
+fn nearby(me: &dyn Broker) -> impl Fn(&BrokerRecord) -> Option<u64> {
+    |broker| me.is_me(broker).then(|| me.limits_heard())
 }
 
 /// Turns a limit that an administrator gave into a record's. Pulsar writes "no limit" as -1, or as the largest

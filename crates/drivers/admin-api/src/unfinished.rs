@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use ::topics::admin::Outcome;
 use ledger::{Revision, Versioned};
-use metadata::catalogue::{Service, deletions, topics};
+use metadata::catalogue::{Service, deletions};
 use records::intents::Deletion;
 use records::{TopicName, TopicPath, namespace_of};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::Broker;
-use crate::deletion::{SIGN_OF_LIFE, deletion_verb};
+use crate::deletion::{SIGN_OF_LIFE, deletion_verb, forget};
 use crate::failure::Failure;
 use crate::owner::{QUESTION_PATIENCE, ask_lane, for_each, members_of};
 
@@ -75,7 +75,7 @@ async fn end(
     let noted =
         if done.is_empty() { Some(deletion) } else { deletions::update(&store, &path, id, note).await? };
     if noted.is_some_and(|noted| noted.done.len() == members.len()) {
-        topics::remove(&store, &path, Some(id)).await?;
+        forget(broker, &store, &path, id, QUESTION_PATIENCE).await?;
     }
     Ok(())
 }

@@ -78,6 +78,11 @@ impl Seats {
         }
     }
 
+    /// Call it when a lane has lost a shard. The watch may never show that, and no change waits for the old seats.
+    pub fn forget(&self, shard: ShardId) {
+        self.seen().seats.entry(shard).and_modify(|(_, sets)| sets.clear());
+    }
+
     fn own_in(&self, record: &ShardRecord) -> Option<Vec<NodeName>> {
         let open = record.open.as_ref().filter(|_| record.owner == self.me)?;
         Some(open.seats.iter().flatten().map(|it| it.node.clone()).collect())
@@ -121,7 +126,8 @@ impl Seats {
                 .iter()
                 .all(|set| set.iter().filter(|&node| agreed.contains(node)).count() >= self.ack_quorum)
             {
-                return Some(version);
+                // Each of those shards may have been lost meanwhile.
+                return (!self.seen().sets().is_disjoint(&sets)).then_some(version);
             }
         }
         None
@@ -174,5 +180,8 @@ mod tests {
         });
         assert_eq!(watch(1, "a b c"), ["a b c", "c d e"]);
         assert_eq!(watch(2, "c d e"), ["c d e"]);
+        seats.forget(ShardId(0));
+        assert!(watch(2, "c d e").is_empty(), "a shard that is lost has no seats");
+        assert_eq!(watch(3, "a b c"), ["a b c"]);
     }
 }

@@ -35,7 +35,8 @@ pub const LIMITS_CHANGED: &str = "/ledgerline/live/limits-changed";
 pub const RESTORED: &str = "/ledgerline/live/restored";
 pub const NAMESPACES: &str = "/ledgerline/live/namespace/";
 pub const PARTITIONED: &str = "/ledgerline/live/partitioned/";
-/// The number of partitions that a growth under way may give a topic at any moment.
+/// The number of partitions that a growth under way may give a topic at any moment. For one that is being deleted it
+/// is the largest number.
 pub const GROWING: &str = "/ledgerline/live/growing/";
 pub const MOVES: &str = "/ledgerline/live/moves";
 

@@ -130,7 +130,7 @@ pub const NOT_SAVED: &str = "the limits are changed, but too few storage nodes h
 /// that the others cannot tell any owner that an older one is current.
 pub async fn await_saved(store: &impl Store, settings: ClusterSettings) {
     let quorum = settings.replication.ack_quorum();
-    await_notes(store, None, quorum, quorum).await;
+    await_notes(store, None, quorum, quorum, Voters::Seats).await;
 }
 
 /// What to tell the caller if [`await_in_force`] takes too long.
@@ -159,13 +159,16 @@ pub async fn await_in_force(
                 await_brokers(store, &namespace, Some(wanted), nearby).await;
             }
         };
-        tokio::join!(await_notes(store, Some(wanted), 0, settings.replication.ack_quorum()), brokers);
+        tokio::join!(
+            await_notes(store, Some(wanted), 0, settings.replication.ack_quorum(), Voters::Seats),
+            brokers
+        );
     }
     Ok(())
 }
 
 /// What to tell the caller if [`await_heard`] takes too long.
-pub const NOT_HEARD: &str = "too few storage nodes have heard of the growth, so a broker could go on telling the old number \
+pub const NOT_HEARD: &str = "too few storage nodes have heard of the change, so a broker could go on telling the old number \
                              of partitions; repeat this once they run";
 
 /// Returns once every lane has either heard of the latest change, or knows that it may have missed one.
@@ -175,7 +178,13 @@ pub async fn await_heard(
     settings: ClusterSettings,
     nearby: impl Fn(&BrokerRecord) -> Option<u64>,
 ) {
-    let seats = await_notes(store, None, 0, settings.replication.ack_quorum());
+    let seats = async {
+        let quorum = settings.replication.ack_quorum();
+        let wanted = await_notes(store, None, 0, quorum, Voters::Seats).await;
+        // A deposed broker relies on its old seats until a heartbeat has met their fence, and for a lease after that.
+        let former_seats = await_notes(store, wanted, 0, quorum, Voters::All);
+        let _ = tokio::time::timeout(LEASE_AT_MOST + Duration::from_secs(1), former_seats).await;
+    };
     tokio::join!(seats, await_brokers(store, namespace, None, nearby));
 }
 
@@ -215,12 +224,28 @@ pub async fn await_brokers(
     let _ = tokio::time::timeout(LEASE_AT_MOST, all_have_heard).await;
 }
 
-async fn await_notes(store: &impl Store, mut wanted: Option<u64>, copies: usize, quorum: usize) {
+/// The nodes of which no quorum may be left that has yet to note a change.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Voters {
+    /// Those of any open generation.
+    Seats,
+    All,
+}
+
+/// Returns the version that it has waited for.
+async fn await_notes(
+    store: &impl Store,
+    mut wanted: Option<u64>,
+    copies: usize,
+    quorum: usize,
+    voters: Voters,
+) -> Option<u64> {
     let mut pause = Duration::from_millis(2);
-    while !is_saved(store, &mut wanted, copies, quorum).await.unwrap_or(false) {
+    while !is_saved(store, &mut wanted, copies, quorum, voters).await.unwrap_or(false) {
         tokio::time::sleep(pause).await;
         pause = (pause * 3 / 2).min(Duration::from_millis(200));
     }
+    wanted
 }
 
 /// Unless it is given, `wanted` is the version that the first look has found, since later changes need not be waited for.
@@ -229,6 +254,7 @@ async fn is_saved(
     wanted: &mut Option<u64>,
     copies: usize,
     quorum: usize,
+    voters: Voters,
 ) -> Result<bool, Error> {
     let read = store
         .transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into()), Op::List(key::LIMITS_SAVED.into())]))
@@ -245,6 +271,9 @@ async fn is_saved(
         |nodes: &mut dyn Iterator<Item = &str>| nodes.filter(|it| !saved.contains(it)).count() < quorum;
     if are_few(&mut nodes.iter().map(|item| &item.key[key::STORAGE.len()..])) {
         return Ok(true);
+    }
+    if voters == Voters::All {
+        return Ok(false);
     }
     // A node that has long been down has no seats, and holds nothing up.
     for item in store.list(key::SHARDS.into()).await? {

@@ -202,6 +202,11 @@ impl Lane {
         self.catalogue.is_current = self.shards.shared.policies.licence.allows(None, self.cluster.env.now);
     }
 
+    /// The shards that it has lost since the last call, and not claimed again. Their old seats no longer speak for the store.
+    pub fn lost_shards(&mut self) -> impl Iterator<Item = ShardId> {
+        mem::take(&mut self.shards.lost).into_iter().filter(|&shard| self.shards.table.get(shard).is_none())
+    }
+
     /// What is to be asked of other brokers, on behalf of this lane's clients. The driver asks each topic's owner, as
     /// it would for an operator, and answers with [`Input::Relayed`].
     pub fn relays(&mut self) -> impl Iterator<Item = (RequestId, Request)> {

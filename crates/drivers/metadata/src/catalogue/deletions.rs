@@ -10,8 +10,8 @@ use records::partitions::partition_of;
 
 use super::listing::Pages;
 use super::{CatalogueStore, Failure};
-use crate::key;
 use crate::kv::{Op, Store, Txn, revision_of};
+use crate::{key, limits};
 
 /// What came of trying to begin one.
 #[derive(Debug, PartialEq, Eq)]
@@ -64,6 +64,24 @@ pub async fn begin(
             return Ok(Start::Begun(deletion));
         }
     }
+}
+
+/// Tells the brokers that the topic of a decided deletion may come back with any number of partitions, as a growth tells
+/// them of one. Returns whether it is partitioned. If so, it must not be forgotten before they have [heard](limits::await_heard).
+pub async fn announce(store: &impl Store, topic: &str, id: IntentId) -> Result<bool, Failure> {
+    const ANY: u32 = u32::MAX;
+    while let Some(intent) = find(store, topic, id).await?.filter(|it| it.value.partitions > 0) {
+        if store.get::<u32>(key::growing(topic)).await?.is_some_and(|it| it.value == ANY) {
+            return Ok(true);
+        }
+        // A growth that finished now would take the announcement back.
+        let writes = [Op::Delete(key::growth(topic)), Op::put(key::growing(topic), &ANY)];
+        let txn = Txn::of(writes.into_iter().chain([limits::announcement(store).await?]));
+        if store.transact(txn.guarded(key::deletion(topic), intent.revision)).await?.guards_held {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a deletion is recorded for this topic, or for the one that it is a partition of.

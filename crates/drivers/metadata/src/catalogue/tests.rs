@@ -96,22 +96,28 @@ async fn lanes_hear_of_a_growth_or_lose_their_licence_before_the_count_rises() {
 }
 
 #[tokio::test]
-async fn the_deletion_of_a_partitioned_topic_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
+async fn lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_licence_before_its_name_is_free() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
+    let now = deletions::now(&store).await.unwrap();
+    let growth = growths::begin(&store, TOPIC, 3, now).await.unwrap().unwrap();
+    let deletions::Start::Begun(deletion) = deletions::begin(&store, TOPIC, now, true).await.unwrap() else {
+        panic!()
+    };
     let before = limits::changed(&store).await.unwrap();
-    topics::remove(&store, TOPIC, None).await.unwrap();
-    assert!(limits::changed(&store).await.unwrap() > before);
-}
+    assert!(deletions::announce(&store, TOPIC, deletion.id).await.unwrap());
+    let announced = limits::changed(&store).await.unwrap();
+    assert!(announced > before);
 
-/// No storage node has noted the deletion, so seats that are cut off with a broker still vouch for the old count.
-#[tokio::test]
-#[should_panic(expected = "Go can be told the old count")]
-async fn known_issue_a_topic_is_made_anew_with_more_partitions_only_once_no_lane_relies_on_the_old_count() {
-    let store = store();
-    topics::create(&store, TOPIC, 2).await.unwrap();
-    topics::remove(&store, TOPIC, None).await.unwrap();
-    assert!(topics::create(&store, TOPIC, 3).await.is_err(), "Go can be told the old count");
+    growths::finish(&store, TOPIC, growth.id, 3).await.unwrap();
+    assert!(deletions::announce(&store, TOPIC, deletion.id).await.unwrap());
+    assert_eq!((growing(&store).await, limits::changed(&store).await.unwrap()), (Some(u32::MAX), announced));
+    assert!(topics::create(&store, TOPIC, 5).await.is_err());
+
+    topics::remove(&store, TOPIC, Some(deletion.id)).await.unwrap();
+    topics::create(&store, TOPIC, 5).await.unwrap();
+    assert!(!deletions::announce(&store, TOPIC, deletion.id).await.unwrap());
+    assert_eq!(growing(&store).await, None);
 }
 
 #[tokio::test]

@@ -277,9 +277,6 @@ pub async fn remove(
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
             txn.then.extend(limits::forget(topic));
-        } else if record.as_ref().is_some_and(|record| record.value > 0) {
-            // It may be made anew with more partitions than a lane remembers.
-            txn.then.push(crate::starts::limits_changed());
         }
         // They are written only with the topic's record, so its guard covers them.
         if let Some(properties) = read.record::<Notes>(2)? {
