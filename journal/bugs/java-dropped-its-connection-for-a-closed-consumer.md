@@ -11,6 +11,9 @@ is often gone before its receipt. With healthy disks an attach takes millisecond
 In the record, a shard that moved began it. During the fault, Java closed 19 connections that served four topics or more. Each ended within a tenth of a second of the answer to an attach whose owner the application had closed: a consumer or
 reader 15 times, matched by name, and a producer 4 times, matched by topic. So the cause was neither the keep-alive of 1 s nor the operation timeout of 5 s, and the case below uses the defaults of both.
 
+It also shows with no fault, since every seek ends in a reconnection. Sixteen readers of one client sought ten times a second, and some were closed just after a seek, or after one that [a move had failed](question-crosses-a-move.md).
+The others' seeks then raised "Disconnected from server". Each of 33 lost connections followed the close of a reader whose subscribe was unanswered.
+
 **Why it is not fixed.** Two changes were tried and undone, and two more were weighed:
 
 - *Refusing or ignoring that one attach.* Nothing on the wire tells the broker which one has been closed.

@@ -20,9 +20,13 @@ A snapshot now keeps that record until the subscription has sent an entry (`the_
 But the broker chooses when to send it away, and a partition that has been sent anything is connected. So that grant is now used in two ways, for releases 3.0.7 to 3.0.x and from 3.3 on. The sources of 3.0.7, 3.3.0 and 4.2.4 have it.
 
 - **A reader is sent nothing until it has come.** Its drawn subscription name shows that it has several parts. Its seek is answered while it stays attached, and it is sent away 100 ms after its next grant, or after a minute without one.
-  An unload spares it meanwhile. With one seek two seconds late, release 4.2.4 now reads every message once.
+  An unload spares it meanwhile. With one seek two seconds late, releases 3.0.7, 3.3.0, 4.0.7 and 4.2.4 now read every message once, with queues of 1, 2 and 1,000, with chunks, and with a listener.
 - **A durable consumer gets what it has dropped again.** It cannot be made to wait, since a lone consumer of a partition sends the same subscribe and never grants so. But if its second grant after an attach is no smaller than its first,
-  and it holds unacked messages, it is evicted after the usual quiet. Any other second grant is for half a queue. Before, the dropped messages came only at its next reconnection.
+  and it has not acked the first entry that it was sent, it is evicted after the usual quiet. Before, the dropped messages came only at its next reconnection.
+
+**A bug in that fix.** At first any unacked message sufficed, since we took every other second grant to be for half a queue. But a consumer that is paused, empties its queue and resumes grants all of it.
+With releases 3.0.7, 3.3.0, 4.0.7 and 4.2.4 it then waited for two seconds, and got its unacked messages twice. Only the first entry can have been dropped, so an ack of that now spares it.
+Without that ack the two cannot be told apart: a consumer with a listener gives back no permit for what it drops, so it too grants exactly one queue, and has acked nothing. We then deliver again.
 
 **What is left.** For all others the loss remains if one seek takes longer than 750 ms, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or 100 ms if a consumer lists several topics without partitions.
 
@@ -38,10 +42,11 @@ as it starts, seeking or not, and no later owner could repeat it. It was not bui
 **Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms. That includes a consumer of one partition that is alone, and a reader of one whose subscription's name is chosen.
 The seek itself is answered no later, so the holds of consumers that seek in turn overlap. It fails more often at a move than other seeks do.
 After a reconnection, such a reader waits 750 ms more if it has had no message from that topic yet. So does a durable consumer after a move, if its seek is recent, it is still replaying, or it has been sent nothing since.
-A reader's next seek or question can cross its late eviction, as it can an unload. A durable consumer that is evicted for its grant gets all that it has not acked within four seconds again, or within 400 ms if it is Shared, behind later messages.
+A reader's next seek or question can cross its late eviction, as it can an unload. A seek that its client has given up on may have no grant after it, and the reader then waits for a minute, or until it seeks again. A durable consumer that is evicted for its grant gets all that it has not acked within four seconds again, or within 400 ms if it is Shared, behind later messages.
 
 **Tests.** `javas_reader_of_several_topics_is_sent_nothing_while_its_other_seeks_may_be_unanswered`, `the_quiet_after_one_of_javas_several_seeks_outlasts_a_move_or_an_unload`,
 `a_seek_of_javas_reader_of_several_topics_is_followed_by_quiet_although_it_crosses_an_unload`, and the cases `topics/java-seeks-partitions` and `topics/java-seeks-partitions-through-an-unload`.
 For the grant: `javas_reader_of_several_topics_is_sent_nothing_until_it_shows_that_its_other_seeks_have_ended` and the two after it, `what_javas_consumer_has_dropped_during_its_other_seeks_comes_again`,
 `javas_ordinary_grants_after_a_seek_cost_it_nothing`, and the cases `topics/java-reader-seeks-a-slow-partition` and `topics/java-consumer-seeks-a-slow-partition`.
-`known_issue_javas_consumer_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` is expected to fail.
+For the pause: `javas_consumer_may_pause_after_a_seek_once_it_has_acked_its_first_message`.
+`known_issue_javas_consumer_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` and `known_issue_javas_consumer_may_pause_after_a_seek_although_it_has_acked_nothing` are expected to fail.

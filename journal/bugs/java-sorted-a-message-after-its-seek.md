@@ -13,7 +13,10 @@ would reconnect first, and the answer would empty a queue of the right messages.
 **What is left.** A client that is more than 200 ms behind still meets the race. Its application waits for the seek and so acks nothing, and nothing else that it sends has passed through that thread.
 A longer wait would use up [the time that the other partitions allow](java-dropped-messages-during-its-seek.md).
 On an overloaded machine the case below has failed once since, in 1 of its 20 replays. The build before the fix failed 16 of 20 there.
+We then timed each message as the client sorted it, with four clients on four busy cores. Seven of 80 replays failed. In each of them the client was still sorting messages from before the seek
+over 200 ms after it had begun to seek, and the application got those first. Four were a client's first replay, when its code is not yet compiled.
 
 **Cost.** Such a seek takes up to 200 ms longer. A reader that does nothing but seek and read one message manages three seeks a second, and not nine.
 
-**Tests.** `javas_seek_waits_until_it_can_have_sorted_what_it_was_sent`, and the case `topics/java-seeks-a-backlog`.
+**Tests.** `javas_seek_waits_until_it_can_have_sorted_what_it_was_sent`, and the case `topics/java-seeks-a-backlog`, which needs a machine that is not overloaded.
+`topics/java-seeks-while-it-sorts` holds the client up, and is expected to fail.

@@ -24,6 +24,8 @@ Nor would it be safe. The old broker may die or pause before that exchange, with
 send neither a subscribe nor a permit for it. So the next owner cannot tell a client that has heard the answer from one that has yet to. It must either wait for ever, or go on after some time and risk that the
 late answer wipes out its first deliveries, which a cumulative ack then loses. An error that the application can repeat is the lesser fault.
 
+Java's readers that sought ten times a second met this with no fault at all. Each such error came within milliseconds of a move by which the balancer evened out the load, and only on the partition that moved.
+
 **An attempt that was undone.** We held an exclusive consumer's eviction until its seek was durable, and passed the seek on if a takeover came first. But the old owner's
 write may have taken effect, so the cursor could move twice, with an operator's reset or another consumer's acks in between. An owner that had been paused also passed such a seek on ten minutes later. An error is the lesser fault.
 

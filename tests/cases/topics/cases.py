@@ -632,6 +632,14 @@ def java_seeks_a_backlog(site):
 
 
 @case
+def java_seeks_while_it_sorts(site):
+    """Java's consumer of a partitioned topic seeks to the end while its client is held up in sorting a message. Control: it is not held up."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    return java(cluster, "seeks-while-it-sorts")
+
+
+@case
 def java_shares_keys_without_durability(site):
     """Key_Shared consumers that are not durable go through unloads, and others join. Control: they are durable."""
     cluster = Cluster(site)

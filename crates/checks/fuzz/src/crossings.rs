@@ -376,6 +376,21 @@ fn known_issue_a_seek_that_crosses_a_takeover_succeeds() {
 }
 
 #[test]
+#[should_panic(expected = "the seek has failed")]
+fn known_issue_a_seek_of_javas_that_crosses_a_planned_move_succeeds() {
+    let mut scene = Scene::new("Pulsar-Java-v4.2.4");
+    scene.rewrite(|change| {
+        let Change::Broker(name, Some(record)) = change else { return None };
+        Some(Change::Broker(name, Some(BrokerRecord { leaving: true, ..record })))
+    });
+    scene.lose_shard();
+    assert!(matches!(scene.heard()[..], [Command::CloseConsumer(_)]));
+    // Its client has sent the seek before it reads that.
+    let heard = scene.ask(seek_to(scene.ids[1]));
+    assert!(!heard.iter().any(|command| matches!(command, Command::Error(_))), "the seek has failed");
+}
+
+#[test]
 fn what_pulsar_rs_acks_before_it_hears_of_an_unload_does_not_come_again() {
     let mut scene = Scene::new("pulsar-rs-v6.9.1");
     scene.ask(Flow { consumer_id: 0, permits: 10 });

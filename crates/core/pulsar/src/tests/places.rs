@@ -613,6 +613,31 @@ fn javas_ordinary_grants_after_a_seek_cost_it_nothing() {
     }
 }
 
+/// It has sought, paused, emptied its queue of four and acked the first `acked` of those. Now it resumes.
+fn resumes_after_a_seek(kind: SubType, acked: usize) {
+    let (mut rig, mut ids) = replaying(kind, 4);
+    ids.extend(rig.fill(3));
+    assert_eq!(rig.received(A), [2, 3]);
+    take(&mut rig, A, &ids[..acked]);
+    rig.flow(A, 4);
+    assert_eq!(rig.received(A), [4], "it is taken to have dropped a message");
+    rig.wait(5_000);
+    assert_eq!(rig.heard(A), []);
+}
+
+#[test]
+fn javas_consumer_may_pause_after_a_seek_once_it_has_acked_its_first_message() {
+    for kind in [SubType::Exclusive, SubType::Shared, SubType::KeyShared, SubType::Failover] {
+        resumes_after_a_seek(kind, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is taken to have dropped a message")]
+fn known_issue_javas_consumer_may_pause_after_a_seek_although_it_has_acked_nothing() {
+    resumes_after_a_seek(SubType::Exclusive, 0);
+}
+
 #[test]
 fn the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move() {
     for moves in 1..=2 {

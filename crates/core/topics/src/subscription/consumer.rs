@@ -57,6 +57,8 @@ pub struct Consumer {
     pub permits: Permits,
     /// The size of its only grant so far, if its next one may show that a seek of several topics has ended late.
     pub first_grant: Option<u32>,
+    /// The first entry that it has been sent, which is what such a seek makes its client drop.
+    pub first_sent: Option<Offset>,
     /// Entries that it holds, in a Shared or Key_Shared subscription.
     pub unacked: u32,
     /// It gets no more while it holds this many.
@@ -155,6 +157,7 @@ impl Consumer {
             leaves_at: None,
             permits: Permits::default(),
             first_grant: None,
+            first_sent: None,
             unacked: 0,
             unacked_max,
             partition,
