@@ -16,7 +16,11 @@ On an overloaded machine the case below has failed once since, in 1 of its 20 re
 We then timed each message as the client sorted it, with four clients on four busy cores. Seven of 80 replays failed. In each of them the client was still sorting messages from before the seek
 over 200 ms after it had begun to seek, and the application got those first. Four were a client's first replay, when its code is not yet compiled.
 
+A consumer of several topics or partitions has a second race, which no wait can close. It empties its common queue only as the seek begins, and the sorting thread may have checked for a seek just before and add its message just after.
+That message is in the application's queue before the broker has read the seek, and no command of a broker's empties that queue. With `c2a6fd2` it happened in one of 2,154 seeks of readers that had just taken a message.
+In newly started clients on an overloaded machine, one race or the other struck 3 of 162 readers with `c2a6fd2`, and 4 of 162 since. Each got older messages first, and then the whole replay.
+
 **Cost.** Such a seek takes up to 200 ms longer. A reader that does nothing but seek and read one message manages three seeks a second, and not nine.
 
 **Tests.** `javas_seek_waits_until_it_can_have_sorted_what_it_was_sent`, and the case `topics/java-seeks-a-backlog`, which needs a machine that is not overloaded.
-`topics/java-seeks-while-it-sorts` holds the client up, and is expected to fail.
+`topics/java-seeks-while-it-sorts` and `topics/java-seeks-as-it-queues` hold the client up, and are expected to fail.

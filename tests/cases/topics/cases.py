@@ -640,6 +640,14 @@ def java_seeks_while_it_sorts(site):
 
 
 @case
+def java_seeks_as_it_queues(site):
+    """The same, but the seek begins just as the client puts the message into its queue. Control: that is done by then."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 1)
+    return java(cluster, "seeks-as-it-queues")
+
+
+@case
 def java_shares_keys_without_durability(site):
     """Key_Shared consumers that are not durable go through unloads, and others join. Control: they are durable."""
     cluster = Cluster(site)
