@@ -254,17 +254,33 @@ def two_absent_at_a_cold_start(folder):
     return after_a_power_cut(folder, ["storage-0", "storage-1"], storage=8)
 
 
-def overload_on_one_core(folder):
-    """The drill of that name: three brokers that share a core are offered 800,000 messages a second for 30 s."""
+def rehearse(folder, *arguments):
+    """Runs a drill once. Returns whether it held its limits, and the lines of those that it missed."""
     drill = [PROGRAMS / "drills", "--program", os.environ["LEDGERLINE"], "--runs", 1, "--out", folder]
-    has_passed, output = PROCESSES.run([*drill, "stuck-consumer" if CONTROL else "overload-on-one-core"], 400)
+    has_passed, output = PROCESSES.run([*drill, *arguments], 400)
     misses = [line for line in output.splitlines() if line.endswith("MISSED")]
     require(has_passed or misses, output[-500:])
     return has_passed, "; ".join(misses) or "every limit held"
 
 
+def overload_on_one_core(folder):
+    """The drill of that name: three brokers that share a core are offered 800,000 messages a second for 30 s."""
+    return rehearse(folder, "stuck-consumer" if CONTROL else "overload-on-one-core")
+
+
+def catch_up_beside_publishes(folder):
+    """The drill `catch-up`, with a backlog of 900 MB and no limit on memory. It has no harmless form."""
+    return rehearse(folder, "catch-up", "--unconfined", "--storage-memory", 60)
+
+
+def takeover_beside_publishes(folder):
+    """The drill `broker-crash`: two brokers take over 1,280 topics while they serve their own. It has no harmless form."""
+    return rehearse(folder, "broker-crash")
+
+
 CASES = [
     healed_partition, silent_broker, mistyped_address, firewalled_broker, firewall_before_the_clients, every_address_mistyped,
     monitor_beside_idle_clients, monitor_beside_no_clients, lookup_circle, early_broker, lone_broker, many_topics,
-    power_cut_loses_a_node, two_absent_at_a_cold_start, overload_on_one_core,
+    power_cut_loses_a_node, two_absent_at_a_cold_start, overload_on_one_core, catch_up_beside_publishes,
+    takeover_beside_publishes,
 ]
