@@ -8,7 +8,7 @@ After the attach it wrote message 1, and then resent 0 and 1.
 A starved client reads an eviction before it runs the task, and another thread begins to reconnect. The old task then makes the producer ready on the new connection. So its sends are written at once,
 and those without a receipt are written again when the new attach is answered. A send that comes before the broker has taken the attach was ignored, which left a gap. One that comes after the answer was stored, and so was its copy.
 
-**Fix.** This can only follow an attachment on which nothing was sent. So a Java producer that reconnects is trusted if its last attachment was on the same connection and did send. For any other:
+**Fix.** This can only follow an attachment on which nothing was sent. So a Java producer that reconnects was at first trusted if its last attachment was on the same connection and did send. For any other:
 
 - If a send of its was ignored on this connection, its attach is refused once. The client then holds its sends until the next is answered. A send that meets an attach which is taken and not yet answered always had that effect.
 - Its first 1,024 sends are watched, until five to ten seconds after it has answered a ping (`deduplication/opening.rs`). One with the bytes of an earlier one is a copy or a twin, and pauses the producer, as too many unread receipts do.
@@ -29,8 +29,21 @@ Only their age tells its old sends from early ones, and to trust that would lose
 An exclusive producer is also more likely to lose its topic to a standby, which wins most such races anyway.
 The watch takes eight bytes for each unread receipt, and for 32 sends at least. It assumes that a client which answers a ping runs its queued tasks within five seconds.
 
-**What is left.** A task of the client's that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.
-The frames of the first begin as those of every ordinary unload, so to cover it would refuse each busy producer once more at each. A longer watch would only move the other two limits.
-`known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_is` shows all three.
+**A second fix.** Three forms were left: a task that stalls across two whole reconnections, of which the first has sent; a copy that follows more than 1,024 early sends; and one that comes over five seconds behind a pong.
+We had thought that to cover the first would refuse each busy producer once more at each unload. It need not, because the stalled task makes the producer ready only if nothing is pending, and an ordinary ignored send is pending.
 
-**Tests.** `pulsar/src/tests/early_sends.rs`, and with the stock client `producers/java-sends-before-its-answer`.
+- Every Java producer that reconnects is now watched, unless its last attachment was on the same connection and ended in a pause.
+- If a send of its was ignored and it is not refused for that, its first send must have no higher sequence ID than that one. An ordinary resend has none. A higher one pauses it, and it then resends in order.
+- When the watch of the bytes has ended, any send whose ID does not rise pauses it, for as long as the attachment lasts. That takes no memory, and needs no assumption about time.
+
+To try it with stock clients, we made the producer ready by reflection just as it reconnected, as the stalled task does, at each of 15 unloads. Of 2,020 messages, releases 2.10.6, 3.0.7 and 4.2.4 had 2,044, 2,263 and 2,028 stored before,
+some out of order. Now each has 2,020, in order. A busy producer that is left alone attaches once for each unload, as before, with batches, batches by key, chunks or none of those.
+
+This costs one more attach, 100 ms later, after a reconnection of a producer whose IDs do not rise, or whose ignored sends have timed out. It comes with the first such ID after the watch, which may be hours later,
+and an exclusive producer can lose its topic to a standby then. The watch's memory is now also taken after an unload.
+
+**What is left.** Both forms need a task that stalls across two reconnections. An early send whose ID is no higher than that of an ignored one looks like a resend from before it, and is stored ahead of it. A refusal for every ignored send
+would cover that, at each unload of each busy producer. And the attach after a pause is trusted, so a second stalled task goes unseen there. To doubt that one too would cost a reconnection for every message whose ID does not rise.
+`known_issue_an_early_send_of_javas_is_in_turn_although_its_id_falls_or_it_follows_a_pause` shows both.
+
+**Tests.** `pulsar/src/tests/early_sends.rs`, where `an_early_send_of_javas_is_stored_once_however_starved_its_client_is` and the test after it show the second fix, and with the stock client `producers/java-sends-before-its-answer`.

@@ -55,18 +55,22 @@ struct Connection {
 struct Absence {
     /// The count of reconnections of that attachment, if it had sent something.
     sent_at: Option<u64>,
-    /// Whether a send has been dropped since its last attach but one.
-    has_strays: bool,
-    /// Whether one has been dropped since its last attach.
-    has_new_strays: bool,
+    /// Whether that attachment had been paused.
+    was_paused: bool,
+    /// The sequence ID of the first send that has been dropped since its last attach but one.
+    stray: Option<u64>,
+    /// That of the first since its last attach.
+    new_stray: Option<u64>,
 }
 
 /// Whether a producer that asks to attach has waited for the answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Patience {
     Certain,
-    /// Its sends may yet cross the answer.
-    Doubtful,
+    /// Its sends may yet cross the answer. Those from the sequence ID `stray` on were dropped, most likely at its eviction.
+    Doubtful {
+        stray: Option<u64>,
+    },
     /// It may be sending already, and what has come so far was dropped.
     Lost,
 }
@@ -147,32 +151,37 @@ impl Connections {
     }
 
     /// Notes that a producer which was allowed to send has been detached. If it did send, `sent_at` counts its reconnections.
-    pub(crate) fn on_detached(&mut self, producer: Address, sent_at: Option<u64>) {
+    pub(crate) fn on_detached(&mut self, producer: Address, sent_at: Option<u64>, was_paused: bool) {
         let Some(connection) = self.by_client.get_mut(&producer.client) else { return };
         if connection.habits.overtakes_sends && connection.detached.len() < DETACHED_MAX {
             connection.detached.insert(producer.attachment);
         }
         if let Some(absence) = connection.absence(producer.attachment) {
             absence.sent_at = sent_at;
+            absence.was_paused = was_paused;
         }
     }
 
     /// Notes that a send has been dropped, because its producer is not attached.
-    pub(crate) fn on_stray_send(&mut self, producer: Address) {
+    pub(crate) fn on_stray_send(&mut self, producer: Address, sequence_id: u64) {
         let connection = self.by_client.get_mut(&producer.client);
         if let Some(absence) = connection.and_then(|it| it.absence(producer.attachment)) {
-            (absence.has_strays, absence.has_new_strays) = (true, true);
+            absence.stray.get_or_insert(sequence_id);
+            absence.new_stray.get_or_insert(sequence_id);
         }
     }
 
     /// Judges a producer's attach by what has come before it, and forgets that. A producer that has sent on its very last
-    /// attachment had acted on that answer, so its strays are of that attachment.
+    /// attachment had acted on that answer, so its strays are of that attachment, unless a task for an older answer has
+    /// stalled until now. One that was paused is trusted, or each of its twins would cost an attach.
     pub(crate) fn take_patience(&mut self, producer: Address, reconnections: u64) -> Patience {
         let Some(connection) = self.by_client.get_mut(&producer.client) else { return Patience::Certain };
         let absence = connection.absent.remove(&producer.attachment).unwrap_or_default();
         match reconnections.checked_sub(1).filter(|_| connection.habits.sends_before_answer) {
-            Some(last) if absence.sent_at != Some(last) && absence.has_strays => Patience::Lost,
-            Some(last) if absence.sent_at != Some(last) => Patience::Doubtful,
+            Some(last) if absence.sent_at != Some(last) && absence.stray.is_some() => Patience::Lost,
+            Some(last) if absence.sent_at != Some(last) || !absence.was_paused => {
+                Patience::Doubtful { stray: absence.stray }
+            }
             Some(_) | None => Patience::Certain,
         }
     }
@@ -213,7 +222,7 @@ impl Connections {
         let Some(connection) = self.by_client.get_mut(&address.client) else { return };
         if let Some(absence) = connection.absent.get_mut(&address.attachment) {
             // An earlier attach has failed, whatever the reason, and after that a client waits for its next answer.
-            absence.has_strays = std::mem::take(&mut absence.has_new_strays);
+            absence.stray = absence.new_stray.take();
         }
         if let Some(lookups) = connection.looked_up.get_mut(&key_of(topic)) {
             lookups.count -= 1;

@@ -164,7 +164,12 @@ fn the_watch_for_such_copies_ends_and_gives_its_memory_back() {
             rig.wait(millis);
             read(&mut rig);
         }
-        assert_eq!(write(&mut rig, [0]), (vec![0], false));
+        assert_eq!(write(&mut rig, [sends]), (vec![sends], false));
+        // A twin now costs one attach, like any send whose sequence ID does not rise.
+        assert_eq!(write(&mut rig, [0]), (vec![], true));
+        rig.produce(A, attach(2));
+        assert_eq!(write(&mut rig, [0, 0]), (vec![0, 0], false));
+        assert_eq!(rig.stored().iter().filter(|&&it| it == 0).count(), 3);
         rig.name_bytes();
     }
 }
@@ -183,8 +188,7 @@ fn stored_with_a_late_copy(early_sends: u64, millis: u64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "stored [2, 2, 2] times")]
-fn known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_is() {
+fn an_early_send_of_javas_is_stored_once_however_starved_its_client_is() {
     // Its task for the first answer runs only after a second attachment, which has sent, has ended too.
     let mut rig = sent_away_at_once(Rig::new(), JAVA);
     rig.produce(A, again("p"));
@@ -196,4 +200,53 @@ fn known_issue_an_early_send_of_javas_is_stored_once_however_starved_its_client_
 
     let counts = [after_two, stored_with_a_late_copy(1_025, 0), stored_with_a_late_copy(2, HOUSEKEEPING)];
     assert!(counts == [1; 3], "it is stored {counts:?} times");
+}
+
+#[test]
+fn an_early_send_does_not_overtake_a_dropped_one_although_the_last_attachment_has_sent() {
+    for (mut rig, has_timed_out) in [(Rig::new(), false), (by_number(), false), (Rig::new(), true)] {
+        rig.connect(A, JAVA);
+        rig.produce(A, producer("p"));
+        write(&mut rig, [0]);
+        rig.crash();
+        rig.tell(A, send("p", 1));
+        rig.produce(A, again("p"));
+        assert_eq!(write(&mut rig, [2]), (vec![], true));
+        let pending = if has_timed_out { vec![2] } else { vec![1, 2] };
+        rig.tell(A, send("p", pending[0]));
+        rig.produce(A, attach(2));
+        assert_eq!(write(&mut rig, pending.clone()), (pending.clone(), false));
+        assert_eq!(rig.stored()[1..], pending);
+    }
+}
+
+#[test]
+fn resends_from_before_a_dropped_send_cost_no_attach() {
+    let mut rig = with_a_stray();
+    rig.produce(A, again("p"));
+    assert_eq!(write(&mut rig, 0..2_000), (Vec::from_iter(0..2_000), false));
+}
+
+#[test]
+#[should_panic(expected = "stored [[0, 1, 2], [0, 1, 1]]")]
+fn known_issue_an_early_send_of_javas_is_in_turn_although_its_id_falls_or_it_follows_a_pause() {
+    // Its application sends 2 and then 1, which looks like a resend from before the send that was dropped.
+    let mut falling = Rig::new();
+    falling.connect(A, JAVA);
+    falling.produce(A, producer("p"));
+    write(&mut falling, [0]);
+    falling.crash();
+    falling.tell(A, send("p", 2));
+    falling.produce(A, again("p"));
+    write(&mut falling, [1, 2, 1]);
+
+    // A second task has stalled too, and runs after the pause that the first has caused.
+    let mut paused = sent_away_at_once(Rig::new(), JAVA);
+    paused.produce(A, again("p"));
+    write(&mut paused, [0, 0]);
+    paused.produce(A, attach(2));
+    write(&mut paused, [1, 1]);
+
+    let stored = [falling.stored(), paused.stored()];
+    assert!(stored == [vec![0, 2, 1], vec![0, 1]], "they are stored {stored:?}");
 }

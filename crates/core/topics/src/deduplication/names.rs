@@ -17,6 +17,7 @@ use super::history::{Entry, first_match};
 use super::name::{Name, NameId, Parting};
 use super::naming::Naming;
 use super::numbers::Sequence;
+use super::opening::Opening;
 use super::review::Review;
 use super::session::{Session, Stage};
 use super::stragglers::Objection;
@@ -186,9 +187,14 @@ impl Names {
         self.settle();
     }
 
-    /// The producer may send before it has read the answer to its attach, and then write those sends again.
-    pub fn watch_opening(&mut self, id: NameId) {
-        self.edit(id, |name| name.session.as_mut().map(|session| session.opening = Some(Box::default())));
+    /// The producer may send before it has read the answer to its attach, and then write those sends again. Its sends
+    /// from the sequence ID `stray` on have been dropped.
+    pub fn watch_opening(&mut self, id: NameId, stray: Option<u64>) {
+        self.edit(id, |name| {
+            let session = name.session.as_mut().expect("its producer is attached");
+            session.opening = Some(Box::new(Opening::behind(stray)));
+            session.may_be_early = true;
+        });
         self.settle();
     }
 
@@ -337,6 +343,7 @@ impl Names {
                 Some(offset) => Verdict::Resend(offset),
                 None if is_used => Verdict::UsedNumber,
                 None if session.may_repeat(stamp.fingerprint, stamp.sequence) => Verdict::Unclear,
+                None if session.overtakes_stray(metadata.sequence_id) => Verdict::Unclear,
                 None if self.has_room(session.unread() + u64::from(name.unconfirmed), tuning) => {
                     Verdict::New(stamp)
                 }
@@ -510,7 +517,7 @@ impl Names {
 
     /// Whether the sends of the name's producer are being ignored.
     pub fn is_paused(&self, id: NameId) -> bool {
-        self.all[&id].session.as_ref().is_some_and(|session| session.stage == Stage::Paused)
+        self.get(id).and_then(|name| name.session.as_ref()).is_some_and(|it| it.stage == Stage::Paused)
     }
 
     /// Whether the name's producer is paused, and has shown that it has read the receipts of all that was accepted.

@@ -78,6 +78,11 @@ impl Numbers {
         sequence.end <= self.begun_end
     }
 
+    /// Whether a message with this number or a higher one is complete.
+    pub fn has_completed(self, sequence: Sequence) -> bool {
+        sequence.end <= self.complete_end
+    }
+
     /// Whether the entry ends with the highest number so far.
     pub fn ends_with(self, sequence: Sequence) -> bool {
         sequence.end == self.complete_end

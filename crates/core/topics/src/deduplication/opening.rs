@@ -2,6 +2,7 @@
 //!
 //! Such a client writes new sends at once, and when it reads the answer to its attach, it writes all that have no receipt
 //! again. A copy has the bytes of a twin. So the producer is paused at either: with its receipts read, it resends only a twin.
+//! Once the bytes are no longer watched, any send whose sequence ID does not rise has that effect.
 
 use std::collections::VecDeque;
 
@@ -20,9 +21,20 @@ pub struct Opening {
     stored: VecDeque<Fingerprint>,
     count: usize,
     housekeepings: u8,
+    stray: Option<u64>,
 }
 
 impl Opening {
+    /// For an attachment before which the sends from the sequence ID `stray` on were dropped.
+    pub fn behind(stray: Option<u64>) -> Self {
+        Self { stray, ..Self::default() }
+    }
+
+    /// Whether a send with a lower sequence ID was dropped before the attach.
+    pub fn has_stray_before(&self, sequence_id: u64) -> bool {
+        self.stray.is_some_and(|stray| stray < sequence_id)
+    }
+
     /// Whether a send has the bytes of one that was stored.
     pub fn contains(&self, fingerprint: Fingerprint) -> bool {
         self.stored.contains(&fingerprint)

@@ -39,6 +39,8 @@ pub struct Session {
     pub stragglers: Option<Box<Stragglers>>,
     /// Present for a while if it may have sent before it had read the answer to its attach.
     pub opening: Option<Box<Opening>>,
+    /// Whether it may have done so. That outlasts the opening, since a starved client can write its copies at any time.
+    pub may_be_early: bool,
     /// Present if its pongs cannot be believed at once.
     pub doubt: Option<Box<Doubt>>,
     /// The name's numbers, with those of the sends that are not confirmed yet.
@@ -73,6 +75,7 @@ impl Session {
             resends_from: None,
             stragglers: None,
             opening: None,
+            may_be_early: false,
             doubt: None,
             accepted: Numbers::default(),
             has_sent: false,
@@ -98,11 +101,20 @@ impl Session {
         self.receipts - self.read
     }
 
-    /// Whether a send may be the copy of one that this session has stored. Most are spared the search by their numbers.
+    /// Whether a send may be the copy of one that this session has stored. Most are spared the search by their numbers,
+    /// and after the opening the number is all that is left to go by.
     pub fn may_repeat(&self, fingerprint: Fingerprint, sequence: Option<Sequence>) -> bool {
-        self.opening.as_ref().is_some_and(|opening| {
-            sequence.is_none_or(|it| self.accepted.has_reached(it)) && opening.contains(fingerprint)
-        })
+        match &self.opening {
+            Some(opening) => {
+                sequence.is_none_or(|it| self.accepted.has_reached(it)) && opening.contains(fingerprint)
+            }
+            None => self.may_be_early && sequence.is_some_and(|it| self.accepted.has_completed(it)),
+        }
+    }
+
+    /// Whether this is its first send, and comes after one that was dropped. That one has timed out, or will be resent behind it.
+    pub fn overtakes_stray(&self, sequence_id: u64) -> bool {
+        !self.has_sent && self.opening.as_ref().is_some_and(|opening| opening.has_stray_before(sequence_id))
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent.

@@ -118,8 +118,8 @@ pub fn admit_producer(
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
-    if patience == Patience::Doubtful {
-        topic.producers.names.watch_opening(name);
+    if let Patience::Doubtful { stray } = patience {
+        topic.producers.names.watch_opening(name, stray);
     }
     let habits = cx.shared.connections.habits(client);
     let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();

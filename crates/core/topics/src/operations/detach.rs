@@ -38,6 +38,7 @@ pub fn remove_attachment(
             cx.shared.attachments.remove(address, &mut shard.roster);
             let Topic { name, producers, attendance, .. } = &mut shard.table[ledger];
             let sent_at = producers.names.has_sent(producer.name).then_some(producer.reconnections);
+            let was_paused = producers.names.is_paused(producer.name);
             // If Pulsar's rule has just been turned on, the name's number must stay.
             producers.rule = cx.shared.policies.rule_of(name);
             producers.remove(address, producer.name, cx.shared);
@@ -52,7 +53,7 @@ pub fn remove_attachment(
                 shard.pending.after_barrier(cx.log, Action::DropHeldReceipts(address));
             }
             if producer.welcomed {
-                cx.shared.connections.on_detached(address, sent_at);
+                cx.shared.connections.on_detached(address, sent_at, was_paused);
             }
             producer.welcomed
         }

@@ -49,8 +49,9 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             Party::Producer(producer) => {
                 shared.stats.producers -= 1;
                 if producer.welcomed {
-                    let has_sent = shard.table[attached.ledger].producers.names.has_sent(producer.name);
-                    shared.connections.on_detached(address, has_sent.then_some(producer.reconnections));
+                    let names = &shard.table[attached.ledger].producers.names;
+                    let sent_at = names.has_sent(producer.name).then_some(producer.reconnections);
+                    shared.connections.on_detached(address, sent_at, names.is_paused(producer.name));
                     shared.announce_eviction(address, next_address, events);
                 }
             }

@@ -176,7 +176,7 @@ impl Shared {
     pub fn on_stray(&mut self, address: Address, request: Request, events: &mut impl Events) {
         match request {
             Request::Redeliver(_) => self.errands.on_redeliver(address),
-            Request::Send(..) => self.connections.on_stray_send(address),
+            Request::Send(send, _) => self.connections.on_stray_send(address, send.first),
             Request::Flow(_) => self.unheeded.on_stray_grant(address),
             _ => {}
         }
