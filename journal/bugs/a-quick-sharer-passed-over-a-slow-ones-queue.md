@@ -13,6 +13,12 @@ A consumer that is new has no place, and moves nothing. Java's client also disca
 Exclusive consumer that had acked 99 of 100 messages got 99 again after a crash, and would have at every reconnection for as long as it left the first one unacked. One that never acks would get its whole topic. The application has had each of those
 messages, so the subscription now goes back only if the consumer gives them back.
 
+**A second attempt that failed.** We then kept the gaps between a subscription's acks, and the end of its highest ack, and had a returning consumer sent the gaps and nothing else. The trial kept them in memory, across unloads.
+It did bring back an unacked message, and repeated no acked one. But that message is then the last that the client has taken, so the client names it at its next reconnection and discards it from then on, even after a nack.
+An application took ten messages, and nacked the fourth each time that it came before a second unload. With the gaps it got that message once between the unloads and never again, so it was lost. Without them it got it when
+its nack fell due, after both. That held for Shared and Exclusive consumers of releases 2.10.6, 3.0.7 and 4.2.4, in six runs of six. A rolling restart within the delay of a nack is ordinary, so the gaps were not given a format.
+To send them only once the two minutes for a nack are over would narrow that harm to longer delays and slower applications. That was not tried.
+
 **What is left.** An unacked message before every place that is named does not come again by itself, as with Pulsar. It may have been redelivered to the back of a queue. [One that is nacked later](a-nack-outlived-its-subscription.md) does.
 `known_issue_what_a_consumer_without_durability_has_left_unacked_comes_again` is expected to fail.
 

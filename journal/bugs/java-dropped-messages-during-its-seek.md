@@ -36,8 +36,10 @@ Without that ack the two cannot be told apart: a consumer with a listener gives 
 - A reader that has started at the latest message, and seeks to an ID. An inclusive one makes such a seek by itself in `hasMessageAvailable`, on one partition, and grants nothing after it.
 
 To hold every consumer of a partition for longer would outlast the second for which applications often wait for a message, and a lone one would pay that at each seek.
-By reading, one thing does tell the two apart: a lone consumer grants its first permits even if it is closed just before its first subscribe is answered, and a part of several does not. That would cost every Java consumer a reconnection
-as it starts, seeking or not, and no later owner could repeat it. It was not built.
+
+**An attempt that failed.** We closed every Java consumer just before its first subscribe was answered. That does tell the two apart in releases 2.10.6, 3.0.7 and 4.2.4: a lone consumer still grants its first permits, and a part of several
+grants none before it has subscribed again. A lone one without a queue grants none either. But `subscribe` then returns a consumer that is not connected, so every ordinary application is exposed to what it does next. A seek at once failed
+in nine runs of nine with 2.10.6, and took 130 to 300 ms longer with the others. An `unsubscribe` at once failed with all three. A later owner could not repeat the trial either, since a part that reconnects grants as a lone one does.
 
 **Cost.** Such a consumer gets its first message 750 ms after a seek, and not 100 ms. That includes a consumer of one partition that is alone, and a reader of one whose subscription's name is chosen.
 The seek itself is answered no later, so the holds of consumers that seek in turn overlap. It fails more often at a move than other seeks do.
