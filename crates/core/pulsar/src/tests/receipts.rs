@@ -457,3 +457,53 @@ fn no_receipt_follows_one_that_was_withheld_however_long_it_waits_for_its_time_t
     (0..8).for_each(|_| rig.wait(HOUSEKEEPING));
     assert_eq!(rig.name_bytes(), 0, "the name goes once nothing waits");
 }
+
+#[test]
+fn no_receipt_follows_one_that_was_withheld_although_a_topic_with_many_names_is_deleted() {
+    let mut rig = Rig::new();
+    (1..40).for_each(|id| _ = rig.produce(B, Producer { producer_id: id, ..producer(&format!("q{id}")) }));
+    rig.produce(A, producer("p"));
+    (0..2).for_each(|nth| rig.tell(A, send_with(&metadata("p", 7), nth)));
+    rig.tick(1_000);
+    while rig.detached.is_empty() {
+        assert!(rig.confirm_one());
+    }
+    assert_eq!(super::operator::run(&mut rig, topics::admin::Verb::Delete), topics::admin::Outcome::Done);
+    let heard = rig.heard(A);
+    assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
+}
+
+#[test]
+fn a_name_expires_whatever_has_happened_while_its_receipts_waited() {
+    let events: [fn(&mut Rig); 5] = [
+        |rig| rig.disconnect(A),
+        |rig| {
+            let producer = Address { client: A, attachment: Attachment::Producer(0) };
+            rig.with(|topics, cx| topics.refuse_send(producer, cx));
+        },
+        |rig| rig.tell(A, CloseProducer::default()),
+        |rig| rig.take_over(|_| true),
+        |rig| _ = super::operator::run(rig, topics::admin::Verb::Delete),
+    ];
+    for (nth, event) in events.into_iter().enumerate() {
+        for confirmations in 0..10 {
+            let mut rig = Rig::tuned(|tuning| tuning.producer_memory_seconds = 10);
+            let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
+            rig.shared.policies.set_retention("public/default".into(), Some(retention));
+            rig.produce(C, producer("p"));
+            rig.send_all(C, 0..2);
+            rig.disconnect(C);
+            rig.produce(A, again("p"));
+            (0..4).for_each(|id| rig.tell(A, send("p", id)));
+            (0..confirmations).for_each(|_| _ = rig.confirm_one());
+            event(&mut rig);
+            rig.disconnect(A);
+            (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+            rig.produce(B, again("p"));
+            rig.send_all(B, 0..5);
+            rig.disconnect(B);
+            (0..8).for_each(|_| rig.wait(HOUSEKEEPING));
+            assert_eq!(rig.name_bytes(), 0, "{nth}, {confirmations}");
+        }
+    }
+}

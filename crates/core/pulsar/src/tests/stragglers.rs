@@ -1,6 +1,7 @@
 //! Go's client, whose attach can overtake the sends that it has queued for the same connection.
 
 use pulsar_wire::{AccessMode, CloseProducer, Command, Producer, ServerError};
+use records::Retention;
 
 use super::deduplication::{FINGERPRINT, HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
@@ -276,6 +277,34 @@ fn stored_twins_far_back_double_nothing_when_they_are_resent_after_a_repeated_at
         rig.produce(B, attach(5));
         rig.send_all(B, pending[1..].iter().copied());
         assert_eq!(rig.stored(), pending, "{later}");
+    }
+}
+
+#[test]
+fn an_attach_that_comes_before_the_receipt_of_a_first_twin_doubles_and_loses_nothing() {
+    // Whether the first 5 is a resend, the second is a twin and no copy, and receipts wait for a commit.
+    for [is_resend, is_twin, has_ttl] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+        for confirmations in 0..8 {
+            let mut rig = Rig::new();
+            let retention = Retention { ttl_seconds: has_ttl.then_some(3_600), ..Retention::default() };
+            rig.shared.policies.set_retention("public/default".into(), Some(retention));
+            [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+            rig.produce(C, again("p"));
+            rig.send_all(C, is_resend.then_some(5));
+            rig.disconnect(C);
+            rig.produce(A, attach(2));
+            rig.produce(A, attach(3));
+            (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+            write(&mut rig, [5, 5]);
+            (0..confirmations).for_each(|_| _ = rig.confirm_one());
+            rig.tell(A, attach(4));
+            assert_eq!(rig.shared.hang_up, [A]);
+            let answered = rig.heard(A).iter().filter(|it| matches!(it, Command::SendReceipt(_))).count();
+            rig.produce(B, attach(5));
+            let sends = &[5, 5, 6][usize::from(!is_twin)..];
+            rig.send_all(B, sends[answered..].iter().copied());
+            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_ttl}, {confirmations}");
+        }
     }
 }
 

@@ -98,7 +98,8 @@ pub struct Names {
     pub(super) review: Option<Box<Review>>,
     /// Once the topic is deleted, the names whose last sends still get no receipts.
     unanswered: Vec<NameId>,
-    /// How many receipts of each name wait for their times to be saved. Only the name knows whether they may be sent.
+    /// How many receipts of each name's stored entries still wait, for their times to be saved or for a resend's turn.
+    /// Only the name knows whether they may be sent.
     pub(super) undated: BTreeMap<NameId, u32>,
 }
 
@@ -223,13 +224,16 @@ impl Names {
     }
 
     /// A producer asks for this name on the connection on which it was sent away, and so has read its receipts. If that
-    /// was for a [`Verdict::Twin`], the same bytes can now only be a new message.
+    /// was for a [`Verdict::Twin`], the same bytes can now only be a new message. But one that asks before its receipts
+    /// have been sent does so for a reason of its own, and will resend the first twin too.
     pub fn note_return(&mut self, text: &str, subject: &str) {
         let Some(id) = self.find(text, subject) else { return };
+        let is_answered = !self.undated.contains_key(&id);
         self.edit(id, |name| {
             if let Some(nth) = name.twin_refused.take()
                 && name.is_absent()
                 && !name.is_unanswered
+                && is_answered
             {
                 let [start, end] =
                     [nth.get(), nth.get() - 1].map(|it| name.history.start_of_newest(it.into()));
@@ -438,7 +442,7 @@ impl Names {
         self.settle();
     }
 
-    /// The receipt for the entry that has just been stored must wait. Its name does not expire meanwhile.
+    /// The receipt for an entry that has just been stored or resent must wait. Its name does not expire meanwhile.
     pub fn postpone_receipt(&mut self, id: NameId) {
         *self.undated.entry(id).or_default() += 1;
     }

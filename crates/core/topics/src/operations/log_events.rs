@@ -26,7 +26,10 @@ pub fn on_confirmed(
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
             Action::Publish(publish) => publish::published(shard, &publish, own_entry(), cx),
-            Action::Resent(resend) => publish::answer(shard, &resend, cx),
+            Action::Resent(resend) => {
+                shard.table[resend.ledger].producers.names.release_receipt(resend.name);
+                publish::answer(shard, &resend, cx)
+            }
             Action::AwaitCommit(_) => {}
             Action::DropHeldReceipts(address) => drop(shard.held_receipts.remove(&address)),
             Action::Receipt(send, offset, is_early_chunk) => {

@@ -257,8 +257,7 @@ fn delete(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl E
     for key in shard.table[ledger].subscription_keys() {
         create::remove_subscription(shard, key, cx);
     }
-    cx.shared.leftovers.take(&mut shard.table[ledger].producers.names);
-    shard.table.delete(ledger);
+    cx.shared.leftovers.take(&mut shard.table.delete(ledger).names);
     shard.changes.absent_at = shard.changes.note();
     shard.writer.record(ledger, &Record::Deleted, cx.now);
     shard.writer.when_durable(Action::Deleted(ledger));

@@ -121,6 +121,7 @@ pub fn publish(
                 // That tells a detach that receipts may be held.
                 topic.producers.uploads.get_or_insert_default();
             }
+            topic.producers.names.postpone_receipt(name);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));

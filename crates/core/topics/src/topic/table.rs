@@ -108,17 +108,18 @@ impl Table {
         topic.ttl_edition = 0;
     }
 
-    /// Deletes a topic that has no subscriptions and no producers.
-    pub fn delete(&mut self, ledger: LedgerId) {
+    /// Deletes a topic that has no subscriptions and no producers. Returns what it knew of its past producers.
+    pub fn delete(&mut self, ledger: LedgerId) -> Producers {
         let name = self[ledger].name.clone();
         self.by_name.remove(&name);
         let topic = &mut self[ledger];
         topic.life = Life::Dying;
         let names = topic.producers.names.after_deletion();
-        topic.producers = Producers::default();
+        let past = std::mem::take(&mut topic.producers);
         topic.producers.names = names;
         topic.places = Places::default();
         topic.subscriptions.own_unacked_max = None;
+        past
     }
 
     /// Drops the topics. Freeing millions of names at once would stall the lane, so those are left for later.
