@@ -371,6 +371,23 @@ fn an_abandoned_message_holds_up_the_retention_for_a_while_and_then_cannot_be_fi
     }
 }
 
+/// The trim of an earlier ledger has brought a snapshot, so the second trim is saved without one.
+#[test]
+fn a_message_whose_first_chunks_are_deleted_cannot_be_finished_under_the_next_owner() {
+    let mut rig = keeping_nothing();
+    let earlier = upload(&mut rig, &[1]);
+    rig.roll();
+    upload(&mut rig, &[10, 11]);
+    rig.roll();
+    rig.ask(A, cumulative(earlier[0]));
+    (0..59).for_each(|_| rig.wait(10_000));
+    assert_eq!(rig.stored(), [10, 11]);
+    (0..3).for_each(|_| rig.wait(10_000));
+    assert_eq!(rig.stored(), [0; 0]);
+    rig.crash();
+    assert!(is_refused(&mut rig, 12), "it is acknowledged, and cannot be put together");
+}
+
 /// The owner has given the message up and deleted its first chunks, but none of that is saved when it dies.
 #[test]
 fn a_message_comes_whole_if_its_deletion_dies_with_the_owner() {
