@@ -25,7 +25,7 @@ The padding was at first sent only once, so a queue that shrank after that stall
 **Rejected.** To forgive the permits, and go on without a new attach, would be quicker. But a nack can be for an earlier delivery, and the next entry would then be queued behind one in hand, which risks a loss. To send a consumer away for any nack had been tried before. A slow application then never finished a batch.
 
 **Cost.** An application that nacks a message, and is still busy with that batch at housekeeping's next look, has a queue's length of warnings in its client's log, and again whenever that time has grown fourfold. A consumer whose queue has shrunk pauses for up to 15 s,
-and then gets what it had not acked again.
+and then gets what it had not acked again. If the queue shrinks long after the nack of a batch, the pause lasts until the next padding: up to three times as long as that nack is old.
 
 **What is left.** A consumer whose queue has shrunk may grant nothing at all, and then looks like one whose application has not taken the entry. It goes on once the application acks or nacks that entry. If the application
 first waits for more messages, it waits until the next reconnection. A queue that shrinks to one from two or three keeps its step, as does one that goes from five by two to four, so there the nack of a batch does not help either. To send away every consumer that is silent for long would have
@@ -33,4 +33,5 @@ slow applications get their messages twice, and a slow batch never end. And sinc
 shrink its queue gets only those.
 
 **Tests.** `gos_consumer_goes_on_after_a_nack_although_its_queue_has_shrunk`, `gos_consumer_goes_on_after_a_nack_although_a_grant_was_taken_for_a_doubling` and the case above fail without the fix.
-`known_issue_gos_consumer_goes_on_without_an_ack_although_its_queue_has_shrunk` shows what is left.
+`a_consumer_that_rests_in_a_batch_that_it_has_given_back_is_sent_padding_ever_more_seldom` bounds the padding. What is left is shown by `known_issue_gos_consumer_goes_on_without_an_ack_although_its_queue_has_shrunk`,
+`known_issue_gos_consumer_goes_on_after_the_nack_of_a_batch_although_its_queue_has_shrunk_to_one` and `known_issue_gos_consumer_gets_past_an_entry_that_always_shrinks_its_queue_and_is_always_nacked`.

@@ -285,6 +285,24 @@ fn a_queue_of_one_that_doubles_late_is_kept_empty() {
 }
 
 #[test]
+#[should_panic(expected = "it would discard the entry in its hand")]
+fn known_issue_a_queue_of_one_that_doubles_late_is_kept_empty_if_its_client_stalls_between_two_grants() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[0]);
+    go.queue_size = 1;
+    go.attach();
+    while go.taken.len() < 3 {
+        go.take(1);
+    }
+    // The grant for this message has brought the next entry by the time that the doubling is granted.
+    go.take(1);
+    go.queue_size = 2;
+    go.count(1);
+    go.read();
+    assert_eq!(go.queue.len(), 1, "it would discard the entry in its hand");
+}
+
+#[test]
 fn a_queue_of_one_that_does_not_grow_is_served_without_acks() {
     let (mut go, ids) = Go::new(SubType::Exclusive);
     go.seek(ids[0]);
@@ -380,6 +398,25 @@ fn gos_consumer_may_finish_a_batch_slowly_after_its_application_has_given_one_me
 }
 
 #[test]
+fn a_consumer_that_rests_in_a_batch_that_it_has_given_back_is_sent_padding_ever_more_seldom() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[2]);
+    go.attach();
+    go.take(1);
+    go.rig.ask(A, redeliver(&ids[2..3]));
+    let mut probes = 0;
+    for _ in 0..720 {
+        go.rig.wait(5000);
+        let padding = go.rig.frames(A).len();
+        (0..padding).for_each(|_| go.count(1));
+        probes += usize::from(padding > 0);
+    }
+    assert_eq!(probes, 5, "in an hour");
+    assert_eq!(go.take_all(), 1);
+    assert!(go.taken.contains(&11));
+}
+
+#[test]
 fn gos_consumer_goes_on_after_a_nack_although_its_queue_has_shrunk() {
     for kind in [SubType::Shared, SubType::KeyShared, SubType::Exclusive] {
         for (first, size) in [(1, 2), (1, 3), (1, 4), (1, 1000), (2, 4), (2, 16), (2, 125)] {
@@ -438,6 +475,42 @@ fn known_issue_gos_consumer_goes_on_without_an_ack_although_its_queue_has_shrunk
     go.take(1);
     go.idle();
     assert_eq!(go.queue.len(), 1, "it gets no more");
+}
+
+/// A queue of one grants in the same steps as one of two, so padding shows nothing.
+#[test]
+#[should_panic(expected = "it gets no more")]
+fn known_issue_gos_consumer_goes_on_after_the_nack_of_a_batch_although_its_queue_has_shrunk_to_one() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[2]);
+    go.queue_size = 2;
+    go.attach();
+    go.shrink();
+    go.take(7);
+    go.rig.tell(A, redeliver(&ids[2..3]));
+    (0..4).for_each(|_| go.idle());
+    assert_eq!(go.queue.len(), 1, "it gets no more");
+}
+
+#[test]
+#[should_panic(expected = "it gets nothing but")]
+fn known_issue_gos_consumer_gets_past_an_entry_that_always_shrinks_its_queue_and_is_always_nacked() {
+    let (mut go, ids) = Go::new(SubType::Shared);
+    go.seek(ids[1]);
+    go.queue_size = 2;
+    go.attach();
+    for _ in 0..5 {
+        let id = go.queue[0].0;
+        if id == ids[1] {
+            go.shrink();
+        }
+        go.take(1);
+        go.rig.tell(A, redeliver(&[id]));
+        // It has doubled again by the time that it is sent away.
+        go.queue_size = 2;
+        go.idle();
+    }
+    assert!(go.taken != [1; 5], "it gets nothing but {:?}", go.taken);
 }
 
 /// Two of the client's threads count, so what they add at the same moment comes in one grant.
