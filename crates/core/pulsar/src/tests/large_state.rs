@@ -3,6 +3,7 @@
 use ledger::log::LogEvent;
 use ledger::{LedgerId, Payload};
 use pulsar_wire::{SubType, Subscribe};
+use records::Retention;
 use topics::ClientId;
 
 use super::rig::*;
@@ -96,6 +97,22 @@ fn what_changes_while_a_snapshot_is_written_is_kept_whether_or_not_it_had_been_c
     sent.into_iter().for_each(|(client, frame)| _ = rig.ask(client, frame));
     assert_eq!(rig.stored(), stored);
     assert_nothing_is_forgotten(&mut rig);
+}
+
+/// The receipt waits until its entry's time is saved, and no commit can pass the snapshot.
+#[test]
+#[should_panic(expected = "the receipt waits for the whole snapshot")]
+fn known_issue_a_publish_under_a_time_to_live_waits_for_no_snapshot() {
+    let mut rig = large();
+    let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.produce(A, producer("steady"));
+    begin_snapshot(&mut rig);
+    rig.tell(A, send("steady", 0));
+    while rig.receipts(A).is_empty() {
+        assert!(rig.confirm_one());
+    }
+    assert!(unconfirmed_state_bytes(&rig) > 0, "the receipt waits for the whole snapshot");
 }
 
 /// Otherwise every repeat of an attach that timed out behind a slow snapshot could begin the next one.
