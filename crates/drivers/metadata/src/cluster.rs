@@ -106,5 +106,6 @@ pub async fn set_retention(
         Some(retention) => Op::put(key, &retention),
         None => Op::Delete(key),
     };
-    store.transact(Txn::of([op].into_iter().chain(limits::forget(namespace)))).await.map(drop)
+    let rest = limits::forgetting(namespace, crate::starts::limits_changed());
+    store.transact(Txn::of([op].into_iter().chain(rest))).await.map(drop)
 }

@@ -54,9 +54,14 @@ pub(crate) async fn replace(
 }
 
 /// The writes that must go with the deletion of a retention.
-pub(crate) fn forget(scope: &str) -> [Op; 3] {
+pub(crate) async fn forget(store: &impl Store, scope: &str) -> Result<[Op; 3], Error> {
+    Ok(forgetting(scope, announcement(store).await?))
+}
+
+/// The same, for a caller that brings its own `announcement`.
+pub(crate) fn forgetting(scope: &str, announcement: Op) -> [Op; 3] {
     let checksum = key::checksum(&key::retention(scope));
-    [Op::Delete(key::unconfirmed(scope)), Op::Delete(checksum), starts::limits_changed()]
+    [Op::Delete(key::unconfirmed(scope)), Op::Delete(checksum), announcement]
 }
 
 /// The write that must go with a change after which no lane may rely on what it remembers.

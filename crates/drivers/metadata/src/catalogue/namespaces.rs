@@ -148,10 +148,8 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
             );
         }
         let stripes = (0..STRIPES).map(|stripe| key::usage(namespace, stripe));
-        let txn = Txn {
-            guards,
-            ..Txn::of(stripes.chain(keys.clone()).map(Op::Delete).chain(limits::forget(namespace)))
-        };
+        let limits = limits::forget(store, namespace).await?;
+        let txn = Txn { guards, ..Txn::of(stripes.chain(keys.clone()).map(Op::Delete).chain(limits)) };
         if store.transact(account.guard_all(namespace, txn)).await?.guards_held {
             return Ok(was_recorded);
         }

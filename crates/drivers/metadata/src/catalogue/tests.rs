@@ -73,6 +73,32 @@ async fn a_growth_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
     assert!(limits::changed(&store).await.unwrap() > before);
 }
 
+/// A restored store answers a moment before its roll call begins, and uses the revisions that it has lost again.
+#[tokio::test]
+async fn a_deletion_just_after_a_restore_does_not_hide_that_a_change_of_the_limits_was_lost() {
+    for is_namespace in [false, true] {
+        let store = store();
+        namespaces::create(&store, "harbor/west").await.unwrap();
+        topics::create(&store, TOPIC, 0).await.unwrap();
+        topics::update_retention(&store, TOPIC, |it| it.age_seconds = Some(60)).await.unwrap();
+        let mut lost = limits::check(&store, &[]).await.unwrap();
+        lost.changed.0 += 1;
+
+        store.raise_term();
+        let now = deletions::now(&store).await.unwrap();
+        let delete = async || match is_namespace {
+            true => namespaces::remove(&store, "harbor/west", now).await.map(drop),
+            false => topics::remove(&store, TOPIC, None).await,
+        };
+        let _ = delete().await;
+        crate::roll_call::begin(&store, 1, 0, false, Default::default()).await.unwrap();
+        limits::check(&store, &[lost]).await.unwrap();
+        let noted = store.transact(Txn::of([Op::Get(crate::key::RESTORED.into())])).await.unwrap();
+        assert!(!noted.reads[0].is_empty(), "the restore goes unnoticed");
+        delete().await.unwrap();
+    }
+}
+
 /// What the brokers' watch shows of a growth.
 async fn growing(store: &MemoryStore) -> Option<u32> {
     store.get(crate::key::growing(TOPIC)).await.unwrap().map(|record| record.value)

@@ -276,7 +276,7 @@ pub async fn remove(
         charge = charge - cost_of(topic, &record);
         if retention != Revision::ABSENT {
             charge = charge - Amounts::of_policy(topic);
-            txn.then.extend(limits::forget(topic));
+            txn.then.extend(limits::forget(store, topic).await?);
         }
         // They are written only with the topic's record, so its guard covers them.
         if let Some(properties) = read.record::<Notes>(2)? {
