@@ -1,4 +1,5 @@
 use ledger::LedgerId;
+use ledger::log::Log;
 use pulsar_wire::{Command, Producer, SubType};
 use records::{Retention, TopicName};
 
@@ -77,6 +78,43 @@ fn topics_that_come_and_go_take_few_ledger_ids_and_few_rolls() {
         let highest = rig.log.ledgers.keys().map(|(_, ledger)| ledger.0).max().unwrap();
         assert!(highest <= ledgers_max && rolls <= 8, "ledger {highest}, after {rolls} rolls");
     }
+}
+
+#[test]
+fn a_deleted_topics_ledger_is_not_reused_while_the_metadata_lists_its_entries() {
+    for (untrimmed, next) in [(None, LEDGER), (Some(LEDGER), LedgerId(2))] {
+        let mut rig = Rig::new();
+        rig.fill(1);
+        rig.log.untrimmed = untrimmed;
+        delete_and_wait(&mut rig, TOPIC);
+        create_other(&mut rig);
+        rig.ask(B, send("p", 0));
+        assert!(rig.log.ledgers.contains_key(&(rig.log.open_generation(), next)), "{untrimmed:?}");
+    }
+}
+
+/// A new owner holds all idle ledgers back for one round of housekeeping, and the topics made meanwhile add places.
+#[test]
+#[should_panic(expected = "the table grows with each takeover")]
+fn known_issue_topics_that_are_made_just_after_each_takeover_reuse_ledger_ids() {
+    let mut rig = Rig::new();
+    for _ in 0..30 {
+        rig.crash();
+        for _ in 0..20 {
+            rig.consume(A, subscribe(SubType::Shared), 0);
+            run(&mut rig, Verb::Delete);
+            rig.heard(A);
+        }
+        for _ in 0..6 {
+            rig.wait(5_000);
+            if rig.log.wants_roll {
+                rig.roll();
+            }
+        }
+    }
+    rig.fill(1);
+    let highest = rig.log.ledgers.keys().map(|(_, ledger)| ledger.0).max().unwrap();
+    assert!(highest <= 300, "the table grows with each takeover, to {highest} places");
 }
 
 #[test]

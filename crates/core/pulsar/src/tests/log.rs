@@ -20,6 +20,8 @@ pub struct MemoryLog {
     pub wants_roll: bool,
     /// Reads stop short after this many entries.
     pub read_entries_max: Option<usize>,
+    /// This ledger's trims do not reach the metadata store.
+    pub untrimmed: Option<LedgerId>,
     rolls: u64,
     tickets: u64,
 }
@@ -145,6 +147,9 @@ impl Log for MemoryLog {
     }
 
     fn trim(&mut self, ledger: LedgerId, keep_from: GenerationId) {
+        if self.untrimmed == Some(ledger) {
+            return;
+        }
         for generation in self.closed.iter_mut().filter(|generation| generation.id < keep_from) {
             generation.ledgers.remove(&ledger);
             self.ledgers.remove(&(generation.id, ledger));
