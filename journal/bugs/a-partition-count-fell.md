@@ -22,8 +22,13 @@ client's first use of a partitioned topic. So the deletion waits instead. Once i
 **Former seats.** A broker that was cut off from etcd together with its seats went on asking them after another had taken its shard over. A growth waits for the present seats alone, so that broker told the old number for as long as the cut lasted.
 A lane that loses a shard now has its broker forget that shard's seats. Even former seats that had heard of the growth left a lease running for 2.5 s. So if an ack quorum of any nodes have not noted the change, the request waits for a lease and a second more.
 
-**What it assumes.** A deposed broker meets the fence of its former seats before it hears their word, or within a second of the takeover. It sends them heartbeats on the connections that it has, and opens new ones for their word.
+**What stays open.** The fix assumes that a deposed broker meets the fence of its former seats before it hears their word, or within a second of the takeover. It sends them heartbeats on the connections that it has, and opens new ones for their word.
 In three runs that paused such a broker through the takeover and the growth, it told nothing when it woke. If the word did come first, the old number could be told for three seconds.
+If the broker reaches its former seats' HTTP ports but not their ports for entries, it never meets the fence, and tells the old number until it or they reach etcd. The case `metadata/growth-behind-an-unheard-fence` shows that, and is expected to fail.
+A seat would have to refuse its word to a broker that it has fenced, or the broker would have to pass a barrier for each word. Neither has been built.
+
+**A namespace's deletion timed out.** Each of its topics waited by itself, sixteen at a time. With two of six storage nodes away, 320 topics took longer than the minute that Java's admin client waits. Up to 256 topics now share one wait.
+The namespaces of a tenant still wait one after another. The case is `metadata/namespace-deleted-without-two-nodes`.
 
 **Cost.** A cluster with a partitioned topic reads etcd once a second for each lane, as one with a limit does. A growth is refused in the moment after an election in etcd. A broker that misses a growth loses its lease on the
 limits too, so its subscriptions wait at an expired message until it reaches etcd. Without etcd, Go opens a partitioned topic only through a broker that has a shard and has missed nothing, and asks for up to its

@@ -42,8 +42,8 @@ class Firewall:
         pairs = [(a, b) for a in self.cluster.names(*these) for b in self.cluster.names(*those) if a != b]
         self.nft(*(self.drop(*ends) for a, b in pairs for ends in ((a, b), (b, a))))
 
-    def drop(self, caller, called):
-        ports = ", ".join(map(str, self.cluster.nodes[called]["ports"]))
+    def drop(self, caller, called, ports=None):
+        ports = ", ".join(map(str, ports or self.cluster.nodes[called]["ports"]))
         return f"add rule {self.table} cut meta l4proto tcp ct mark {self.mark[caller]} ct original proto-dst {{ {ports} }} drop"
 
     def heal(self):

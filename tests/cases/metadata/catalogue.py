@@ -216,6 +216,40 @@ def growth_behind_old_seats(folder):
         return 3 not in told, f"once the topic had 4 partitions, the deposed broker told Go {told}"
 
 
+def growth_behind_an_unheard_fence(folder):
+    """As above, but the deposed broker reaches only the HTTP ports of its old seats. Control: it reaches all their ports."""
+    topic, path = "persistent://public/default/scans", "persistent/public/default/scans/partitions"
+    with Cluster(folder, "broker:threads=2", meta=1, storage=6, brokers=2, shards=1) as cluster, Firewall(cluster) as firewall:
+        cluster.up()
+        cluster.must("PUT", path, 2)
+        require(wait_until(lambda: cluster.admin("POST", path, 3)[0] == 204, 90), "the topic cannot grow")
+        owner, other = sorted(cluster.names("broker"), key=lambda name: -cluster.metric("broker_shards", name))
+        require(cluster.publish([(topic, "the-seats-mark")]), "the healthy cluster acknowledged nothing")
+        seats = cluster.holders(["the-seats-mark"])["the-seats-mark"]
+        firewall.cut([owner, *seats], ["meta"])
+        CONTROL or firewall.nft(*(firewall.drop(owner, seat, cluster.nodes[seat]["ports"][:1]) for seat in seats))
+        require(wait_until(lambda: cluster.metric("broker_shards", other) == 1, 60), "the shard is not taken over")
+        require(wait_until(lambda: cluster.admin("POST", path, 4, broker=other)[0] == 204, 90), "the topic cannot grow again")
+        told = [go_is_told(cluster, owner, topic) for _ in range(30) if not time.sleep(0.5)]
+        return 3 not in told, f"once the topic had 4 partitions, the deposed broker told Go {told}"
+
+
+def namespace_deleted_without_two_nodes(folder):
+    """A namespace of many partitioned topics is deleted while two of six storage nodes are away. Control: none is."""
+    with Cluster(folder, "broker:threads=2", meta=1, storage=6, brokers=1, shards=1) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        for number in range(320):
+            cluster.must("PUT", f"persistent/t/n/topic-{number}/partitions", 2)
+        require(cluster.publish([("persistent://t/n/plain", "the-seats-mark")]), "the healthy cluster acknowledged nothing")
+        seats = cluster.holders(["the-seats-mark"])["the-seats-mark"]
+        CONTROL or cluster.kill(*[name for name in cluster.names("storage") if name not in seats][:2])
+        began = time.monotonic()
+        # Java's admin client waits for a minute.
+        status, _ = cluster.admin("DELETE", "namespaces/t/n?force=true", timeout=60)
+        return status == 204, f"the answer was {status}, after {time.monotonic() - began:.0f} s"
+
+
 def policy_not_heard(folder):
     """A TTL is lifted while a topic's owner reaches storage and clients, but not etcd."""
     topic = "persistent://t/n/topic"
@@ -422,6 +456,8 @@ CASES = (
     growth_not_heard,
     deletion_not_heard,
     growth_behind_old_seats,
+    growth_behind_an_unheard_fence,
+    namespace_deleted_without_two_nodes,
     plain_without_etcd,
     misspelt_policy,
 )

@@ -16,13 +16,13 @@ use ledger::Revision;
 use metadata::catalogue::deletions::{self, Start};
 use metadata::catalogue::{Share, topics};
 use records::intents::{Deletion, IntentId};
-use records::{TopicName, namespace_of};
+use records::{TopicName, TopicPath, namespace_of};
 use smol_str::SmolStr;
 use tokio::time::sleep;
 
 use crate::api::{Api, Broker, DONE, Done};
 use crate::failure::Failure;
-use crate::owner::members_of;
+use crate::owner::{for_each, members_of};
 use crate::retention;
 
 /// How often the author of a deletion shows that it is still at work.
@@ -73,18 +73,43 @@ pub async fn delete_partitioned(api: &Api, topic: &TopicName, force: bool) -> Do
 }
 
 /// Deletes the topic that had this name at the revision `asked`. Returns false if it has been made anew or has grown.
-pub async fn delete(
+async fn delete(
     api: &Api,
     topic: &TopicName,
     force: bool,
     asked: Revision,
     is_listed: bool,
 ) -> Result<bool, Failure> {
+    let api = &api.to_the_end();
+    let emptied = empty(api, topic, force, asked, is_listed).await?;
+    if let Emptied::By(id) = emptied {
+        forget(&*api.broker, &api.store, &[(topic.path().into(), id)], api.broker.patience()).await?;
+    }
+    Ok(!matches!(emptied, Emptied::Newer))
+}
+
+/// What came of all steps but the last.
+pub enum Emptied {
+    By(IntentId),
+    /// It is forgotten already.
+    Gone,
+    /// It has been made anew or has grown, and stays.
+    Newer,
+}
+
+/// Deletes the partitions of the topic that had this name at the revision `asked`. The caller must then [`forget`] it.
+pub async fn empty(
+    api: &Api,
+    topic: &TopicName,
+    force: bool,
+    asked: Revision,
+    is_listed: bool,
+) -> Result<Emptied, Failure> {
     let (api, path, wait) = (&api.to_the_end(), &*topic.path(), api.wait());
     let deletion = loop {
         match deletions::begin(&api.store, path, asked, is_listed).await? {
-            Start::Gone => return Ok(true),
-            Start::Newer => return Ok(false),
+            Start::Gone => return Ok(Emptied::Gone),
+            Start::Newer => return Ok(Emptied::Newer),
             Start::Preceded(other) if other.is_decided => break other,
             Start::Preceded(_) => wait.for_others(topic).await?,
             Start::Begun(deletion) => {
@@ -102,22 +127,24 @@ pub async fn delete(
     };
     let members = members_of(topic, deletion.partitions)?;
     api.ask_all(&members, &deletion_verb(deletion.id)).await?;
-    forget(&*api.broker, &api.store, path, deletion.id, api.broker.patience()).await?;
-    Ok(true)
+    Ok(Emptied::By(deletion.id))
 }
 
-/// The last step, after which the name is free.
+/// The last step, after which the names are free. The topics are of one namespace, and share one wait for the brokers.
 pub async fn forget(
     me: &dyn Broker,
     store: &Share,
-    path: &str,
-    id: IntentId,
+    emptied: &[(TopicPath, IntentId)],
     patience: Duration,
 ) -> Result<(), Failure> {
-    if deletions::announce(store, path, id).await? {
-        retention::await_heard(me, store, namespace_of(path), patience).await?;
+    let announce =
+        |(path, id): (TopicPath, _)| async move { Ok(deletions::announce(store, &path, id).await?) };
+    if for_each(emptied.to_vec(), announce).await?.contains(&true) {
+        retention::await_heard(me, store, namespace_of(&emptied[0].0), patience).await?;
     }
-    Ok(topics::remove(store, path, Some(id)).await?)
+    let remove =
+        |(path, id): (TopicPath, _)| async move { Ok(topics::remove(store, &path, Some(id)).await?) };
+    for_each(emptied.to_vec(), remove).await.map(drop)
 }
 
 pub fn deletion_verb(id: IntentId) -> Verb {

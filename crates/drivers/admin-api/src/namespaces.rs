@@ -23,6 +23,8 @@ use crate::{deletion, policies};
 
 /// Topics with more partitions than this are deleted one at a time.
 const WIDE_PARTITIONS: u32 = 256;
+/// So many topics share the wait at the end of their deletions, which takes seconds while a node is away.
+const FORGOTTEN_AT_ONCE: usize = 256;
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{NAMESPACE}{rest}");
@@ -67,16 +69,23 @@ pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> 
     let (api, mut pages) = (&api.to_the_end(), TopicPages::of(namespace));
     while let Some(page) = pages.next(&api.store).await? {
         // A topic that is newer stays, and so then does the namespace.
-        let delete = |(path, _): (records::TopicPath, u32)| async move {
-            deletion::delete(api, &TopicName::from_path(&path).map_err(Failure::refused)?, true, asked, true)
-                .await
+        let empty = |(path, _): (records::TopicPath, u32)| async move {
+            let topic = TopicName::from_path(&path).map_err(Failure::refused)?;
+            Ok(match deletion::empty(api, &topic, true, asked, true).await? {
+                deletion::Emptied::By(id) => Some((path, id)),
+                deletion::Emptied::Gone | deletion::Emptied::Newer => None,
+            })
         };
-        // The names of a wide topic's partitions are all in memory while it is deleted.
-        let (wide, narrow): (Vec<_>, Vec<_>) =
-            page.into_iter().partition(|&(_, partitions)| partitions > WIDE_PARTITIONS);
-        for_each(narrow, delete).await?;
-        for topic in wide {
-            delete(topic).await?;
+        for batch in page.chunks(FORGOTTEN_AT_ONCE) {
+            // The names of a wide topic's partitions are all in memory while it is deleted.
+            let (wide, narrow): (Vec<_>, Vec<_>) =
+                batch.iter().cloned().partition(|&(_, partitions)| partitions > WIDE_PARTITIONS);
+            let mut emptied = for_each(narrow, empty).await?;
+            for topic in wide {
+                emptied.push(empty(topic).await?);
+            }
+            let emptied: Vec<_> = emptied.into_iter().flatten().collect();
+            deletion::forget(&*api.broker, &api.store, &emptied, api.broker.patience()).await?;
         }
     }
     Ok(namespaces::remove(&api.store, namespace, asked).await?)

@@ -75,7 +75,7 @@ async fn end(
     let noted =
         if done.is_empty() { Some(deletion) } else { deletions::update(&store, &path, id, note).await? };
     if noted.is_some_and(|noted| noted.done.len() == members.len()) {
-        forget(broker, &store, &path, id, QUESTION_PATIENCE).await?;
+        forget(broker, &store, &[(path, id)], QUESTION_PATIENCE).await?;
     }
     Ok(())
 }
