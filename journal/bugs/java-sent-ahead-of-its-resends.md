@@ -39,8 +39,12 @@ We had thought that to cover the first would refuse each busy producer once more
 To try it with stock clients, we made the producer ready by reflection just as it reconnected, as the stalled task does, at each of 15 unloads. Of 2,020 messages, releases 2.10.6, 3.0.7 and 4.2.4 had 2,044, 2,263 and 2,028 stored before,
 some out of order. Now each has 2,020, in order. A busy producer that is left alone attaches once for each unload, as before, with batches, batches by key, chunks or none of those.
 
-This costs one more attach, 100 ms later, after a reconnection of a producer whose IDs do not rise, or whose ignored sends have timed out. It comes with the first such ID after the watch, which may be hours later,
-and an exclusive producer can lose its topic to a standby then. The watch's memory is now also taken after an unload.
+This costs one more attach, 100 ms later, after a reconnection of a producer whose IDs do not rise, or whose ignored sends have timed out. It comes with the first such ID after the watch, which may be hours later.
+The chunks of several threads on one producer can pass each other, and then cost that attach too. The watch's memory is now also taken after an unload.
+
+**A bug of the second fix.** That attach handed an exclusive producer's topic to a standby, with no fault near. With release 4.2.4, a leader that had once reconnected repeated one sequence ID 1,300 sends later, and was fenced every time.
+To spare exclusive producers the watch would have brought their copies back. Instead the topic is kept for eight seconds for an exclusive Java producer that is sent away after a pause. Other producers wait meanwhile, unless they come with fencing.
+So a standby waits up to eight seconds longer if the leader ends just then. The place is kept in memory only, and a move of the topic opens the race as ever. `a_pause_does_not_cost_an_exclusive_producer_its_topic` shows it.
 
 **What is left.** Both forms need a task that stalls across two reconnections. An early send whose ID is no higher than that of an ignored one looks like a resend from before it, and is stored ahead of it. A refusal for every ignored send
 would cover that, at each unload of each busy producer. And the attach after a pause is trusted, so a second stalled task goes unseen there. To doubt that one too would cost a reconnection for every message whose ID does not rise.

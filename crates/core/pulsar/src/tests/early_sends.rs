@@ -1,6 +1,6 @@
 //! Java's producer may take itself for attached while it reconnects. It then sends early, and again after the answer.
 
-use pulsar_wire::{Command, Producer, ServerError};
+use pulsar_wire::{AccessMode, Command, Producer, ServerError};
 
 use super::deduplication::{HOUSEKEEPING, JAVA, again, by_number};
 use super::rig::*;
@@ -225,6 +225,67 @@ fn resends_from_before_a_dropped_send_cost_no_attach() {
     let mut rig = with_a_stray();
     rig.produce(A, again("p"));
     assert_eq!(write(&mut rig, 0..2_000), (Vec::from_iter(0..2_000), false));
+}
+
+fn with_access(mode: AccessMode, producer: Producer) -> Producer {
+    Producer { access_mode: mode.into(), ..producer }
+}
+
+/// An exclusive producer has reconnected. Long afterwards it repeats a sequence ID, and is sent away. Returns its next attach.
+fn exclusive_and_paused(rig: &mut Rig, has_standby: bool) -> Producer {
+    rig.connect(A, JAVA);
+    let topic_epoch = rig.produce(A, with_access(AccessMode::Exclusive, attach(0))).topic_epoch;
+    let back = |epoch| with_access(AccessMode::Exclusive, Producer { topic_epoch, ..attach(epoch) });
+    rig.crash();
+    rig.produce(A, back(1));
+    write(rig, 0..1_024);
+    if has_standby {
+        assert!(!rig.produce(B, with_access(AccessMode::WaitForExclusive, producer("standby"))).ready);
+    }
+    assert_eq!(write(rig, [0]), (vec![], true));
+    back(2)
+}
+
+fn is_let_in(heard: &[Command]) -> bool {
+    matches!(heard, [Command::ProducerSuccess(success)] if success.ready)
+}
+
+#[test]
+fn a_pause_does_not_cost_an_exclusive_producer_its_topic() {
+    for newcomer in [None, Some(AccessMode::Exclusive), Some(AccessMode::Shared)] {
+        let mut rig = Rig::new();
+        let back = exclusive_and_paused(&mut rig, newcomer.is_none());
+        newcomer.into_iter().for_each(|mode| rig.tell(B, with_access(mode, producer("newcomer"))));
+        rig.wait(1_000);
+        assert_eq!(rig.heard(B), [], "{newcomer:?}");
+        rig.produce(A, back);
+        assert_eq!(write(&mut rig, [0]), (vec![0], false));
+        rig.wait(50);
+        assert_eq!(error_in(&rig.heard(B)).is_some(), newcomer.is_some());
+        if newcomer.is_none() {
+            rig.disconnect(A);
+            rig.settle();
+            assert!(is_let_in(&rig.heard(B)));
+        }
+    }
+}
+
+#[test]
+fn a_paused_exclusive_producer_gives_way_to_force_and_if_it_does_not_return() {
+    use AccessMode::{Exclusive, ExclusiveWithFencing, Shared, WaitForExclusive};
+    for (mode, millis) in
+        [(ExclusiveWithFencing, 0), (WaitForExclusive, 8_050), (Exclusive, 8_050), (Shared, 8_050)]
+    {
+        let mut rig = Rig::new();
+        let back = exclusive_and_paused(&mut rig, mode == WaitForExclusive);
+        if mode != WaitForExclusive {
+            rig.tell(B, with_access(mode, producer("newcomer")));
+        }
+        rig.settle();
+        rig.wait(millis);
+        assert!(is_let_in(&rig.heard(B)), "{mode:?}");
+        assert!(!is_let_in(&rig.ask(A, back)), "{mode:?}");
+    }
 }
 
 #[test]

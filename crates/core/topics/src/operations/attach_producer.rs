@@ -13,6 +13,7 @@ use crate::api::{
 use crate::connections::Patience;
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
+use crate::settings::RIVAL_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Presence, Producer, Shared};
 use crate::stored::Record;
@@ -92,6 +93,10 @@ pub fn admit_producer(
     };
     let restamps = cx.shared.connections.habits(client).restamps_resends;
     let text = text.unwrap_or_else(|| Naming::generate(restamps, &mut cx.shared.secrets));
+    if let Err(obstacle) = shard.table[ledger].producers.check_kept_place(request, cx.now.time) {
+        shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+        return Err(obstacle);
+    }
     let grant = shard.table[ledger].producers.check_access(request.access)?;
     if request.reconnections > 0 && cx.shared.connections.may_have_stragglers(address) {
         // They may follow sends that were dropped, and look just like resends. Only a new connection is free of them.

@@ -15,6 +15,7 @@ use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKi
 use crate::deduplication::{NameId, Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, HeldReceipts, Publish, Resend};
+use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Policies, Presence, Producer};
 
@@ -198,6 +199,10 @@ pub fn resume(
         && shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections)
     {
         probe::reached("publish: a paused producer goes on");
+        // Java's can be paused for a mere sequence ID, long after any fault. That must not hand its topic to a standby.
+        if cx.shared.connections.habits(address.client).sends_before_answer {
+            shard.table[ledger].producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
+        }
         detach::evict(shard, address, cx);
     }
 }

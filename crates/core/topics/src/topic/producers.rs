@@ -1,5 +1,7 @@
 //! A topic's producers: their names, and who may publish. That is many at once, one alone, or nobody any more.
 
+use ledger::Time;
+
 use super::obstacle::Obstacle;
 use super::uploads::Uploads;
 use crate::api::{Access, Address, ProducerOptions, Refusal, RefusalKind};
@@ -32,6 +34,8 @@ pub struct Producers {
     /// It rises whenever a new producer gets exclusive access.
     pub exclusive_epoch: Option<u64>,
     exclusive: Option<Address>,
+    /// Until when the exclusive access of a producer that was paused and sent away is kept for its return.
+    kept_until: Time,
 }
 
 /// What it takes for a producer to get the access that it asks for.
@@ -54,6 +58,30 @@ impl Producers {
             return Err(RefusalKind::Fenced.because("another producer has had exclusive access since"));
         }
         Ok(())
+    }
+
+    /// If this producer has exclusive access, nobody else gets the topic before `time`, except by force.
+    pub fn keep_place(&mut self, producer: Address, time: Time) {
+        if self.exclusive == Some(producer) {
+            self.kept_until = time;
+        }
+    }
+
+    /// Makes a producer wait while the topic is kept for another.
+    pub fn check_kept_place(&self, options: &ProducerOptions, now: Time) -> Result<(), Obstacle> {
+        let is_returning =
+            options.access != Access::Shared && options.exclusive_epoch == self.exclusive_epoch;
+        match options.access {
+            _ if now >= self.kept_until || is_returning => Ok(()),
+            Access::ExclusiveWithFencing => Ok(()),
+            Access::WaitForExclusive => Err(Obstacle::Queued),
+            // With no rival to answer a ping, it is not refused but tried again.
+            Access::Shared | Access::Exclusive => {
+                let refusal =
+                    RefusalKind::TryAgain.because("this topic's exclusive producer is reconnecting");
+                Err(Obstacle::Rivals(Vec::new(), refusal))
+            }
+        }
     }
 
     /// Whether the producers that are attached leave room for one with this access.
@@ -89,6 +117,7 @@ impl Producers {
     pub fn grant_exclusive(&mut self, producer: Address, former_epoch: Option<u64>) -> u64 {
         let next_epoch = self.exclusive_epoch.map_or(0, |epoch| epoch.saturating_add(1));
         self.exclusive = Some(producer);
+        self.kept_until = Time::default();
         *self.exclusive_epoch.insert(former_epoch.unwrap_or(next_epoch))
     }
 
