@@ -185,7 +185,12 @@ impl Reader {
         let first = read.span.ledger.0 as usize % holders.len().max(1);
         holders.rotate_left(first);
         let unasked = holders.iter().map(|holder| &holder.node).filter(|name| !read.asked.contains(name));
-        let best = unasked.min_by_key(|name| Reverse(read_health(name, env)));
+        let is_lost = |holder: &Holder| {
+            env.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
+        };
+        // The record may go on naming a lost disk long after repair, since it is read again only when no holder is left.
+        let has_lost_it = |name: &NodeName| holders.iter().any(|it| it.node == *name && is_lost(it));
+        let best = unasked.min_by_key(|name| (Reverse(read_health(name, env)), has_lost_it(name)));
         if let Some(name) = best.filter(|name| read_health(name, env) != Health::Down) {
             let now = env.now.time;
             let is_backlog = read.class == Class::Backlog;
@@ -209,9 +214,6 @@ impl Reader {
         }
 
         self.wants_fresh_holders = true;
-        let is_lost = |holder: &Holder| {
-            env.nodes.get(&holder.node).is_some_and(|node| node.record.has_lost(holder.disk))
-        };
         let hopes = holders.iter().filter(|holder| !read.denied.contains(&holder.node) && !is_lost(holder));
         let hopes: Names = hopes.map(|holder| holder.node.clone()).collect();
         let since = read.stranded.take().map_or(env.now.time, |(since, _)| since);

@@ -36,6 +36,20 @@ fn a_read_finds_the_last_copy_wherever_it_is_without_waiting() {
     }
 }
 
+/// See `journal/bugs/reads-asked-for-lost-disks-first.md`.
+#[test]
+fn a_read_goes_first_to_a_holder_that_still_has_its_disk() {
+    for survivor in NODES {
+        let mut cluster = with_x_closed();
+        for node in NODES.into_iter().filter(|&node| node != survivor) {
+            cluster.restart_on(node, MemoryDisk::default());
+        }
+        cluster.hold_only(READS, "old", &NODES);
+        cluster.read("old", 1, 0);
+        assert_eq!(cluster.held(READS), [survivor]);
+    }
+}
+
 #[test]
 fn a_read_does_not_wait_long_for_a_silent_holder_and_is_answered_once() {
     for silent in NODES {
