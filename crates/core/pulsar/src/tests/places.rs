@@ -1055,7 +1055,7 @@ fn a_go_application_that_restarts_is_not_taken_for_a_reader_that_has_read_on() {
         read(&mut rig, A, named(1, start));
         rig.ask(A, Seek { publish_time: Some(rig.now.wall.0), ..Seek::default() });
         let ids = rig.fill(3);
-        assert_eq!(read(&mut rig, A, named(3, start)), [1]);
+        assert_eq!(read_after_quiet(&mut rig, A, named(3, start)), [1]);
         take(&mut rig, A, &ids[..1]);
         rig.crash();
         rig.consume(B, named(4, start), 100);
@@ -1505,6 +1505,76 @@ fn gos_reader_is_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek() {
     assert_eq!(rig.messages(A).len(), 0, "its client would drop this");
     rig.wait(200);
     assert_eq!(rig.messages(A).len(), 1);
+}
+
+/// These are not sent back when they attach, so they return to the subscription that their seek has kept.
+#[test]
+fn gos_shared_consumer_or_older_reader_is_also_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek() {
+    for (version, sub_type) in
+        [(GO, SubType::Shared as i32), ("Pulsar-Go-v0.17.0", SubType::Exclusive as i32)]
+    {
+        let mut rig = rig_for(version);
+        let start = rig.fill(1)[0];
+        let consumer_name = go_reader(&mut rig, A, Subscribe { sub_type, ..nth(1, start) });
+        assert_eq!(rig.received(A), [0]);
+        rig.ask(A, Seek { message_id: Some(AckId::new(start.ledger, start.entry)), ..Seek::default() });
+        rig.consume(A, Subscribe { consumer_name, sub_type, ..nth(2, start) }, 100);
+        rig.wait(100);
+        assert_eq!(rig.received(A), [0; 0], "its client would drop this");
+        rig.wait(100);
+        assert_eq!(rig.received(A), [0]);
+    }
+}
+
+/// Attaches a reader of Go's for as long as it is sent back or asked again, under request ids from `first` on.
+fn come_back_to_stay(rig: &mut Rig, again: impl Fn(u64) -> Subscribe, first: u64) {
+    for id in first..first + 4 {
+        match rig.ask(A, again(id))[..] {
+            [Command::Success(_)] => return,
+            [Command::CloseConsumer(_), Command::Success(_)] => rig.flow(A, 100),
+            _ => {}
+        }
+    }
+    panic!("it is never served");
+}
+
+/// A reader of Go's that has been sent the second of three entries, has sought to it, and is attached again.
+fn sought_to_what_it_has_had() -> (Rig, Vec<MessageId>, impl Fn(u64) -> Subscribe) {
+    let mut rig = rig_for(GO);
+    let ids = rig.fill(3);
+    let start = ids[1];
+    let consumer_name = go_reader(&mut rig, A, nth(1, start));
+    let again = move |id| Subscribe { consumer_name: consumer_name.clone(), ..nth(id, start) };
+    assert_eq!(rig.received(A), [1]);
+    rig.ask(A, Seek { message_id: Some(AckId::new(start.ledger, start.entry)), ..Seek::default() });
+    come_back_to_stay(&mut rig, &again, 2);
+    (rig, ids, again)
+}
+
+#[test]
+#[should_panic(expected = "the entry that it has sought to is skipped")]
+fn known_issue_gos_reader_skips_nothing_for_an_ack_that_outlasts_its_seek_and_a_move() {
+    let (mut rig, ids, again) = sought_to_what_it_has_had();
+    rig.crash();
+    come_back_to_stay(&mut rig, &again, 10);
+    take(&mut rig, A, &ids[1..2]);
+    rig.flow(A, 100);
+    rig.wait(1_000);
+    assert_eq!(rig.received(A), [1], "the entry that it has sought to is skipped");
+}
+
+/// Its client drops an entry for as long as it holds an ack of it.
+#[test]
+#[should_panic(expected = "the entry that its client has dropped does not come again")]
+fn known_issue_gos_reader_skips_nothing_although_its_client_holds_an_ack_long_after_its_seek() {
+    let (mut rig, ids, _) = sought_to_what_it_has_had();
+    rig.flow(A, 100);
+    rig.wait(1_000);
+    rig.received(A);
+    let mut read = take(&mut rig, A, &ids[1..2]);
+    rig.wait(1_000);
+    read.extend(rig.received(A));
+    assert_eq!(read, [1], "the entry that its client has dropped does not come again");
 }
 
 #[test]

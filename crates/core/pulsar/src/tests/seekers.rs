@@ -57,6 +57,12 @@ impl Go {
     }
 
     fn attach(&mut self) {
+        self.come_back();
+        self.read();
+    }
+
+    /// Attaches, and reads nothing yet.
+    fn come_back(&mut self) {
         if let Some((next, ..)) = self.queue.get(1).filter(|_| self.start.is_some()) {
             self.start = Some(next.entry);
         }
@@ -73,9 +79,8 @@ impl Go {
         self.counted = 0;
         self.rig.flow(A, self.queue_size);
         if matches!(heard[0], Command::CloseConsumer(_)) {
-            return self.attach();
+            self.come_back();
         }
-        self.read();
     }
 
     fn seek(&mut self, id: MessageId) {
@@ -584,6 +589,27 @@ fn gos_consumer_whose_queue_is_a_power_of_two_is_still_paced_after_a_batch_that_
     assert_eq!(go.queue.len(), 1);
     go.take(1);
     assert_eq!((&go.taken[..], go.queue.len()), (&[2][..], 1));
+}
+
+/// Its client acks the entry that it discards at its start, even while the next seek is under way. It holds that ack for up to
+/// 100 ms, and meanwhile drops the entry if it comes again.
+#[test]
+fn gos_durable_consumer_is_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek() {
+    for (kind, moves) in [(SubType::Exclusive, false), (SubType::Shared, false), (SubType::Shared, true)] {
+        let (mut go, ids) = Go::new(kind);
+        go.seek(ids[1]);
+        go.attach();
+        go.seek(ids[0]);
+        if moves {
+            go.rig.crash();
+        }
+        go.come_back();
+        go.rig.wait(100);
+        assert_eq!(go.rig.messages(A).len(), 0, "its client could drop this");
+        go.rig.tell(A, Ack { request_id: None, ..ack(&ids[1..2]) });
+        go.take_all();
+        assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
+    }
 }
 
 #[test]

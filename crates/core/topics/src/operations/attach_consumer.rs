@@ -85,6 +85,8 @@ pub fn admit_consumer(
             demand.min(Demand::Claimed),
         )?;
     }
+    // A durable consumer's place is kept from its seek until it has heard the answer to an attach.
+    let mut has_just_sought = seeker.is_some_and(|seeker| topic.places.get(seeker).is_some());
     let partition = topic.name.partition_index();
     let unacked_max = topic.subscriptions.unacked_max(&cx.shared.tuning);
     let key = match existing {
@@ -96,6 +98,9 @@ pub fn admit_consumer(
                 return Err(RefusalKind::ConsumerBusy.because(message).into());
             }
             let key = SubscriptionKey { ledger, id: subscription.id };
+            let floor = subscription.cursor.floor();
+            has_just_sought |=
+                reader.as_ref().and_then(|it| it.doubts_acks_from(topic, floor)) == Some(floor);
             let wanted = reader.as_ref().and_then(|it| it.unfinished_from(topic, start_of(request, topic)));
             if let Some(wanted) = wanted.filter(|&it| subscription.is_shared() && it < subscription.began_at)
             {
@@ -122,13 +127,15 @@ pub fn admit_consumer(
             subscription.began_at = start;
             subscription.may_lack_its_quiet = may_have_sought;
             subscription.unsent_since_seek = doubted.unwrap_or(Offset::MAX);
-            if doubted == Some(start) {
-                subscription.quiet_until = cx.now.time + GATHERED_ACKS;
-            }
+            has_just_sought |= doubted == Some(start);
             key
         }
     };
 
+    if has_just_sought {
+        let subscription = shard.table.subscription(key).0;
+        subscription.quiet_until = subscription.quiet_until.max(cx.now.time + GATHERED_ACKS);
+    }
     create::adopt_properties(shard, key, properties, cx);
     let mut consumer = Consumer::new(attach.address, request, ranges, partition, unacked_max);
     consumer.place = seeker;
