@@ -23,6 +23,12 @@ impl Kind {
         }
     }
 
+    /// Java's client begins at a random number below 2^62, by which a broker tells it from an application that has
+    /// restarted. The others begin at zero.
+    pub fn first_request_id(self) -> u64 {
+        if self == Self::Java { 10u64.pow(18) } else { 0 }
+    }
+
     pub fn counts_reconnections(self) -> bool {
         matches!(self, Self::Java | Self::Go | Self::Unknown)
     }

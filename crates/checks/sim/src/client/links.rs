@@ -45,7 +45,7 @@ pub fn request_of(command: &Command) -> Option<u64> {
 
 impl Links {
     pub fn new(host: Host, Temper { keep_alive, kind, .. }: Temper) -> Self {
-        Self { host, keep_alive, kind, links: Vec::new(), requests: 0 }
+        Self { host, keep_alive, kind, links: Vec::new(), requests: kind.first_request_id() / HANDLERS_MAX }
     }
 
     pub fn request_id(&mut self, handler: u64) -> u64 {
@@ -118,5 +118,27 @@ impl Links {
             _ => {}
         }
         request_of(command).map(|request_id| request_id % HANDLERS_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See `journal/bugs/the-simulated-java-counted-from-zero.md`.
+    #[test]
+    fn only_javas_request_ids_begin_high_and_all_end_in_their_handler() {
+        let first = |kind| {
+            let temper = Temper {
+                kind,
+                tick_millis: 1,
+                keep_alive: Duration::ZERO,
+                operation_timeout: Duration::ZERO,
+            };
+            Links::new(Host::Client(0), temper).request_id(7)
+        };
+        assert!((1 << 48..1 << 62).contains(&first(Kind::Java)));
+        assert_eq!(first(Kind::Java) % HANDLERS_MAX, 7);
+        assert_eq!(first(Kind::Go), HANDLERS_MAX + 7);
     }
 }

@@ -1120,6 +1120,12 @@ fn known_issue_a_late_subscribe_costs_pythons_reader_with_a_chosen_name_nothing(
     assert_eq!(read_after_a_late_subscribe(PYTHON, "audit", 0), [0], "it is taken for a restart");
 }
 
+#[test]
+#[should_panic(expected = "it is taken for a restart")]
+fn known_issue_a_late_subscribe_costs_an_old_javas_reader_with_a_chosen_name_nothing() {
+    assert_eq!(read_after_a_late_subscribe("2.8.4", "audit", 0), [0], "it is taken for a restart");
+}
+
 /// The standby's connection is the older one, as that of a late subscribe is.
 #[test]
 fn a_standby_of_pythons_that_reads_the_latest_gets_nothing_that_its_predecessor_has_read() {
