@@ -25,15 +25,19 @@ But the broker chooses when to send it away, and a partition that has been sent 
   and it has not acked the first entry that it was sent, it is evicted after the usual quiet. Before, the dropped messages came only at its next reconnection.
 
 **A bug in that fix.** At first any unacked message sufficed, since we took every other second grant to be for half a queue. But a consumer that is paused, empties its queue and resumes grants all of it.
-With releases 3.0.7, 3.3.0, 4.0.7 and 4.2.4 it then waited for two seconds, and got its unacked messages twice. Only the first entry can have been dropped, so an ack of that now spares it.
+With releases 3.0.7, 3.3.0, 4.0.7 and 4.2.4 it then waited for two seconds, and got its unacked messages twice. If any entry has been dropped then the first has, so an ack of that now spares it.
 Without that ack the two cannot be told apart: a consumer with a listener gives back no permit for what it drops, so it too grants exactly one queue, and has acked nothing. We then deliver again.
 
 **What is left.** For all others the loss remains if one seek takes longer than 750 ms, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or 100 ms if a consumer lists several topics without partitions.
 
 - A durable consumer that acks cumulatively. The client drops only the first message, and keeps the later ones in the partition's queue. So whatever is sent again comes behind them, and is discarded as acked. One with a queue under four is not watched.
+- A durable consumer whose application acks its copy of the first entry from before the seek, while the seek is under way. It is then spared. But each earlier seek can leave the client one more waiting receive, and so make it drop one more message.
+  With release 4.2.4 and two seeks, the second message was dropped too. It stays unacked, and comes at the next reconnection.
 - A consumer that is not durable, and a reader with a chosen subscription name. Either looks like a lone one, and names the dropped message as taken when it returns.
 - A reader that loses its connection or its owner while it waits. The grant may then go nowhere, so it gets the 750 ms.
+  With release 4.2.4 and one of eight seeks three seconds late, a kill of one broker in three cost 3 of 64 messages, and a planned stop 2. With `c2a6fd2` either cost 7.
 - A reader that has started at the latest message, and seeks to an ID. An inclusive one makes such a seek by itself in `hasMessageAvailable`, on one partition, and grants nothing after it.
+  So its [seeks onwards in the next minute](java-reader-was-held-after-its-own-seek.md) are not held either.
 
 To hold every consumer of a partition for longer would outlast the second for which applications often wait for a message, and a lone one would pay that at each seek.
 

@@ -574,6 +574,59 @@ fn a_reader_that_may_never_show_the_end_of_its_seeks_is_not_waited_for() {
     }
 }
 
+/// A part of a reader of the latest has sought by itself to the last of `count` messages, and returned. Two more have come.
+fn after_its_own_seek(count: u64, does_move: bool) -> (Rig, [MessageId; 2]) {
+    let mut rig = rig_for(JAVA);
+    let last = rig.fill(count).pop().unwrap_or(MessageId::EARLIEST);
+    read(&mut rig, A, part_of_a_reader(1, MessageId::LATEST));
+    rig.ask(A, seek_to_id(last));
+    if does_move {
+        rig.crash();
+        rig.greet(A, &Connect { client_version: JAVA.into(), protocol_version: 21, ..Connect::default() });
+    }
+    read(&mut rig, A, part_of_a_reader(3, last));
+    let newer = rig.fill(2)[0];
+    (0..2).for_each(|_| rig.wait(1_000));
+    rig.heard(A);
+    (rig, [last, newer])
+}
+
+fn is_held_after(rig: &mut Rig, target: MessageId) -> bool {
+    match &rig.ask(A, seek_to_id(target))[..] {
+        [Command::Success(_)] => true,
+        [Command::CloseConsumer(_), Command::Success(_)] => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_reader_that_is_asked_twice_at_once_for_a_message_is_not_held_at_its_second_seek() {
+    for (count, which) in [(0, 0), (0, 1), (2, 0), (2, 1)] {
+        let (mut rig, ids) = after_its_own_seek(count, false);
+        assert!(!is_held_after(&mut rig, ids[which]), "{count} {which}");
+    }
+}
+
+#[test]
+fn a_seek_back_or_a_much_later_one_is_not_taken_for_the_clients_own() {
+    assert!(is_held_after(&mut after_its_own_seek(1, false).0, MessageId::EARLIEST));
+
+    let (mut rig, [last, newer]) = after_its_own_seek(1, false);
+    (0..4).for_each(|_| rig.wait(10_000));
+    assert!(!is_held_after(&mut rig, last));
+    read(&mut rig, A, part_of_a_reader(5, last));
+    (0..3).for_each(|_| rig.wait(10_000));
+    rig.heard(A);
+    assert!(is_held_after(&mut rig, newer));
+}
+
+#[test]
+#[should_panic(expected = "it waits for a minute")]
+fn known_issue_a_reader_that_is_asked_twice_at_once_is_not_held_although_its_topic_moves() {
+    let (mut rig, [last, _]) = after_its_own_seek(2, true);
+    assert!(!is_held_after(&mut rig, last), "it waits for a minute");
+}
+
 /// A durable consumer that has sought, and has been sent both of its topic's messages since.
 fn replaying(kind: SubType, queue: u32) -> (Rig, Vec<MessageId>) {
     let mut rig = rig_for(JAVA);

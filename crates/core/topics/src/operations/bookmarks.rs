@@ -68,6 +68,7 @@ pub fn set(
         index: None,
         sought_index: None,
         is_at_its_seek: false,
+        own_seek: None,
         reason: StartReason::Chosen,
         subscription: None,
         client: None,

@@ -359,6 +359,7 @@ impl<'a> Arrival<'a> {
                 .and_then(|it| it.sought_index),
             is_at_its_seek: self.is_at_its_seek(topic, floor)
                 && (discards_since.is_some() || consumer.is_sent_back),
+            own_seek: self.place(topic).and_then(|it| it.own_seek.clone()),
             reason,
             subscription: Some(key.id),
             client: Some(self.attach.address.client),
@@ -535,7 +536,12 @@ pub fn note_seek(
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    let (start, now) = (shard.table[ledger].entries.chain.start().offset, cx.now.time);
     let Some(place) = shard.table[ledger].places.edit(reader) else { return };
+    let own = known.filter(|&(id, _)| place.may_seek_by_itself(id, start, now));
+    // Only the first of a run is noted, so that a reader which keeps seeking onwards is not taken for its client for ever.
+    let first = place.own_seek.take().filter(|_| place.asked != Some(StartAt::Id(MessageId::LATEST)));
+    place.own_seek = own.map(|(id, _)| first.unwrap_or_else(|| Box::new((id, now))));
     place.asked = known.map(|(id, _)| StartAt::Id(id));
     place.sought_index = known.and_then(|(_, index)| index);
     place.reason = StartReason::Sought;

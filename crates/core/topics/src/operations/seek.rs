@@ -11,7 +11,7 @@ use ledger::{Time, WallTime};
 
 use super::{detach, readers, seekers, unload};
 use crate::api::{
-    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget, StartAt,
+    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
 };
 use crate::entries::Offset;
 use crate::settings::RECONNECTION;
@@ -179,6 +179,7 @@ fn tells_of_its_end(
     key: SubscriptionKey,
     address: Address,
     known: Option<MessageId>,
+    now: Time,
 ) -> bool {
     let subscription = shard.table.subscription(key).0;
     let [consumer] = &subscription.consumers[..] else { return false };
@@ -189,12 +190,8 @@ fn tells_of_its_end(
     let reader = consumer.place.filter(|_| tells);
     let topic = &shard.table[key.ledger];
     let Some(place) = reader.and_then(|reader| topic.places.get(reader)) else { return false };
-    // A part that starts at the latest message may seek to the last id all by itself, and grants nothing after that.
-    let may_be_last_id = |id| {
-        id != MessageId::LATEST
-            && (id != MessageId::EARLIEST || place.origin <= topic.entries.chain.start().offset)
-    };
-    !(place.asked == Some(StartAt::Id(MessageId::LATEST)) && known.is_some_and(may_be_last_id))
+    // A part grants nothing after a seek that it has made by itself.
+    !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start().offset, now))
 }
 
 /// Has a consumer that stayed after its seek evicted soon, now that it has granted permits.
@@ -258,7 +255,8 @@ fn move_knowingly(
         await_other_seeks(subscription, cx.now.time);
     }
     let target = known.map(|(id, _)| id);
-    if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target)) {
+    if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target, cx.now.time))
+    {
         let consumer = &mut shard.table.subscription(key).0.consumers[0];
         (consumer.is_leaving, consumer.leaves_at) = (true, Some(cx.now.time + OTHER_SEEKS_MAX));
         consumer.opening = None;

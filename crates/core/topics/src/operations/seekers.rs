@@ -45,6 +45,7 @@ pub fn note_seek(
         index: None,
         sought_index: None,
         is_at_its_seek: false,
+        own_seek: None,
         reason: StartReason::Sought,
         subscription: None,
         client: None,

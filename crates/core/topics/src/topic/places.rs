@@ -20,6 +20,8 @@ use crate::stored::{ReaderKey, SavedAsk, SavedPlace, StartReason, SubscriptionId
 
 /// A place in memory, and in a snapshot.
 pub const PLACE_BYTES: usize = 2 * size_of::<Place>() + 48 * STORED_BYTE;
+/// By default a client tries a question for 30 s, and the seek that follows it as long.
+const OWN_SEEKS_APART_MAX: Duration = Duration::from_secs(60);
 
 /// What is known of one reader.
 #[derive(Debug)]
@@ -44,6 +46,8 @@ pub struct Place {
     pub sought_index: Option<u32>,
     /// Whether it has been sent back from each attach since its seek, and so has had nothing. Only this owner knows.
     pub is_at_its_seek: bool,
+    /// The id and the time of the first of its last seeks at this owner that [may be its client's own](Self::may_seek_by_itself).
+    pub own_seek: Option<Box<(MessageId, Time)>>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
     /// Its subscription, while it is attached.
@@ -203,6 +207,17 @@ impl Place {
         (self.origin, self.floor, self.nacks.awaited) = (offset, offset, None);
     }
 
+    /// Whether a seek to `id` may be its client's own, in a topic that begins at `start`. Java's reader of the latest message
+    /// seeks to the last id when it is asked whether there is a message, once for each call that began before the first ended.
+    pub fn may_seek_by_itself(&self, id: MessageId, start: Offset, now: Time) -> bool {
+        let may_be_first = self.asked == Some(StartAt::Id(MessageId::LATEST))
+            && (id != MessageId::EARLIEST || self.origin <= start);
+        let may_follow = self.own_seek.as_deref().is_some_and(|&(earlier, at)| {
+            (earlier.ledger, earlier.entry) <= (id.ledger, id.entry) && now < at + OWN_SEEKS_APART_MAX
+        });
+        id != MessageId::LATEST && (may_be_first || may_follow)
+    }
+
     /// Brings its floor to that of its subscription, unless that began beyond entries which it may yet give back.
     pub fn follow(&mut self, floor: Offset) {
         self.nacks.awaited.take_if(|_| self.floor >= self.origin);
@@ -256,6 +271,7 @@ impl Place {
             was_closed: false,
             sought_index: None,
             is_at_its_seek: false,
+            own_seek: None,
             began_at_id,
             index,
             reason,
