@@ -26,6 +26,7 @@ But the broker chooses when to send it away, and a partition that has been sent 
 
 **A bug in that fix.** At first any unacked message sufficed, since we took every other second grant to be for half a queue. But a consumer that is paused, empties its queue and resumes grants all of it.
 With releases 3.0.7, 3.3.0, 4.0.7 and 4.2.4 it then waited for two seconds, and got its unacked messages twice. If any entry has been dropped then the first has, so an ack of that now spares it.
+Java gathers acks for 100 ms but grants at once, so an application that acked and then resumed was still evicted. The ack therefore counts until the quiet before the eviction ends, which is 400 ms at the least, and such a consumer only waits that out.
 Without that ack the two cannot be told apart: a consumer with a listener gives back no permit for what it drops, so it too grants exactly one queue, and has acked nothing. We then deliver again.
 
 **What is left.** For all others the loss remains if one seek takes longer than 750 ms, counting [the wait before it](java-sorted-a-message-after-its-seek.md), or 100 ms if a consumer lists several topics without partitions.
@@ -54,5 +55,5 @@ A reader's next seek or question can cross its late eviction, as it can an unloa
 `a_seek_of_javas_reader_of_several_topics_is_followed_by_quiet_although_it_crosses_an_unload`, and the cases `topics/java-seeks-partitions` and `topics/java-seeks-partitions-through-an-unload`.
 For the grant: `javas_reader_of_several_topics_is_sent_nothing_until_it_shows_that_its_other_seeks_have_ended` and the two after it, `what_javas_consumer_has_dropped_during_its_other_seeks_comes_again`,
 `javas_ordinary_grants_after_a_seek_cost_it_nothing`, and the cases `topics/java-reader-seeks-a-slow-partition` and `topics/java-consumer-seeks-a-slow-partition`.
-For the pause: `javas_consumer_may_pause_after_a_seek_once_it_has_acked_its_first_message`.
+For the pause: `javas_consumer_may_pause_after_a_seek_once_it_has_acked_its_first_message` and `an_ack_that_java_sends_just_after_it_resumes_spares_it_too_but_not_from_an_unload`.
 `known_issue_javas_consumer_of_several_topics_is_sent_nothing_however_long_its_other_seeks_take` and `known_issue_javas_consumer_may_pause_after_a_seek_although_it_has_acked_nothing` are expected to fail.

@@ -686,6 +686,29 @@ fn javas_consumer_may_pause_after_a_seek_once_it_has_acked_its_first_message() {
 }
 
 #[test]
+fn an_ack_that_java_sends_just_after_it_resumes_spares_it_too_but_not_from_an_unload() {
+    for kind in [SubType::Exclusive, SubType::Shared, SubType::KeyShared, SubType::Failover] {
+        for is_unloaded in [false, true] {
+            let (mut rig, mut ids) = replaying(kind, 4);
+            ids.extend(rig.fill(3));
+            assert_eq!(rig.received(A), [2, 3]);
+            rig.flow(A, 4);
+            if is_unloaded {
+                run(&mut rig, Verb::Unload);
+            }
+            rig.wait(100);
+            rig.tell(A, Ack { request_id: None, ..ack(&ids[..1]) });
+            rig.wait(5_000);
+            if is_unloaded {
+                assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]), "{kind:?}");
+            } else {
+                assert_eq!(rig.received(A), [4], "{kind:?}");
+            }
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "it is taken to have dropped a message")]
 fn known_issue_javas_consumer_may_pause_after_a_seek_although_it_has_acked_nothing() {
     resumes_after_a_seek(SubType::Exclusive, 0);

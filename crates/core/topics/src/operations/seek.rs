@@ -204,7 +204,7 @@ pub fn note_end_of_seeks(shard: &mut Shard, key: SubscriptionKey, handle: Handle
 
 /// Has a durable consumer attach again if this grant shows that its seek of several topics has only now ended. It has dropped
 /// the first that it was sent meanwhile, which then comes again. One that resumes after a pause may grant as much, and is
-/// spared if it has acked that entry. Any other grant after the first is for half a queue.
+/// spared if it acks that entry before its quiet ends. Any other grant after the first is for half a queue.
 pub fn watch_grant(shard: &mut Shard, key: SubscriptionKey, handle: Handle, permits: u32, now: Time) {
     let subscription = shard.table.subscription(key).0;
     // One that returns from this eviction with entries unacked is not watched again.
@@ -213,10 +213,11 @@ pub fn watch_grant(shard: &mut Shard, key: SubscriptionKey, handle: Handle, perm
     let is_watched = has_sought && consumer.habits.grants_after_its_seek && !consumer.has_begun;
     let first = (is_watched && permits >= TELLING_QUEUE_MIN).then_some(permits);
     if std::mem::replace(&mut consumer.first_grant, first).is_some_and(|queue| queue <= permits) {
-        let (address, first_sent) = (consumer.address, consumer.first_sent);
+        let (address, first_sent, was_leaving) = (consumer.address, consumer.first_sent, consumer.is_leaving);
         let may_be_dropped = first_sent.is_some_and(|offset| !subscription.cursor.is_acked(offset));
-        if may_be_dropped && subscription.unsorted_since(handle).is_some() {
+        if may_be_dropped && !was_leaving && subscription.unsorted_since(handle).is_some() {
             unload::evict_after_quiet(shard, key, |other| other == address, now);
+            shard.table.subscription(key).0.consumer(handle).may_be_spared = true;
         }
     }
 }

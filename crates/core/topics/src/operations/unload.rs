@@ -50,7 +50,9 @@ pub fn evict_after_quiet(
     if !subscription.consumers.iter().any(|consumer| consumer.is_leaving) {
         subscription.quiet_until = subscription.quiet_until.max(now + QUIET);
     }
-    subscription.consumers.iter_mut().for_each(|consumer| consumer.is_leaving |= leaves(consumer.address));
+    for consumer in subscription.consumers.iter_mut().filter(|consumer| leaves(consumer.address)) {
+        (consumer.is_leaving, consumer.may_be_spared) = (true, false);
+    }
     shard.table[key.ledger].evictions_at = Some(now);
     shard.agenda.wake(key.ledger);
 }
@@ -61,6 +63,12 @@ pub fn finish_if_due(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl 
     if shard.table[ledger].evictions_at.is_some_and(|at| at <= cx.now.time) {
         let waits = shard.table[ledger].subscription_keys().into_iter().filter_map(|key| {
             let subscription = shard.table.subscription(key).0;
+            // Clients gather acks, so one can arrive after a grant that the application caused later.
+            for consumer in subscription.consumers.iter_mut().filter(|consumer| consumer.may_be_spared) {
+                if consumer.first_sent.is_some_and(|offset| subscription.cursor.is_acked(offset)) {
+                    (consumer.is_leaving, consumer.may_be_spared) = (false, false);
+                }
+            }
             let leaving = subscription.consumers.iter().filter(|consumer| consumer.is_leaving);
             let leaving: BTreeSet<_> = leaving.map(|consumer| consumer.address).collect();
             let leaves_at = subscription.consumers.first().and_then(|consumer| consumer.leaves_at);

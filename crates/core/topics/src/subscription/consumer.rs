@@ -52,6 +52,8 @@ pub struct Consumer {
     pub is_permit_in_doubt: bool,
     /// Whether it is evicted when its subscription's quiet ends.
     pub is_leaving: bool,
+    /// Whether that is only because it may have dropped its [first entry](Self::first_sent), so that an ack of that spares it.
+    pub may_be_spared: bool,
     /// When it is evicted instead, if it has sought and stays to show that its other seeks have ended.
     pub leaves_at: Option<Time>,
     pub permits: Permits,
@@ -154,6 +156,7 @@ impl Consumer {
             awaited_pong: None,
             is_permit_in_doubt: false,
             is_leaving: false,
+            may_be_spared: false,
             leaves_at: None,
             permits: Permits::default(),
             first_grant: None,
