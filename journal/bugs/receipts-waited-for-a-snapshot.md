@@ -11,7 +11,7 @@ Each figure is one run of `ce8e3e9` on a busy machine.
 | `storage/slow-disks-and-small-generations`, slowest publish | 7 s | 13 s |
 
 **Cause.** Under a time to live a receipt [waits for the commit that saves its entry's time](younger-after-a-takeover.md). A shard has one commit in flight, and a snapshot is one commit, which is appended only as fast as
-the lane's window lets it. The shards of `all-disks-slow` are small, and we have not shown whether snapshots or the further trips to storage stop its receipts.
+the lane's window lets it. The shards of `all-disks-slow` are small, and its receipts stop [for another reason](receipts-came-in-bursts.md).
 
 **It is open.** The wait could be left out during a snapshot, but then a broker that died in one would let acknowledged messages outlive their limit. The cure that we see is a record of times which counts although the snapshot around it
 is unfinished. That changes the format of the state ledger, and has not been built.

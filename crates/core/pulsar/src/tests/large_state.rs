@@ -115,6 +115,40 @@ fn known_issue_a_publish_under_a_time_to_live_waits_for_no_snapshot() {
     assert!(unconfirmed_state_bytes(&rig) > 0, "the receipt waits for the whole snapshot");
 }
 
+/// Sends twice as much as the disks confirm, which is an entry every 100 ms, for two minutes. Returns the longest time
+/// without a receipt.
+fn longest_silence_millis_under_overload(ttl_seconds: Option<u64>) -> u64 {
+    let mut rig = Rig::tuned(|tuning| tuning.snapshot_gap_bytes = 1 << 30);
+    let retention = Retention { ttl_seconds, ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(retention));
+    rig.produce(A, producer("steady"));
+    let snapshots = rig.shared.stats().snapshots;
+    let (mut silence, mut longest) = (0, 0);
+    for step in 0..1_200 {
+        rig.tell(A, send("steady", 2 * step));
+        rig.tell(A, send("steady", 2 * step + 1));
+        rig.tick(100);
+        assert!(rig.confirm_one());
+        silence = if rig.receipts(A).is_empty() { silence + 100 } else { 0 };
+        longest = longest.max(silence);
+    }
+    assert_eq!(rig.shared.stats().snapshots, snapshots, "no snapshot has a part in it");
+    longest
+}
+
+#[test]
+fn receipts_keep_coming_while_the_disks_fall_behind() {
+    assert!(longest_silence_millis_under_overload(None) < 1_000);
+}
+
+/// Each commit is confirmed only after the shard's whole queue, and the next begins only then.
+#[test]
+#[should_panic(expected = "no receipt came for")]
+fn known_issue_receipts_under_a_time_to_live_keep_coming_while_the_disks_fall_behind() {
+    let longest = longest_silence_millis_under_overload(Some(3_600));
+    assert!(longest < 10_000, "no receipt came for {longest} ms");
+}
+
 /// Otherwise every repeat of an attach that timed out behind a slow snapshot could begin the next one.
 #[test]
 fn a_slow_snapshot_is_not_followed_at_once_by_another() {
