@@ -22,10 +22,12 @@ client's first use of a partitioned topic. So the deletion waits instead. Once i
 **Former seats.** A broker that was cut off from etcd together with its seats went on asking them after another had taken its shard over. A growth waits for the present seats alone, so that broker told the old number for as long as the cut lasted.
 A lane that loses a shard now has its broker forget that shard's seats. Even former seats that had heard of the growth left a lease running for 2.5 s. So if an ack quorum of any nodes have not noted the change, the request waits for a lease and a second more.
 
-**What stays open.** The fix assumes that a deposed broker meets the fence of its former seats before it hears their word, or within a second of the takeover. It sends them heartbeats on the connections that it has, and opens new ones for their word.
-In three runs that paused such a broker through the takeover and the growth, it told nothing when it woke. If the word did come first, the old number could be told for three seconds.
-If the broker reaches its former seats' HTTP ports but not their ports for entries, it never meets the fence, and tells the old number until it or they reach etcd. The case `metadata/growth-behind-an-unheard-fence` shows that, and is expected to fail.
-A seat would have to refuse its word to a broker that it has fenced, or the broker would have to pass a barrier for each word. Neither has been built.
+**A fence that went unheard.** That assumed that a deposed broker meets the fence before it hears its former seats' word. If it reached their HTTP ports but not their ports for entries, it never did, and told the old number until it or they
+reached etcd. So the question now names one generation that the broker takes to be open, and the incarnation that has the seat. A node that has been fenced there, or has restarted since, refuses its word. A takeover leaves no ack quorum
+unfenced, so the last word was given before it, and the wait above outlasts its lease. One generation is enough, since a change waits for the seats of every shard.
+
+That costs a broker its lease without etcd if its only shard is still being taken over, or if two of the named seats have restarted. An older storage node passes over the addition, so it holds once all are upgraded.
+The tests are `a_fence_or_a_restart_ends_a_seat_and_a_roll_does_not` and the case `metadata/growth-behind-an-unheard-fence`.
 
 **A namespace's deletion timed out.** Each of its topics waited by itself, sixteen at a time. With two of six storage nodes away, 320 topics took longer than the minute that Java's admin client waits. Up to 256 topics now share one wait.
 The namespaces of a tenant still wait one after another. The case is `metadata/namespace-deleted-without-two-nodes`.

@@ -82,6 +82,11 @@ impl Replica {
         first_served.is_some_and(|first| first <= generation)
     }
 
+    /// Whether a fence or a restart has ended this node's seat in a generation, which was given to `incarnation`.
+    pub fn is_unseated(&self, shard: ShardId, generation: GenerationId, incarnation: Incarnation) -> bool {
+        incarnation != self.incarnation || self.shards.get(&shard).is_some_and(|it| generation <= it.fenced)
+    }
+
     /// Refuses appends to this generation and the earlier ones. Returns the shard's watermark.
     pub fn fence(&mut self, key: Key) -> Key {
         let generations = self.shards.entry(key.shard).or_default();
@@ -144,6 +149,17 @@ mod tests {
 
     const ME: Incarnation = Incarnation(7);
     const SHARD: ShardId = ShardId(1);
+
+    #[test]
+    fn a_fence_or_a_restart_ends_a_seat_and_a_roll_does_not() {
+        let mut replica = Replica::new(ME, Notes::default());
+        replica.fence(key(SHARD, 4));
+        replica.observe(key(SHARD, 6));
+        assert!(replica.is_unseated(SHARD, GenerationId(4), ME));
+        assert!(!replica.is_unseated(SHARD, GenerationId(5), ME));
+        assert!(!replica.is_unseated(ShardId(2), GenerationId(4), ME));
+        assert!(replica.is_unseated(SHARD, GenerationId(5), Incarnation(6)));
+    }
 
     fn key(shard: ShardId, generation: u64) -> Key {
         Key { shard, generation: GenerationId(generation), tenure: crate::Tenure(1) }

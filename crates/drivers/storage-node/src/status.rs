@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use ledger::{Key, Revision, RollCallId};
+use ledger::{GenerationId, Incarnation, Key, Revision, RollCallId, ShardId};
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
 use transport::status::axum::http::{StatusCode, Uri};
@@ -63,9 +63,21 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
     (StatusCode::SERVICE_UNAVAILABLE, text)
 }
 
-/// Says whether the node knows of no change of the limits after this revision. The query is the asker's roll call.
+/// Says whether the node knows of no change of the limits after this revision. The query is the asker's roll call, and
+/// perhaps the shard, generation and incarnation of a seat that it takes this node to have. No change waits for a former seat.
 async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>, uri: Uri) -> StatusCode {
-    let roll_call = uri.query().and_then(|query| query.parse().ok()).map(RollCallId);
+    let numbers: Vec<u64> =
+        uri.query().unwrap_or_default().split('&').map_while(|it| it.parse().ok()).collect();
+    if let [_, shard, generation, incarnation] = numbers[..] {
+        let (Ok(shard), Some((hub, ..))) = (shard.try_into().map(ShardId), status.serving.get()) else {
+            return StatusCode::CONFLICT;
+        };
+        let (generation, incarnation) = (GenerationId(generation), Incarnation(incarnation));
+        if hub.call(|core, _| core.node.replica().is_unseated(shard, generation, incarnation)) {
+            return StatusCode::CONFLICT;
+        }
+    }
+    let roll_call = numbers.first().copied().map(RollCallId);
     if status.word.give(Revision(changed), roll_call) { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }
 }
 

@@ -276,6 +276,11 @@ impl Node {
         stats
     }
 
+    /// Its fences and watermarks.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
     fn advance(&mut self, now: Time) {
         self.now = now;
         let is_reading = self.accepts_appends();
