@@ -17,3 +17,8 @@ The connection is closed without that receipt, so the client resends the first t
 **Cost.** No format changes. Each resend updates a small map twice. No attempt failed. A receipt that was sent and [thrown away](a-twin-was-taken-for-a-stragglers-copy.md) still counts as read.
 
 **Test.** `an_attach_that_comes_before_the_receipt_of_a_first_twin_doubles_and_loses_nothing` lets the attach come at every confirmation.
+
+**A bug that this fix caused.** A lane closes a connection only at the end of its turn, and first writes what is queued for it. If storage confirmed in that same turn, behind the attach, the receipt went out after all.
+Go's client listens for receipts while it attaches, so it would resend only the second twin. That was taken for a resend of the first, and was lost. It was shown with a scripted producer, not with the real client.
+The same had been possible before if the first twin was still unconfirmed. Whenever the fingerprint is kept, that producer is now sent no more receipts on that connection. This costs each receipt one more look at its connection.
+Test: `a_confirmation_in_the_turn_that_hangs_up_on_a_twin_s_producer_doubles_and_loses_nothing`.

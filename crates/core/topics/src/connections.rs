@@ -42,6 +42,8 @@ struct Connection {
     paused: BTreeMap<PingNumber, Address>,
     /// If its attaches can overtake its sends, the producers that it has lost without closing them.
     detached: BTreeSet<Attachment>,
+    /// If it is about to be closed, the producers that must get no more receipts on it.
+    muted: BTreeSet<Attachment>,
     /// If it may send before an attach is answered, what is known of its producers that are not attached.
     absent: BTreeMap<Attachment, Absence>,
     /// Since when it has owed the answer to a ping that a rival's attach waits for.
@@ -193,6 +195,19 @@ impl Connections {
         if connection.detached.len() < DETACHED_MAX {
             connection.detached.remove(&producer.attachment);
         }
+    }
+
+    /// Sends a producer no more receipts. Its connection must be closed, which the lane does only at the end of its turn.
+    pub(crate) fn mute(&mut self, producer: Address) {
+        if let Some(connection) = self.by_client.get_mut(&producer.client) {
+            connection.muted.insert(producer.attachment);
+        }
+    }
+
+    /// Whether [`Self::mute`] has been called for this producer.
+    #[inline]
+    pub(crate) fn is_muted(&self, producer: Address) -> bool {
+        self.by_client.get(&producer.client).is_some_and(|it| it.muted.contains(&producer.attachment))
     }
 
     /// Whether sends of an earlier attachment at this address may yet arrive, even after a new attach.

@@ -309,6 +309,36 @@ fn an_attach_that_comes_before_the_receipt_of_a_first_twin_doubles_and_loses_not
 }
 
 #[test]
+fn a_confirmation_in_the_turn_that_hangs_up_on_a_twin_s_producer_doubles_and_loses_nothing() {
+    for [is_resend, is_twin, has_ttl] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+        for (before, after) in (0..6).flat_map(|before| (1..6).map(move |after| (before, after))) {
+            let mut rig = Rig::new();
+            let retention = Retention { ttl_seconds: has_ttl.then_some(3_600), ..Retention::default() };
+            rig.shared.policies.set_retention("public/default".into(), Some(retention));
+            [A, B, C].into_iter().for_each(|client| rig.connect(client, GO));
+            rig.produce(C, again("p"));
+            rig.send_all(C, is_resend.then_some(5));
+            rig.disconnect(C);
+            rig.produce(A, attach(2));
+            rig.produce(A, attach(3));
+            (0..2).for_each(|_| rig.wait(HOUSEKEEPING));
+            write(&mut rig, [5, 5]);
+            (0..before).for_each(|_| _ = rig.confirm_one());
+            rig.tell(A, attach(4));
+            assert_eq!(rig.shared.hang_up, [A]);
+            // The lane closes the connection only at the end of its turn, and writes what is queued for it first.
+            (0..after).for_each(|_| _ = rig.confirm_one());
+            let answered = rig.heard(A).iter().filter(|it| matches!(it, Command::SendReceipt(_))).count();
+            rig.shared.connections.on_closed(A);
+            rig.produce(B, attach(5));
+            let sends = &[5, 5, 6][usize::from(!is_twin)..];
+            rig.send_all(B, sends[answered..].iter().copied());
+            assert_eq!(rig.stored(), sends, "{is_resend}, {is_twin}, {has_ttl}, {before}, {after}");
+        }
+    }
+}
+
+#[test]
 fn late_resends_after_a_repeated_attach_are_each_stored_once_whether_copies_or_twins_follow() {
     // So many sends were stored without a receipt, and so many more are pending. Without copies, the last has a twin.
     for (stored, more) in (0..4).flat_map(|stored| (0..3).map(move |more| (stored, more))).skip(1) {

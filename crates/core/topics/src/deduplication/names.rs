@@ -226,21 +226,22 @@ impl Names {
     /// A producer asks for this name on the connection on which it was sent away, and so has read its receipts. If that
     /// was for a [`Verdict::Twin`], the same bytes can now only be a new message. But one that asks before its receipts
     /// have been sent does so for a reason of its own, and will resend the first twin too.
-    pub fn note_return(&mut self, text: &str, subject: &str) {
-        let Some(id) = self.find(text, subject) else { return };
+    /// Returns whether that resend is expected. The first twin's receipt must then never be sent.
+    pub fn note_return(&mut self, text: &str, subject: &str) -> bool {
+        let Some(id) = self.find(text, subject) else { return false };
         let is_answered = !self.undated.contains_key(&id);
-        self.edit(id, |name| {
-            if let Some(nth) = name.twin_refused.take()
-                && name.is_absent()
-                && !name.is_unanswered
-                && is_answered
-            {
+        let expects_resend = self.edit(id, |name| {
+            let Some(nth) = name.twin_refused.take() else { return false };
+            let has_receipt = name.is_absent() && !name.is_unanswered && is_answered;
+            if has_receipt {
                 let [start, end] =
                     [nth.get(), nth.get() - 1].map(|it| name.history.start_of_newest(it.into()));
                 name.history.remove(start..end);
             }
+            !has_receipt
         });
         self.settle();
+        expects_resend == Some(true)
     }
 
     /// The producer itself asks to be detached. [`Self::release`] must follow.

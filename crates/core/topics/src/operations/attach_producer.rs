@@ -100,7 +100,9 @@ pub fn admit_producer(
     let grant = shard.table[ledger].producers.check_access(request.access)?;
     if request.reconnections > 0 && cx.shared.connections.may_have_stragglers(address) {
         // They may follow sends that were dropped, and look just like resends. Only a new connection is free of them.
-        shard.table[ledger].producers.names.note_return(&text, &subject);
+        if shard.table[ledger].producers.names.note_return(&text, &subject) {
+            cx.shared.connections.mute(address);
+        }
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
     }

@@ -250,7 +250,9 @@ fn release_receipts(shard: &mut Shard, address: Address, cx: &mut Context<impl L
 fn send_receipt(shard: &mut Shard, resend: &Resend, cx: &mut Context<impl Log, impl Events>) {
     let topic = &shard.table[resend.ledger];
     let id = topic.producers.names.id_of(&topic.entries.chain, resend.offset);
-    cx.events.emit(resend.address, Event::Stored(resend.send, id));
+    if !cx.shared.connections.is_muted(resend.address) {
+        cx.events.emit(resend.address, Event::Stored(resend.send, id));
+    }
     let names = &mut shard.table[resend.ledger].producers.names;
     names.receipt_sent(resend.name, resend.offset, &cx.shared.tuning, &mut cx.shared.connections, cx.events);
 }
