@@ -65,6 +65,9 @@ fn is_reconciled(key: Key, cx: &Context) -> bool {
 
 /// Whether the record counts on something that this node had before its start and cannot fetch again. That is a
 /// seat on an earlier disk, or an extra holder's entries, which no record lists and an old disk may lack.
+///
+/// A repair onto an earlier disk counts as a seat. The earlier run's rewrite that takes the seat may still be on its
+/// way, and can succeed until the planner has called the repair off.
 fn relies_on_earlier_run(closed: &ClosedGeneration, cx: &Context) -> bool {
     let Context { me, replication, roster, .. } = cx;
     let can_vouch = |seat: &usize| closed.seats[*seat].as_ref().is_some_and(|holder| !roster.is_lost(holder));
@@ -72,6 +75,8 @@ fn relies_on_earlier_run(closed: &ClosedGeneration, cx: &Context) -> bool {
         set.and(closed.vouched).len() >= replication.ack_quorum().min(set.iter().filter(can_vouch).count())
     };
     let seats_suffice = replication.for_seats(closed.seats.len()).write_sets().all(is_covered);
-    closed.seats.iter().flatten().any(|holder| holder.node == me.node && holder.disk != me.disk)
+    let targets = closed.repairs.iter().map(|repair| &repair.target);
+    let mut seated = closed.seats.iter().flatten().chain(targets);
+    seated.any(|holder| holder.node == me.node && holder.disk != me.disk)
         || (!seats_suffice && closed.has_extra_holder(&me.node))
 }
