@@ -15,3 +15,5 @@ an operator may have acted on it.
 **Cost.** Such a node catches up one rewrite later. While none of that generation's holders runs there is no planner, so it waits for one. No format changes.
 
 **Test.** `a_node_has_not_caught_up_while_its_earlier_disk_may_still_take_a_seat` in `crates/core/storage-engine/tests/reconciler.rs`.
+
+**Still open.** [A displaced process can take a seat later](a-displaced-process-took-a-seat.md), and [no planner may be left](no-holder-was-left-to-plan.md).
