@@ -27,7 +27,10 @@ because it stands still or has been given a longer time to group acks. No fixed 
 With the whole fix, stock consumers of 0.19 and 0.21 lacked an entry in 1 of about 42,000 replays on a busy machine. That one was not durable, and its topic was being unloaded again and again. It was not traced.
 
 **Cost.** Go's reader, or its consumer that is not durable, gets its first message 150 ms later after a seek. A durable consumer of Go's does after a seek to an ID, and so do the others on its subscription.
+Each attach renews that quiet until the durable consumer has granted permits, so the others wait for as long as it attaches again within 150 ms and grants none.
+Likewise nobody on the subscription is sent anything while a consumer seeks again and again within 150 ms. Stock consumers got every message once such a run had ended.
 
 **Tests.** `gos_reader_skips_nothing_for_an_ack_from_before_its_seek`, `gos_reader_is_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek`,
 `gos_durable_consumer_is_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek`,
 `gos_shared_consumer_or_older_reader_is_also_sent_nothing_while_it_may_hold_an_ack_from_before_its_seek`. `gos_reader_that_has_been_served_since_its_seek_may_ack_across_a_reconnection` guards against the failed attempt.
+`gos_consumer_that_keeps_reconnecting_after_a_seek_does_not_keep_its_subscription_quiet` shows that the quiet ends.

@@ -3,7 +3,7 @@
 use ledger::Payload;
 use ledger::log::{Log, LogEvent};
 use ledger::protocol::{Class, ReadResult, Span};
-use ledger::{GenerationId, ShardId};
+use ledger::{GenerationId, ShardId, StorageState};
 use storage_engine::MemoryDisk;
 
 use crate::cluster::{Cluster, Name, READS, TOPIC};
@@ -148,4 +148,19 @@ fn a_payload_that_fails_its_checksum_is_never_passed_on() {
 
     cluster.run();
     assert_eq!(cluster.take_read("old"), ["x"]);
+}
+
+/// Such a node is asked last, but it is asked before the entry is said to be gone.
+#[test]
+fn a_read_finds_the_last_copy_on_a_node_that_has_been_declared_lost() {
+    for survivor in NODES {
+        let mut cluster = with_x_closed();
+        for node in NODES.into_iter().filter(|&node| node != survivor) {
+            cluster.restart_on(node, MemoryDisk::default());
+        }
+        cluster.set_state(survivor, StorageState::Lost);
+        cluster.read("old", 1, 0);
+        assert_eq!(complaint(&mut cluster), None);
+        assert_eq!(cluster.take_read("old"), ["x"]);
+    }
 }

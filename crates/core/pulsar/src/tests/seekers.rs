@@ -677,3 +677,21 @@ fn gos_consumer_is_ended_rather_than_sent_what_is_before_the_id_that_it_has_soug
     go.take(100);
     assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
 }
+
+/// A return is followed by quiet only until it has granted permits, or it could hold up the others for good.
+#[test]
+fn gos_consumer_that_keeps_reconnecting_after_a_seek_does_not_keep_its_subscription_quiet() {
+    for durable in [true, false] {
+        let request = Subscribe { durable: Some(durable), ..subscribe(SubType::Shared) };
+        let (mut go, ids) = Go::with(request.clone(), false);
+        go.seek(ids[1]);
+        go.come_back();
+        go.rig.consume(B, Subscribe { consumer_name: "other".into(), ..request }, 100);
+        for _ in 0..4 {
+            go.rig.wait(50);
+            go.come_back();
+        }
+        go.rig.fill(2);
+        assert!(go.rig.received(B).len() >= 2, "durable: {durable}");
+    }
+}
