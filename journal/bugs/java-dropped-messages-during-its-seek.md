@@ -34,6 +34,7 @@ Without that ack the two cannot be told apart: a consumer with a listener gives 
 - A durable consumer that acks cumulatively. The client drops only the first message, and keeps the later ones in the partition's queue. So whatever is sent again comes behind them, and is discarded as acked. One with a queue under four is not watched.
 - A durable consumer whose application acks its copy of the first entry from before the seek, while the seek is under way. It is then spared. But each earlier seek can leave the client one more waiting receive, and so make it drop one more message.
   With release 4.2.4 and two seeks, the second message was dropped too. It stays unacked, and comes at the next reconnection.
+  `known_issue_what_javas_consumer_drops_after_two_seeks_comes_again_although_it_acks_an_old_copy` shows it, and is expected to fail.
 - A consumer that is not durable, and a reader with a chosen subscription name. Either looks like a lone one, and names the dropped message as taken when it returns.
 - A reader that loses its connection or its owner while it waits. The grant may then go nowhere, so it gets the 750 ms.
   With release 4.2.4 and one of eight seeks three seconds late, a kill of one broker in three cost 3 of 64 messages, and a planned stop 2. With `c2a6fd2` either cost 7.

@@ -715,6 +715,22 @@ fn known_issue_javas_consumer_may_pause_after_a_seek_although_it_has_acked_nothi
 }
 
 #[test]
+#[should_panic(expected = "the second waits for a reconnection")]
+fn known_issue_what_javas_consumer_drops_after_two_seeks_comes_again_although_it_acks_an_old_copy() {
+    let (mut rig, ids) = replaying(SubType::Exclusive, 100);
+    rig.ask(A, seek_to_id(MessageId::EARLIEST));
+    rig.consume(A, subscribe(SubType::Exclusive), 100);
+    rig.wait(1_000);
+    assert_eq!(rig.received(A), [0, 1]);
+    // Its client drops both, and its application acks the copy of the first that it had before this seek.
+    take(&mut rig, A, &ids[..1]);
+    rig.flow(A, 102);
+    rig.wait(5_000);
+    assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]), "the second waits for a reconnection");
+    assert_eq!(read(&mut rig, A, subscribe(SubType::Exclusive)), [1]);
+}
+
+#[test]
 fn the_quiet_after_a_seek_to_the_end_outlasts_a_snapshot_and_a_move() {
     for moves in 1..=2 {
         let request = || Subscribe {
