@@ -45,6 +45,8 @@ The chunks of several threads on one producer can pass each other, and then cost
 **A bug of the second fix.** That attach handed an exclusive producer's topic to a standby, with no fault near. With release 4.2.4, a leader that had once reconnected repeated one sequence ID 1,300 sends later, and was fenced every time.
 To spare exclusive producers the watch would have brought their copies back. Instead the topic is kept for eight seconds for an exclusive Java producer that is sent away after a pause. Other producers wait meanwhile, unless they come with fencing.
 So a standby waits up to eight seconds longer if the leader ends just then. The place is kept in memory only, and a move of the topic opens the race as ever. `a_pause_does_not_cost_an_exclusive_producer_its_topic` shows it.
+At first a producer with fencing found a kept topic empty, and so did not fence the standbys, which could later take the topic from it. It now takes a kept topic by force, at no cost.
+`force_ends_the_wait_for_a_kept_topic_unless_it_is_the_paused_producers_own` shows that.
 
 **What is left.** Both forms need a task that stalls across two reconnections. An early send whose ID is no higher than that of an ignored one looks like a resend from before it, and is stored ahead of it. A refusal for every ignored send
 would cover that, at each unload of each busy producer. And the attach after a pause is trusted, so a second stalled task goes unseen there. To doubt that one too would cost a reconnection for every message whose ID does not rise.

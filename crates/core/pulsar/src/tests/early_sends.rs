@@ -289,6 +289,18 @@ fn a_paused_exclusive_producer_gives_way_to_force_and_if_it_does_not_return() {
 }
 
 #[test]
+fn force_ends_the_wait_for_a_kept_topic_unless_it_is_the_paused_producers_own() {
+    for is_its_own in [false, true] {
+        let mut rig = Rig::new();
+        let back = exclusive_and_paused(&mut rig, true);
+        let (client, request) = if is_its_own { (A, back) } else { (C, producer("newcomer")) };
+        assert!(rig.produce(client, with_access(AccessMode::ExclusiveWithFencing, request)).ready);
+        rig.wait(50);
+        assert_eq!(error_in(&rig.heard(B)), (!is_its_own).then_some(ServerError::ProducerFenced));
+    }
+}
+
+#[test]
 #[should_panic(expected = "stored [[0, 1, 2], [0, 1, 1]]")]
 fn known_issue_an_early_send_of_javas_is_in_turn_although_its_id_falls_or_it_follows_a_pause() {
     // Its application sends 2 and then 1, which looks like a resend from before the send that was dropped.

@@ -93,11 +93,14 @@ pub fn admit_producer(
     };
     let restamps = cx.shared.connections.habits(client).restamps_resends;
     let text = text.unwrap_or_else(|| Naming::generate(restamps, &mut cx.shared.secrets));
-    if let Err(obstacle) = shard.table[ledger].producers.check_kept_place(request, cx.now.time) {
-        shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
-        return Err(obstacle);
-    }
-    let grant = shard.table[ledger].producers.check_access(request.access)?;
+    let grant = match shard.table[ledger].producers.check_kept_place(request, cx.now.time) {
+        Ok(AccessGrant::Free) => shard.table[ledger].producers.check_access(request.access)?,
+        Ok(AccessGrant::ByForce) => AccessGrant::ByForce,
+        Err(obstacle) => {
+            shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+            return Err(obstacle);
+        }
+    };
     if request.reconnections > 0 && cx.shared.connections.may_have_stragglers(address) {
         // They may follow sends that were dropped, and look just like resends. Only a new connection is free of them.
         if shard.table[ledger].producers.names.note_return(&text, &subject) {

@@ -67,13 +67,13 @@ impl Producers {
         }
     }
 
-    /// Makes a producer wait while the topic is kept for another.
-    pub fn check_kept_place(&self, options: &ProducerOptions, now: Time) -> Result<(), Obstacle> {
+    /// Makes a producer wait while the topic is kept for another, unless it comes by force.
+    pub fn check_kept_place(&self, options: &ProducerOptions, now: Time) -> Result<AccessGrant, Obstacle> {
         let is_returning =
             options.access != Access::Shared && options.exclusive_epoch == self.exclusive_epoch;
         match options.access {
-            _ if now >= self.kept_until || is_returning => Ok(()),
-            Access::ExclusiveWithFencing => Ok(()),
+            _ if now >= self.kept_until || is_returning => Ok(AccessGrant::Free),
+            Access::ExclusiveWithFencing => Ok(AccessGrant::ByForce),
             Access::WaitForExclusive => Err(Obstacle::Queued),
             // With no rival to answer a ping, it is not refused but tried again.
             Access::Shared | Access::Exclusive => {
