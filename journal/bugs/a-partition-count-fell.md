@@ -27,6 +27,8 @@ reached etcd. So the question now names one generation that the broker takes to 
 unfenced, so the last word was given before it, and the wait above outlasts its lease. One generation is enough, since a change waits for the seats of every shard.
 
 That costs a broker its lease without etcd if its only shard is still being taken over, or if two of the named seats have restarted. An older storage node passes over the addition, so it holds once all are upgraded.
+The broker names the generation that its watch last showed, for its lowest shard. So it also has no lease if the watch broke before it showed the end of any of its takeovers, until the watch is back. And if that one shard
+was taken from it unheard, its healthy shards lose the lease too, until it meets the fence or reaches etcd. Meanwhile a subscription waits at an expired message, a producer at a repeated ID, and Go for a number of partitions.
 The tests are `a_fence_or_a_restart_ends_a_seat_and_a_roll_does_not` and the case `metadata/growth-behind-an-unheard-fence`.
 
 **A namespace's deletion timed out.** Each of its topics waited by itself, sixteen at a time. With two of six storage nodes away, 320 topics took longer than the minute that Java's admin client waits. Up to 256 topics now share one wait.
