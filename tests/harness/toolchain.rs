@@ -23,8 +23,9 @@ pub static JAVA: Program = LazyLock::new(|| {
     let class_path = format!("{0}:{0}/*", build.display());
     let files = fs::read_dir(source.join("src")).unwrap().map(|file| file.unwrap().path());
     succeed(Command::new("javac").args(["-proc:none", "-cp", &class_path, "-d"]).arg(&build).args(files));
-    // A small, quick-starting JVM: many run at once.
-    let java = "java -Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 \
+    // A small, quick-starting JVM: many run at once. It keeps no file of counters in /tmp, since a JVM in
+    // another process namespace may hold that name, and the warning would be taken for an answer.
+    let java = "java -Xmx1g -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData \
                 -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -Dorg.slf4j.simpleLogger.showDateTime=true -cp";
     java.split(' ').chain([class_path.as_str(), "Main"]).map(String::from).collect()
 });
