@@ -50,6 +50,8 @@ through ten faults.
 queue of one when a message is still in hand, and only time tells them apart: it is misjudged if the application leaves that message for 3 s, or for 10 ms if the client has put that doubling off for want of memory. To wait for the ack instead would stall a fixed queue whose
 application acks late. And the length of a very long queue is unknown if the seek overtakes its first grant, or comes while the consumer is not attached. Its seek has then succeeded, and it is not paced.
 
+Any queue can lose one if its client [reads a connection that it has closed](shared-go-seeker-missed-messages.md), since that spoils the count.
+
 The pacing cannot end while the consumer lives. Any reconnection with a queue would move its start ID, however far the subscription has gone on, and what is before the new one would be discarded.
 
 **Tests.** `pulsar/src/tests/seekers.rs`, and the cases `topics/go-consumer-after-seek`, `topics/go-consumer-after-seek-through-a-crash`, `topics/go-consumers-after-seeks` and

@@ -381,6 +381,11 @@ def go_quick_reader_of_a_closed_connection(site):
 
 
 @case
+def go_seeker_of_a_closed_connection(site):
+    return go_through_faults(site, "seeker-of-a-closed-connection")
+
+
+@case
 def go_reader_seeks_back(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-back", publish=lambda: cluster.publish(numbers(100)))

@@ -22,6 +22,7 @@ struct Go {
     /// Until it is this long, the queue doubles when the next message is handed over, once for each entry.
     queue_max: u32,
     may_grow: bool,
+    minds_padding: bool,
     counted: i32,
     taken: Vec<u64>,
 }
@@ -49,6 +50,7 @@ impl Go {
             queue_size: 10,
             queue_max: 0,
             may_grow: false,
+            minds_padding: true,
             counted: 0,
             taken: Vec::new(),
         };
@@ -123,7 +125,10 @@ impl Go {
                 self.count(1);
             } else if message.ack_set == [0] {
                 // Before 0.19 it would queue an empty list, and panic at that.
-                assert!(self.queue.is_empty(), "it is sent more while it holds an entry");
+                assert!(
+                    self.queue.is_empty() || !self.minds_padding,
+                    "it is sent more while it holds an entry"
+                );
                 self.count(messages);
             } else if Some(id.entry) < self.start {
                 self.rig.tell(A, Ack { request_id: None, ..ack(&[id]) });
@@ -305,6 +310,34 @@ fn known_issue_a_queue_of_one_that_doubles_late_is_kept_empty_if_its_client_stal
     go.count(1);
     go.read();
     assert_eq!(go.queue.len(), 1, "it would discard the entry in its hand");
+}
+
+/// Its client's thread for the connection of a broker that has died queues a batch only after the next attach.
+#[test]
+#[should_panic(expected = "it misses a message")]
+fn known_issue_gos_consumer_that_has_sought_gets_every_message_although_it_reads_a_closed_connection() {
+    for is_late in [false, true] {
+        let (mut go, ids) = Go::new(SubType::Shared);
+        go.seek(ids[2]);
+        go.queue_size = 1000;
+        go.attach();
+        let batch = go.queue.pop_front().unwrap();
+        go.rig.crash();
+        go.attach();
+        go.queue.extend(is_late.then_some(batch));
+        // The model's own check of padding would end the test before the loss.
+        go.minds_padding = false;
+        while !go.taken.contains(&4) {
+            go.take(1);
+        }
+        go.take(2);
+        go.rig.crash();
+        go.attach();
+        go.take(100);
+        let has_all = (2..12).all(|number| go.taken.contains(&number));
+        assert!(has_all || is_late, "the control has failed");
+        assert!(has_all, "it misses a message");
+    }
 }
 
 #[test]
