@@ -37,4 +37,4 @@ That padding can be read late like any other frame, so it may give this race a f
 To wait for each entry's ack as well would stall an application that acks late.
 
 **Tests.** `known_issue_gos_consumer_that_has_sought_gets_every_message_although_it_reads_a_closed_connection` shows it without a race, and `topics/go-seeker-of-a-closed-connection` with the real client.
-`topics/go-seekers-through-faults` is expected to fail by chance, but only for a single Shared consumer that nacks. Any other failure of it still counts.
+`topics/go-seekers-through-faults` is unchanged and is not excused, so it can fail for this reason on an overloaded machine.
