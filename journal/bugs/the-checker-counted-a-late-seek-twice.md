@@ -1,0 +1,22 @@
+# The simulator's checker counts a late seek for the wrong subscribe
+
+**How it showed.** Seed 24862900066365 at `e23c4ba` reports a break of promise 2: a Java reader gets 12:0 without 10:0. The seed passes at `0911244`.
+No message is skipped. The trace shows that this reader received 10:0 at 3.945 s, acked it, and named it as its start when it reconnected.
+
+**Cause.** The fault is the checker's, and it is open.
+
+1. At 2.183 s the reader seeks to 3:1. That request is held up, and the client gives up the connection.
+2. At 3.186 s its subscribe from 3:1 arrives on a new connection.
+3. At 3.868 s the seek arrives on the old one, and succeeds. The reader then gets everything from 3:1 to 10:0.
+4. After a power cut it subscribes from 10:0. The broker rightly passes over that message, which the reader has taken.
+
+The checker applies a successful seek to the next subscribe that arrives (`Career::resume` in `sim/src/check/attachment.rs`). Here that is the one of step 4, although the client's next was the one of step 2.
+So it believes that the reader has sought to 10:0, and is owed that message.
+
+It is no regression. The broker passes over the start only of a reader that it knows again, which it does by Java's high request IDs. The simulated client [has had those only since `fcd8eb36`](the-simulated-java-counted-from-zero.md).
+
+**Fix.** None has landed.
+
+**Cost.** None to the product. A soak can report this false failure.
+
+**Test.** `known_issue_the_checker_applies_no_late_seek_to_a_later_subscribe` replays the seed, and is expected to fail. A change to what the seed does can make it pass without a fix.
