@@ -444,3 +444,24 @@ The other verdicts have causes that came before. Errors, false answers and repea
 - At `ce8e3e9` Java's pattern consumer [never read one topic whose first subscribe had timed out](bugs/a-new-topics-subscribe-timed-out.md), although it found later ones. The check does not recognise that form, and counts it as broken.
 - At `ce8e3e9`, under TLS, two of Python's readers were told at the same moment that no message was left. Their last questions had timed out after a cut, so their connection probably ended then, but the tap cannot show it.
 - The older check failed five promises on the wire alone, for chunks in a row, for Go's padding, and for the negative sequence ID that a returning Python producer is told. The present rules found none of these faults in the same records.
+
+## The checks at e23c4ba
+
+All eleven scenarios ran with the seeds 413520, 638505, 691592 and 704446, and five at `0911244` with 75008. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to six times as many runnable threads as cores.
+**Under 1,158 faults 3,265,874 messages were acknowledged. Five of them were not stored, by the late receipt of finding 1: four of Java's with 75008, and one of Go's with 638505. No other was lost or stored twice, and no node crashed.**
+Two findings were new, and both are open.
+
+**43. Readers of pulsar-rs got up to 49 messages again although their closes were answered** (`rust-client`, in `mixed` with 638505 and 691592; breaks D25). [Their topic's next owner had frozen, or was cut off](bugs/pulsar-rs-got-its-queue-twice.md#a-next-owner-that-freezes), before it had saved their places.
+
+**44. Go's `Close` never returned** (`recovers`, in `moves` with 413520). Of two partitions that a growth had added, one lost its connection and the other then failed, so [the client waited for itself](bugs/go-subscribe-never-returned.md).
+In `storm` and `known-restarts` with that seed, `Subscribe` hung in the same way after an eviction.
+
+One verdict is not explained. In `tls` with 691592, `refills` failed because `cluster verify` did not end within 60 s while other faults went on, which breaks D32. The node's log says that it had caught up after 8 s, and the same command passed after the last fault.
+
+The other verdicts have causes that came before. Errors, false answers and pulsar-rs's repeats were sorted by what the wire shows at that moment, and most stalls and all that happened under TLS by their faults. These were looked at singly.
+
+- With 413520 a Java consumer got two messages in the wrong order, as in finding 42. Its topic had grown during its first subscribe.
+- With 638505 a Java reader got a batch of seven twice after a crash, since [its client sorted the first copy late](bugs/java-skipped-messages-at-a-move.md). A Python reader's seek [returned although its connection had broken](bugs/python-took-an-error-for-success.md), so it read on from its old place.
+- With 704446 a Python reader [got its last batch again](bugs/go-reader-repeated-its-last-message.md), and a Go reader got nothing after [a seek to a time before its start](bugs/go-reader-skipped-after-a-seek-back.md).
+- With every seed, consumers of a pattern or of a grown topic [stayed without messages after a failed first subscribe](bugs/a-new-topics-subscribe-timed-out.md).
+- With 691592 a key stalled behind a batch that Python never acked, as in finding 26. A second such stall, under TLS, looks the same, but the tap cannot show it. A Go consumer that had sought back 25 s before the end was still being paced.

@@ -11,4 +11,7 @@ every new producer and consumer, for which a failure is final.
 
 Nothing is lost or held back, because such a consumer has granted no permits. Call `Subscribe` under a deadline of your own, and call it again.
 
+**Two more forms** showed in [finding 44](../promise-check.md#the-checks-at-e23c4ba). An eviction starts the same reconnection as a lost connection does. And the client runs the same code in the background for the partitions that
+a growth adds. It then [closes its old partitions](a-new-topics-subscribe-timed-out.md) and hangs at a new one, and the application's `Close` waits for it for ever. No test forces these two forms.
+
 **Test.** `topics/go-subscribe-never-returns` forces it, and is expected to fail.

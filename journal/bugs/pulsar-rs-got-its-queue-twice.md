@@ -32,3 +32,18 @@ The cost is a stop that takes 10 s longer if such a reader is frozen or has a fu
 
 **Tests.** `what_pulsar_rs_has_queued_at_an_unload_does_not_come_again` and the three after it in `fuzz/src/crossings.rs`, and the cases `clients/rust-reader-with-a-queue` and
 `clients/rust-reader-with-a-queue-through-a-stop`. `clients/rust-reader-with-a-queue-through-a-crash` and `clients/rust-reader-answers-a-stop-late` are expected to fail.
+
+## A next owner that freezes
+
+**This is open, and no fix has been tried.** Nothing is lost.
+
+**How it showed.** In [finding 43](../promise-check.md#the-checks-at-e23c4ba), a shard moved to a broker that was paused 0.1 s later. Two readers had answered the eviction at once, and no connection broke.
+The shard had a working owner again after 4 s, but their closes were answered only after 20 s. They then got 3 and 49 messages again.
+
+**Cause.** `forward` in `admin-api/src/owner.rs` gives an owner 3 s to answer a question, and the whole of `wait_seconds` for anything else. So this errand spends all its time on the frozen owner, is never taken to the
+successor, and the close is answered with the place unsaved. It does no harm twice, so it could have a question's patience.
+
+In another run the disks were full, and the next owner was then cut off from them. Two closes were answered at the moment that it lost its shards, and the readers got one and three messages again.
+By that timing and the code, it answered that the errand had been interrupted, and `relay_one` does not repeat one after that answer. No test forces this form.
+
+**Test.** `known_issue_a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes` is expected to fail.

@@ -316,7 +316,7 @@ mod tests {
     use super::*;
 
     /// A broker whose lane names another owner once, and then serves the topic itself.
-    struct Successor(std::sync::Mutex<Option<Location>>, crate::Pauses);
+    struct Successor(std::sync::Mutex<Option<Location>>, crate::Pauses, Duration);
 
     impl Broker for Successor {
         fn ask(&self, _: Request) -> tokio::sync::oneshot::Receiver<Outcome> {
@@ -334,7 +334,7 @@ mod tests {
             false
         }
         fn patience(&self) -> Duration {
-            Duration::from_secs(600)
+            self.2
         }
         fn requires_encryption(&self, _: &str) -> bool {
             false
@@ -363,11 +363,26 @@ mod tests {
             (Relayed::SeekTime(Default::default()), Outcome::Interrupted),
         ] {
             let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
-            let broker = Successor(Some(owner).into(), Default::default());
+            let broker = Successor(Some(owner).into(), Default::default(), Duration::from_secs(600));
             let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
             let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
             assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
         }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the reader's place was not saved")]
+    async fn known_issue_a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes() {
+        // The kernel takes the call, and nobody answers it.
+        let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let http_port = frozen.local_addr().unwrap().port();
+        let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
+        let broker = Successor(Some(owner).into(), Default::default(), 2 * QUESTION_PATIENCE);
+        let request = Relayed::Queued(::topics::MessageId::EARLIEST);
+        let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+        let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
+        let outcome = relay_one(&broker, &Semaphore::new(1), request).await;
+        assert_eq!(outcome, Outcome::Done, "the reader's place was not saved");
     }
 
     #[test]
