@@ -17,6 +17,15 @@ fn the_fixed_seeds_keep_every_promise() {
     }
 }
 
+/// `journal/bugs/a-release-outlived-a-restore.md` tells the story.
+#[test]
+#[should_panic(expected = "although the store has only forgotten that it is a holder")]
+fn known_issue_an_extra_holder_without_a_watch_trusts_no_release_across_a_restore() {
+    if let Some(violation) = Run::new(24_862_900_072_735).execute().violation {
+        panic!("{violation}");
+    }
+}
+
 #[test]
 fn one_seed_gives_one_run() {
     for seed in 0..10 {
