@@ -456,7 +456,7 @@ Two findings were new, and both are open.
 **44. Go's `Close` never returned** (`recovers`, in `moves` with 413520). Of two partitions that a growth had added, one lost its connection and the other then failed, so [the client waited for itself](bugs/go-subscribe-never-returned.md).
 In `storm` and `known-restarts` with that seed, `Subscribe` hung in the same way after an eviction.
 
-One verdict is not explained. In `tls` with 691592, `refills` failed because `cluster verify` did not end within 60 s while other faults went on, which breaks D32. The node's log says that it had caught up after 8 s, and the same command passed after the last fault.
+One verdict is not explained. In `tls` with 691592, `refills` failed because `cluster verify` did not end within 60 s, which breaks D32. No fault was active in that minute, but the machine was overloaded. The node's log says that it had caught up after 8 s, and the same check passed at the end of the run, in 36 s.
 
 The other verdicts have causes that came before. Errors, false answers and pulsar-rs's repeats were sorted by what the wire shows at that moment, and most stalls and all that happened under TLS by their faults. These were looked at singly.
 
