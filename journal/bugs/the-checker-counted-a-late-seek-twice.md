@@ -15,7 +15,8 @@ So it believes that the reader has sought to 10:0, and is owed that message.
 
 It is no regression. The broker passes over the start only of a reader that it knows again, which it does by Java's high request IDs. The simulated client [has had those only since `fcd8eb36`](the-simulated-java-counted-from-zero.md).
 
-**Fix.** None has landed.
+**Fix.** None has landed. One was tried, and has not yet been attacked: `check/requests.rs` notes a seek only if it comes on the attachment of the consumer's latest subscribe.
+The seed then passes to its end. No other seed was run with it, and it makes a check kinder, so it needs a review by someone else first.
 
 **Cost.** None to the product. A soak can report this false failure.
 
