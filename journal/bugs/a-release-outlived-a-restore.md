@@ -25,3 +25,7 @@ are copied back there are fewer copies than the record says, so a further loss o
 
 **Test.** `known_issue_an_extra_holder_without_a_watch_trusts_no_release_across_a_restore` replays the seed. A change to the simulator's draws
 makes that seed another run. The test then needs a new seed, or a direct scenario in the reconciler's tests.
+
+**Tried, but not yet attacked.** In the reconciler's handling of `News::Following`, clear `named_at` when a watch begins as well as when it ends.
+The seed passes with that one line. It is not in the product. It would cost one more offer and check after a watch returns, and it does not cover
+a node that reads its release from a restored store while it still has no watch.
