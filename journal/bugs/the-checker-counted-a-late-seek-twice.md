@@ -13,6 +13,8 @@ No message is skipped. The trace shows that this reader received 10:0 at 3.945 s
 The checker applies a successful seek to the next subscribe that arrives (`Career::resume` in `sim/src/check/attachment.rs`). Here that is the one of step 4, although the client's next was the one of step 2.
 So it believes that the reader has sought to 10:0, and is owed that message.
 
+Seed 42349700060830 with `--faults restore-metadata` has the same four steps. Both seeds fail at `0911244` once `fcd8eb36` alone is added.
+
 It is no regression. The broker passes over the start only of a reader that it knows again, which it does by Java's high request IDs. The simulated client [has had those only since `fcd8eb36`](the-simulated-java-counted-from-zero.md).
 
 **Fix.** None has landed. One was tried, and has not yet been attacked: `check/requests.rs` notes a seek only if it comes on the attachment of the consumer's latest subscribe.
