@@ -20,11 +20,11 @@ cases: build
 known-issues: build
 	tests/cases/run target/release/ledgerline --open
 
-## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See docs/formats.md.
+## Rewrite the golden files, after a deliberate change to a stored or transmitted format. See docs/reference/formats.md.
 golden:
 	UPDATE_GOLDEN=1 cargo test --quiet --workspace --lib golden -- --nocapture
 
-## Rewrite docs/settings.md, after a change to a setting or to its comment.
+## Rewrite docs/reference/settings.md, after a change to a setting or to its comment.
 settings:
 	UPDATE_SETTINGS=1 cargo test --quiet -p ledgerline --lib reference
 
@@ -123,7 +123,7 @@ first-model:
 	g++ -O2 -std=c++17 -o target/first-model tools/first-model/model.cpp
 	target/first-model $(MODELS)
 
-## Draw the plots of docs/benchmarks.md again.
+## Draw the plots of journal/measurements.md again.
 plots:
 	@scripts/provide matplotlib
 	target/tools/matplotlib/bin/python scripts/plot

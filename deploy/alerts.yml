@@ -1,4 +1,4 @@
-# Each alert has a runbook of the same name in docs/operations.md. A page means that traffic has stopped,
+# Each alert has a runbook of the same name in docs/operate/runbooks.md. A page means that traffic has stopped,
 # or that one more failure would stop it or lose data.
 groups:
   - name: ledgerline

@@ -3,7 +3,7 @@
 One file for each key decision: the problem and how we knew, every option with its numbers, why we chose one,
 what failed, and what we guessed wrong. An option without a figure was rejected by reasoning and never built.
 
-[The benchmarks](../docs/benchmarks.md) begin by saying who *Harbormesh* is and what *the gate* is. Commits are named by their hashes.
+[The page on performance](../docs/concepts/performance.md) says who *Harbormesh* is and what *the gate* is. Commits are named by their hashes.
 
 Begin with [generations](generations.md), the one idea that the rest follows from. Then read [failover](failover.md) and
 [doubtful denials](doubtful-denials.md).
@@ -21,6 +21,10 @@ Begin with [generations](generations.md), the one idea that the rest follows fro
 | Under stress | [a takeover's cost](takeover-cost.md), [balancer](balancer.md), [overload](overload.md), [one rule for memory](one-rule.md), [the first budgets](budgets.md), [slow links](slow-links.md), [a hostile tenant](hostile-tenant.md), [a backlog's pace](backlog-pace.md) |
 | Operators | [settings](settings.md), [standalone](standalone.md), [admin API](admin-api.md), [what to refuse](refusals.md), [web pages](web-pages.md), [forgetting a node](forgetting.md), [console](console.md), [security](security.md) |
 | How we know | [layers](layers.md), [three layers of a broker](three-layers.md), [the topics crate](topics-crate.md), [simulator](simulator.md), [model check](model-check.md), [fuzzing](fuzzing.md), [real processes](real-process-tests.md), [load generator](load-generator.md), [power cuts](power-cuts.md), [checks that can fail](mutants.md), [bugs of haste](bugs-of-haste.md), [an attack with real clients](attack-with-real-clients.md), [the promise check's first runs](promise-check.md) |
+
+## Records
+
+[Measurements](measurements.md), [the simulator's long runs](soaks.md), [the promise check's runs](promise-check-runs.md) and [the changes up to `dafac1f`](changes-up-to-dafac1f.md).
 
 ## Bugs
 

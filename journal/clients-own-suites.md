@@ -7,7 +7,7 @@ Repeat with `make client-suites`.
 all passed. They could not show what we had not thought of.
 
 **What we did.** We ran the suites that ship with the Go, Python, Rust, C++ and Node clients against `ledgerline standalone`,
-about 1,270 tests. [The counts are in the guide](../docs/compatibility.md#the-clients-own-test-suites). None of their code is
+about 1,270 tests. [The counts are in the guide](../docs/develop/clients.md#the-clients-own-test-suites). None of their code is
 here; each fault got a small test of our own.
 
 **What they found.**
@@ -90,3 +90,20 @@ so that no client is left with a part. Go's also demands that a message whose ch
 
 A fifth, Go's `TestResendChunkWithAckHoleMessages`, failed in one run of two. It acks a message, and at once sends a chunk whose number is impossible. Go is
 refused with a code that makes it reconnect, since the usual one would end its producer for good. An ack that still waits to be sent can be lost then.
+
+## The run at `23ae033`
+
+The figures are from one run at that commit, except Node's. **Node's suite has not been run since the fixes that followed `e6206ed`**,
+because its client's binary could not be downloaded. Its column shows the last run before them.
+
+| | Go 0.21.0 | Python 3.13.0 | pulsar-rs 6.9.1 | C++ 4.2.0 | Node 1.18.0, not run again |
+|---|--:|--:|--:|--:|--:|
+| Tests | 343 | 173 | 63 | 614 | 84 |
+| **Pass** | **311** | **160** | **63** | **580** | 77 |
+| Need the suite's own certificates or passwords, Docker or the internet, or are turned off | 22 | 10 | | 26 | 3 |
+| Need transactions, compaction, a limit on producers or enforced schemas | 9 | 2 | | 3 | |
+| Expect another answer | | 1 | | 3 | 4 |
+| Forge chunks through the client's private functions | 1 | | | 1 | |
+| Lost a race inside the client, and use no broker | | | | 1 | |
+
+Eleven listed tests have a race and only sometimes fail. C++'s `testCache` has the same race and is not listed: on a busy machine it failed 25 times in 300, with no server running.

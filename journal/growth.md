@@ -4,7 +4,7 @@
 
 Everything had been measured on a dozen nodes. Harbormesh has 120, and the design should hold at 1,000. So `scripts/growth` runs whole
 clusters of rising size on one machine, with the same light load for each node. Whatever a node then costs more is work that grows with
-the cluster. The figures are in [benchmarks.md](../docs/benchmarks.md#growth).
+the cluster. The figures are in [benchmarks.md](measurements.md#growth).
 
 ## Work that grew
 

@@ -46,7 +46,7 @@ The table's last line came from one hot topic. A consumer gets at most its permi
 200,000 messages a second, and deliveries fell 9 s behind in 9 s.
 
 **A doubt that came too late.** These rules were tuned on one machine, where they leave 2 to 3 ms of the gate unspent. On a slower one the p99 was 10 to 13 ms
-from 40,000 to 70,000 messages a second, and [the highest rate within the gate fell to a quarter](../docs/benchmarks.md#on-another-machine).
+from 40,000 to 70,000 messages a second, and [the highest rate within the gate fell to a quarter](measurements.md#on-another-machine).
 A turn that shortens when the lane's own publish latency rises is the next thing to try.
 
 How often a storage node syncs is [its own decision](sync-timing.md).

@@ -1,7 +1,7 @@
 # What the promise check found
 
 These were the first runs, at `e6206ed`, of [the promise check](../tools/promises), and the numbers are those of [its list](../tools/promises/LIST.md), which then ended at D63.
-Up to [its last section](#after-the-fixes) this page describes `e6206ed` alone, its line numbers and documents too. [The evidence](../docs/evidence.md#runs-of-the-promise-check) lists every run.
+Up to [its last section](#after-the-fixes) this page describes `e6206ed` alone, its line numbers and documents too. [The evidence](promise-check-runs.md) lists every run.
 
 There were 43 runs: all eight scenarios with the seeds 2, 4, 5, 6 and 10, `known-restarts` with 11, and `last-copy-pauses` with 6 and 7.
 They had 1,219 faults, 3,397,451 acknowledged messages and 14,334,976 deliveries. Some faults and actors were added along the way, so the
@@ -117,7 +117,7 @@ but the application was given 12 without it. Its cumulative ack then passed 11, 
 ## After the fixes
 
 All eight scenarios ran at `a6fe9ed` with the seed 987778, and at `c95db22` with 683921 and 251376, on a busy machine. Findings 2, 4, 5, 8, 9 and 11 did not come again.
-**Outside finding 1, no acknowledged message was lost or stored twice, no durably acked one came again, and no node crashed.** The rest are [open bugs](../README.md#known-issues),
+**Outside finding 1, no acknowledged message was lost or stored twice, no durably acked one came again, and no node crashed.** The rest are [open bugs](../docs/reference/known-issues.md),
 of which findings 12 and 13 were not listed at `c95db22`.
 
 | Finding | Promises | Seeds |
@@ -212,7 +212,7 @@ Findings 6, 7, 15 and 17 did. Under a broker that clients could not reach, only 
 ## The check at 04649d0
 
 All eleven scenarios ran with the seed 847384, on an overloaded machine. **No acknowledged message was lost or stored twice, no reader met a gap, nothing came out of order, no deposed owner gave a
-stale answer, and no node crashed.** Findings 14, 16 and 18 to 20 did not come again. Each cause below was traced in at least one record, and is among [the known issues](../README.md#known-issues).
+stale answer, and no node crashed.** Findings 14, 16 and 18 to 20 did not come again. Each cause below was traced in at least one record, and is among [the known issues](../docs/reference/known-issues.md).
 
 | Finding | Promises |
 |---|---|
@@ -257,7 +257,7 @@ In `moves`, pulsar-rs's readers repeated messages once, after an owner's pause. 
 
 ## The checks at 529bff6
 
-Nine scenarios ran with the seed 663312, all eleven with 28015, and two or three with each of [seven more seeds](../docs/evidence.md#runs-of-the-promise-check), on an overloaded machine.
+Nine scenarios ran with the seed 663312, all eleven with 28015, and two or three with each of [seven more seeds](promise-check-runs.md), on an overloaded machine.
 **No acknowledged message was lost or stored twice, and no node crashed.** Four findings were new.
 
 **27. A reader of pulsar-rs lost its place when its connection ended right after an eviction** (`rust-client`, in `storm`; breaks D25). The client found the connection dead first, and attached to the next owner.
@@ -319,7 +319,7 @@ Three findings were new, and each was seen once.
 **34. A send of Go's never completed** (`recovers`, in `moves`; breaks B12, D36 and D90). An exclusive producer was fenced as it reconnected. One pending send failed, as it should. Another had been made 17 ms earlier,
 never reached the wire, and had no callback in three minutes. [The client had forgotten its open batch](bugs/go-forgot-its-open-batch.md), which the broker now gives it time to close.
 
-The other findings match [known issues](../README.md#known-issues). Most were sorted by their errors and faults, and not traced one by one.
+The other findings match [known issues](../docs/reference/known-issues.md). Most were sorted by their errors and faults, and not traced one by one.
 
 | Finding | Promises |
 |---|---|
@@ -354,7 +354,7 @@ Four known issues showed in forms that README.md did not name, and now does.
 - A seek of Go's to a time before the ID that it had sought crossed a move. It was carried out where it is otherwise refused, and the consumer was then closed, as in finding 31.
 - Python's seeks failed when their broker was cut off, as its questions do.
 
-The other findings match [known issues](../README.md#known-issues). Errors, false answers and repeats were each sorted by what the wire or the client's log shows at that moment, and stalls by their fault. Under TLS only the logs can tell.
+The other findings match [known issues](../docs/reference/known-issues.md). Errors, false answers and repeats were each sorted by what the wire or the client's log shows at that moment, and stalls by their fault. Under TLS only the logs can tell.
 
 | Finding | Promises |
 |---|---|
@@ -389,7 +389,7 @@ After those changes the self-test still made all 101 of its expected findings. T
 
 ## The checks after f18268e
 
-Thirty scenarios ran, five for each seed: 252041, 491132, 996058 and 362922 at `c948b67`, and 677659 and 403364 at `ccdd703`. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to eight times as many runnable threads as cores.
+Thirty scenarios ran, five for each seed: 252041, 491132, 996058 and 362922 at `c948b67`, and 677659 and 403364 at `ccdd703`. [The evidence](promise-check-runs.md) has their verdicts. The machine had up to eight times as many runnable threads as cores.
 **No topic lost an acknowledged message or stored one twice, and no node crashed.** Findings 35 to 37 did not come again, and no Java reader got a message twice. Finding 38 did come again.
 
 The records were also searched for what the check's limits let pass: a dozen attaches in ten seconds, waits of over 8 s, and attaches that stayed silent. Not every wait under a fault was traced. That search found two stalls, and both are open.
@@ -410,7 +410,7 @@ Every other verdict has a cause from that table.
 
 ## The checks at 51757b8
 
-All eleven scenarios ran with the seed 533792, four of them again with 220415, and the check as it was at `e6206ed` with 144246. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to seven times as many runnable threads as cores.
+All eleven scenarios ran with the seed 533792, four of them again with 220415, and the check as it was at `e6206ed` with 144246. [The evidence](promise-check-runs.md) has their verdicts. The machine had up to seven times as many runnable threads as cores.
 **Under 676 faults 1,523,243 messages were acknowledged. No topic lost one or stored one twice, no subscription or reader passed over one, and no node crashed.** That judges the 1,415,967 of them that must be found at the end, and leaves out those of topics that are not persistent, or that delete messages by design.
 
 Two fixes were looked at on the wire. Each search was first tried on the record of its finding, and found it there.
@@ -425,12 +425,12 @@ Every other verdict has a cause that came before.
 
 - Most are in [the table for `3ebacfa`](#the-checks-at-3ebacfa). The late receipts of finding 1 came in two scenarios, where 27 verdicts say that a send was acknowledged before its sync or under another's ID. All those messages were stored.
 - Go's `HasNext` once said no although the wire shows a true answer after 4.8 s. Its log says that the question had timed out.
-- `recovers` failed in `mixed` with 220415 for a Go consumer that had sought back 12 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at about 90 messages a second, and got some in every second. That is the cost of a fix, and [the clients' page](../docs/compatibility.md) names it.
+- `recovers` failed in `mixed` with 220415 for a Go consumer that had sought back 12 s before the end. It [was paced](bugs/go-discards-after-a-seek.md) at about 90 messages a second, and got some in every second. That is the cost of a fix, and [the clients' page](../docs/develop/clients.md) names it.
 - Four of the older check's rules are outdated, and failed. Judged by their replacements, all eight records held.
 
 ## The checks at c2a6fd2
 
-All eleven scenarios ran with the seeds 79258, 395724 and 205029, and three with 201297 by the check as it was at `e6206ed`. Eleven more ran at `ce8e3e9`, with 132238 and 785980. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts.
+All eleven scenarios ran with the seeds 79258, 395724 and 205029, and three with 201297 by the check as it was at `e6206ed`. Eleven more ran at `ce8e3e9`, with 132238 and 785980. [The evidence](promise-check-runs.md) has their verdicts.
 **Under 1,292 faults 3,983,055 messages were acknowledged. One of them was not stored, by the late receipt of finding 1. No other was lost or stored twice, and no node crashed.** One finding was new.
 
 **42. Two Java consumers each got one message of a partition late** (`subscription-order`, in `known-network` with 79258; breaks B4 and D18). Nothing was lost, and the wire was in order.
@@ -447,7 +447,7 @@ The other verdicts have causes that came before. Errors, false answers and repea
 
 ## The checks at e23c4ba
 
-All eleven scenarios ran with the seeds 413520, 638505, 691592 and 704446, and five at `0911244` with 75008. [The evidence](../docs/evidence.md#runs-of-the-promise-check) has their verdicts. The machine had up to six times as many runnable threads as cores.
+All eleven scenarios ran with the seeds 413520, 638505, 691592 and 704446, and five at `0911244` with 75008. [The evidence](promise-check-runs.md) has their verdicts. The machine had up to six times as many runnable threads as cores.
 **Under 1,158 faults 3,265,874 messages were acknowledged. Five of them were not stored, by the late receipt of finding 1: four of Java's with 75008, and one of Go's with 638505. No other was lost or stored twice, and no node crashed.**
 Two findings were new, and both are open.
 

@@ -33,5 +33,5 @@ Five clients' own test suites, about 1,270 tests that we did not write: [see wha
 - *The Java client is the specification.* We built deduplication on its rising sequence numbers. Go and C++ do not count that way, and
   neither do Java applications that set their own. [Replacing that guess](deduplication.md) took two designs.
 - *A field that we do not read does no harm.* A consumer that asked for some key ranges got every message. Each field is now
-  [honoured or refused by name](../docs/compatibility.md).
+  [honoured or refused by name](../docs/develop/clients.md).
 - *Topics may as well use the wire's types.* That saved a translation, and spread Pulsar's commands through 29 files.

@@ -1,6 +1,6 @@
 # What broke on separate machines
 
-The figures are in [benchmarks.md](../docs/benchmarks.md#scale). The machines were virtual, and their network a tunnel with one thread on each.
+The figures are in [benchmarks.md](measurements.md#scale). The machines were virtual, and their network a tunnel with one thread on each.
 
 ## A tenth
 

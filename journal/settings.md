@@ -2,7 +2,7 @@
 
 **Verdict.** An operator has 26 keys that change how a broker or a storage node behaves, and every size follows from `memory_bytes`.
 There is no other way to reach the internal values. The reference is generated from the `Config` types. **This stands.**
-`make settings` writes [the reference](../docs/settings.md), in which the keys can be counted.
+`make settings` writes [the reference](../docs/reference/settings.md), in which the keys can be counted.
 
 ## The problem
 

@@ -6,7 +6,7 @@ passed, and no topic was served. The log called the state ledger malformed and a
 stored record types and changed the topic hash, and every test passed. Both sides of each test use the same code, so no test could notice.
 
 There were three questions: which encoding to use, how to notice a change, and what to do with bytes that cannot be read.
-[docs/formats.md](../docs/formats.md) has the resulting rules.
+[docs/formats.md](../docs/reference/formats.md) has the resulting rules.
 
 ## Positional or tagged
 

@@ -8,7 +8,7 @@ second protocol would each have made this worse.
 
 **What we chose.** `pulsar` knows sessions, tokens, error codes and clients' quirks. `lane` knows ownership, failover, links, balancing,
 pacing and admission. `topics` knows what a message means. Each calls the one below with typed values, and hears back through one trait.
-The rules themselves were moved and not changed. [The architecture](../docs/architecture.md) follows a message through the three.
+The rules themselves were moved and not changed. [The architecture](../docs/internals/architecture.md) follows a message through the three.
 
 ## Options
 

@@ -3,7 +3,7 @@
 **Open.** Nothing is lost or doubled.
 
 **How it showed.** The auditor's workload `catch-up` allows a publish p99 of 12 ms while 4 GB are read. It missed that in two runs of two at `51757b8`, and in one of three at `3ebacfa`. The same program as `51757b8` later passed three runs of three
-on another machine. `e6206ed` passed all six of its runs, though the earlier `5a66a01` had missed once. [The benchmarks](../../docs/benchmarks.md#what-the-fixes-since-e6206ed-cost) have the figures.
+on another machine. `e6206ed` passed all six of its runs, though the earlier `5a66a01` had missed once. [The benchmarks](../measurements.md#what-the-fixes-since-e6206ed-cost) have the figures.
 
 **What is known.** Most seconds have the usual p99 of 7 ms. A few have 12 to 56 ms, and they decide the verdict.
 

@@ -13,7 +13,7 @@ the storage nodes have seen the same in both, since only etcd knows. So whatever
 
 1. **It names G.** In the first run the record closes G before that entry. A closed generation's end is final: readers have been told of it, and its holders may drop what lies beyond. The message is lost.
 2. **It names H.** In the second run no record has H. The successor fences G alone, and opens its own generation under the number that H had. The message is lost, and its ID is given out again. Nor may the successor
-   adopt H from the storage nodes. A generation that a disk knows and etcd does not is exactly what [a restore of etcd](../../docs/architecture.md#when-etcd-goes-backwards) leaves behind, and there the shard must stop.
+   adopt H from the storage nodes. A generation that a disk knows and etcd does not is exactly what [a restore of etcd](../../docs/internals/architecture.md#when-etcd-goes-backwards) leaves behind, and there the shard must stop.
 3. **The entry is written to both.** The receipt still names one of them, and in the other run the message is read under another ID. An ack or a seek by the first ID then means another message.
 
 A barrier in G is no better. In the first run a successor fences only H, so G's seats go on answering an owner that has been deposed.

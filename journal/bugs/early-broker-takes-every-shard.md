@@ -7,4 +7,4 @@ It takes all 120 shards. But the balancer gives shards to a broker that has none
 
 **The claiming stays.** A broker cannot tell others that are booting from others that are dead. One attempt let it take only three times its share at first. When
 the others did not come, 52 of 120 topics then waited for over 45 s, which `hangs/lone-broker` now guards against. A broker that inherits far more topics than in that case loads them slowly,
-which is [a known issue](../../docs/known-issues.md#sick-machines) of its own.
+which is [a known issue](../../docs/reference/known-issues.md#sick-machines) of its own.

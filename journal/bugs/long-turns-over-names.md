@@ -23,6 +23,6 @@ the IDs of the last 16 ledgers in any case.
 
 **What still grows.** A topic's statistics, its unload and an exclusive producer's attach read through its names to find the attached ones. A successor that replays a topic's deletion frees its names at once. A salvage
 decodes in one turn a snapshot that an earlier build wrote as one record. None of these does more than a row of the table, so none takes a second in a lane of the default size.
-[The limits](../../docs/limits.md#what-is-not-bounded) advise more threads rather than much larger ones.
+[The limits](../../docs/reference/limits.md#what-is-not-bounded) advise more threads rather than much larger ones.
 
 **Tests.** `names_that_expire_together_go_over_many_turns`, `the_names_of_a_lost_shard_are_freed_over_many_turns` and `a_salvage_takes_many_turns`, in `pulsar/src/tests/large_state.rs`.

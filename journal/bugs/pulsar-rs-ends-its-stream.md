@@ -4,7 +4,7 @@
 Those that subscribed again got every message, so nothing is lost. But a fault is meant to cost a stock client only time (D25).
 
 **Cause.** The client knows one host. When a consumer's connection breaks, it looks the topic up there, and if it cannot connect within its retries, it ends the
-task that feeds the stream. Its default retries last about 40 s, and [the advised ones](../../docs/compatibility.md#settings-that-make-failover-fast) under a second.
+task that feeds the stream. Its default retries last about 40 s, and [the advised ones](../../docs/develop/clients.md#settings-that-make-failover-fast) under a second.
 
 **Why no broker can mend it.** The decision is made while no broker has a connection to the client, and the protocol has no command that gives a client
 more hosts or more retries. A name or a load balancer that reaches any live broker makes it rare, but an outage of all brokers still ends every stream.

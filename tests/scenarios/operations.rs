@@ -25,7 +25,7 @@ fn text_of(path: &str) -> String {
 fn every_alert_fires_on_its_trouble_and_has_a_runbook() {
     succeed(promtool().args(["check", "config"]).arg(in_repository("deploy/prometheus.yml")));
     succeed(promtool().args(["test", "rules"]).arg(in_repository("deploy/alerts.test.yml")));
-    let (alerts, runbooks) = (text_of("deploy/alerts.yml"), text_of("docs/operations.md"));
+    let (alerts, runbooks) = (text_of("deploy/alerts.yml"), text_of("docs/operate/runbooks.md"));
     for alert in alerts.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
         assert!(runbooks.contains(&format!("### {alert}\n")), "{alert} has no runbook");
     }

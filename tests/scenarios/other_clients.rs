@@ -67,7 +67,7 @@ fn go_survives_the_death_of_each_broker() {
     survives_the_death_of_each_broker(&GO);
 }
 
-/// With the settings that `docs/compatibility.md` recommends.
+/// With the settings that the pages in `docs/develop` recommend.
 #[test]
 fn go_leaves_a_frozen_broker() {
     let (cluster, mut client) = up(SHAPE, &GO, "ImpatientStream");

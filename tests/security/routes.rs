@@ -1,6 +1,6 @@
 //! Every HTTP route of a broker is tried with every method and every right, all on one connection.
 //!
-//! The table is written by hand from `docs/security.md`, so that it cannot share a mistake with `security::need_of`.
+//! The table is written by hand from `docs/operate/secure.md`, so that it cannot share a mistake with `security::need_of`.
 
 use std::io::{BufRead, BufReader, Read, Write};
 

@@ -1,7 +1,7 @@
 //! Numbers that flow through several topics while the harness kills brokers.
 //!
 //! A send that fails is repeated as a new message, so that number may be stored twice. The client's own
-//! resends must be stored once, except from a producer with a name (see `docs/compatibility.md`).
+//! resends must be stored once, except from a producer with a name (see `docs/develop/rust.md`).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};

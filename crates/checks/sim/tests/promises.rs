@@ -1,4 +1,4 @@
-//! `docs/evidence.md` names the tests that hold each promise. A renamed test must not leave it pointing at nothing.
+//! `tests/EVIDENCE.md` names the tests that hold each promise. A renamed test must not leave it pointing at nothing.
 
 use std::fs;
 use std::path::Path;
@@ -10,7 +10,7 @@ use strum::IntoEnumIterator;
 fn every_test_that_the_evidence_names_exists() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     let source = sources_in(&root.join("crates")).concat() + &sources_in(&root.join("tests")).concat();
-    let evidence = fs::read_to_string(root.join("docs/evidence.md")).unwrap();
+    let evidence = fs::read_to_string(root.join("tests/EVIDENCE.md")).unwrap();
     let is_test_name =
         |word: &&str| word.contains('_') && word.chars().all(|c| c == '_' || c.is_ascii_alphanumeric());
     // The model's tests are made by a macro, from `name: ...`.

@@ -1,7 +1,7 @@
 //! Checks the shape of the workspace by reading its sources.
 //!
 //! The compiler forbids a circle of crates, but not a deciding crate that reads the clock, nor a circle of files
-//! within one crate. `docs/architecture.md` says that there are none, and these checks keep that true.
+//! within one crate. `docs/internals/architecture.md` says that there are none, and these checks keep that true.
 
 #![warn(missing_docs)]
 

@@ -6,7 +6,7 @@ use std::path::Path;
 #[test]
 fn no_crate_imports_upward_and_no_files_import_each_other_in_a_circle() {
     let breaches = structure::breaches(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../.."));
-    assert!(breaches.is_empty(), "docs/architecture.md forbids these:\n{}", breaches.join("\n"));
+    assert!(breaches.is_empty(), "docs/internals/architecture.md forbids these:\n{}", breaches.join("\n"));
 }
 
 /// The first lines of the reports on a workspace with these files. Each crate has a folder of its own name.

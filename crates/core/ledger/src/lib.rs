@@ -1,7 +1,7 @@
 //! The ledger protocol: write, fence, recover, read and reconcile, without I/O.
 //!
 //! Every topic has its own chain of single-writer ledgers, but a shard's ledgers are opened, fenced,
-//! recovered and closed together, as one *generation*. `docs/architecture.md` has the argument.
+//! recovered and closed together, as one *generation*. `docs/internals/architecture.md` has the argument.
 
 #![warn(missing_docs)]
 

@@ -2,7 +2,7 @@
 //!
 //! Protobuf lets a reader skip what it does not know, and the client would then believe that it had been obeyed.
 //! So a field that we would fail to honour is refused here by its name. A hint, or what is true anyway of a single
-//! cluster, passes. `docs/compatibility.md` lists them all.
+//! cluster, passes. `docs/reference/protocol.md` lists them all.
 
 use crate::{
     Ack, Command, Connect, InitialPosition, KeySharedMeta, KeySharedMode, KeyValue, Lookup, LookupOutcome,

@@ -17,7 +17,7 @@ use serde_inline_default::serde_inline_default;
 
 use crate::memory;
 
-/// The keys of a broker's TOML file. Their comments become `docs/settings.md`.
+/// The keys of a broker's TOML file. Their comments become `docs/reference/settings.md`.
 #[serde_inline_default]
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

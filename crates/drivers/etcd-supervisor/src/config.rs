@@ -12,7 +12,7 @@ use transport::browser::Hosts;
 
 use crate::{Error, Recover};
 
-/// The keys of a member's TOML file. Their comments become `docs/settings.md`.
+/// The keys of a member's TOML file. Their comments become `docs/reference/settings.md`.
 #[serde_inline_default]
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -9,7 +9,7 @@ pub fn interpret<Config: DeserializeOwned>(table: Table) -> Result<Config> {
     table.try_into().map_err(|error| {
         let problem = error.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
         let advice = if problem.starts_with("unknown field") {
-            "Correct the key's spelling, or remove it if it is from an earlier build; docs/settings.md describes every key"
+            "Correct the key's spelling, or remove it if it is from an earlier build; docs/reference/settings.md describes every key"
         } else if problem.starts_with("missing field") {
             "Give it as a flag or as a key of the file"
         } else {

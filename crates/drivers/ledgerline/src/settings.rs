@@ -22,7 +22,7 @@ pub struct Sources {
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     config: Option<PathBuf>,
-    /// Sets any key, also one that has no flag. docs/settings.md lists them all. Repeatable.
+    /// Sets any key, also one that has no flag. docs/reference/settings.md lists them all. Repeatable.
     #[arg(long, value_name = "KEY=VALUE")]
     #[serde(skip)]
     set: Vec<Setting>,

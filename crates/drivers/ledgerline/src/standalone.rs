@@ -45,7 +45,7 @@ pub struct Args {
     /// Further host names by which the HTTP port is reached. Other names are refused, to keep web pages out.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     allowed_hosts: Vec<String>,
-    /// Sets a key of the broker or the storage node; docs/settings.md lists them. Repeatable.
+    /// Sets a key of the broker or the storage node; docs/reference/settings.md lists them. Repeatable.
     #[arg(long, value_name = "ROLE:KEY=VALUE")]
     set: Vec<RoleSetting>,
 }

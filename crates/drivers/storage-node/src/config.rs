@@ -14,7 +14,7 @@ use storage_engine::reconciler::Tuning;
 /// The engine states its sizes for a node with this much memory.
 const MEMORY_BYTES_DEFAULT: u64 = 512 << 20;
 
-/// The keys of a storage node's TOML file. Their comments become `docs/settings.md`.
+/// The keys of a storage node's TOML file. Their comments become `docs/reference/settings.md`.
 #[serde_inline_default]
 #[derive(Clone, Debug, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

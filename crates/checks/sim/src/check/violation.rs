@@ -4,7 +4,7 @@ use std::fmt;
 
 use strum::Display;
 
-/// The promises of `docs/promises.md`, and the ways to fail without a wrong answer.
+/// The promises of `docs/concepts/promises.md`, and the ways to fail without a wrong answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Display)]
 pub enum Promise {
     #[strum(to_string = "promise 1, acknowledged means synced on an ack quorum")]

@@ -2,7 +2,7 @@
 //! metadata requests, over a network that holds back exactly what a script says.
 //!
 //! A test named `failure_NN_…` replays a known failure of this family of protocols, as numbered in
-//! `docs/evidence.md`.
+//! `tests/EVIDENCE.md`.
 
 mod broker;
 mod cluster;

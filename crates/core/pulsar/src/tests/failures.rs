@@ -1,4 +1,4 @@
-//! Six ways in which deduplication and cursors have failed, or can fail, in Pulsar. `docs/evidence.md`
+//! Six ways in which deduplication and cursors have failed, or can fail, in Pulsar. `tests/EVIDENCE.md`
 //! lists them under these numbers.
 
 use ledger::LedgerId;

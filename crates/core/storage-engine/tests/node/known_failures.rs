@@ -1,4 +1,4 @@
-//! Ways in which other ledger stores have lost data, by their numbers in `docs/evidence.md`.
+//! Ways in which other ledger stores have lost data, by their numbers in `tests/EVIDENCE.md`.
 
 use ledger::protocol::{Refusal, Reply, Request};
 use storage_engine::{Disk, Maintenance, Queue};

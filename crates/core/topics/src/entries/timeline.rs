@@ -17,7 +17,7 @@ use crate::stored::SavedSpan;
 
 /// Entries that are stored within this many milliseconds share a span from the start.
 const FINEST_MILLIS: u64 = 250;
-/// A span may cover its age divided by this. `docs/promises.md` states the bound that follows.
+/// A span may cover its age divided by this. `docs/concepts/promises.md` states the bound that follows.
 const AGE_DIVISOR: u64 = 8;
 /// A publish time that is further ahead of the broker's clock is a mistake, such as a wrong unit. Were it believed,
 /// every later seek by time would go back to that message.

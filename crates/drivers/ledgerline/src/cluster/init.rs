@@ -324,7 +324,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let refusal = init(dir.path(), "--set broker:tuning.topics.read_bytes=1").err().unwrap();
         let refusal = format!("{refusal:#}");
-        let parts = ["`tuning.topics.read_bytes`", "`memory_bytes`", "docs/settings.md"];
+        let parts = ["`tuning.topics.read_bytes`", "`memory_bytes`", "docs/reference/settings.md"];
         assert!(parts.iter().all(|part| refusal.contains(part)), "{refusal}");
     }
 

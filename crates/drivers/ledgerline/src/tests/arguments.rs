@@ -7,6 +7,15 @@ use clap::{CommandFactory, Parser};
 
 use crate::Command;
 
+const GUIDES: [&str; 6] = [
+    "README.md",
+    "docs/start.md",
+    "docs/concepts/topics.md",
+    "docs/develop/producing.md",
+    "docs/operate/install.md",
+    "docs/operate/secure.md",
+];
+
 /// A shell's words, up to a comment, a redirection or the end of the command. Only double quotes are known.
 fn words_of(line: &str) -> Vec<&str> {
     let pieces = line.split('"').enumerate();
@@ -20,7 +29,7 @@ fn words_of(line: &str) -> Vec<&str> {
 #[test]
 fn every_command_in_the_guides_is_one_that_the_program_takes() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
-    for guide in ["README.md", "docs/operations.md", "docs/security.md", "docs/catalogue.md"] {
+    for guide in GUIDES {
         let text = fs::read_to_string(root.join(guide)).unwrap();
         let blocks = text.split("```").skip(1).step_by(2);
         let commands: Vec<_> =

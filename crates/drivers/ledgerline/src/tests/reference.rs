@@ -1,4 +1,4 @@
-//! Writes `docs/settings.md` from the nodes' own `Config` types, and fails if the file says anything else.
+//! Writes `docs/reference/settings.md` from the nodes' own `Config` types, and fails if the file says anything else.
 
 use std::fmt::Write;
 
@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::exposure::Exposure;
 
-const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/settings.md");
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference/settings.md");
 
 const INTRODUCTION: &str = "\
 # Settings
@@ -90,5 +90,5 @@ fn the_reference_says_what_the_code_does() {
         std::fs::write(FILE, page()).unwrap();
     }
     let is_current = std::fs::read_to_string(FILE).is_ok_and(|text| text == page());
-    assert!(is_current, "docs/settings.md is out of date; run `make settings`");
+    assert!(is_current, "docs/reference/settings.md is out of date; run `make settings`");
 }

@@ -1,17 +1,17 @@
-# The simulator's last long run
+# The simulator's long runs
 
 **At `e23c4ba`, 3 of 200,000 fresh seeds failed, and so did 3 of 100,000 more that restore the metadata.** The runs began at 24862900000000, 77072500000000 and 42349700000000.
 All six are open, and none was seen to lose a message. The seeds marked † need `--faults restore-metadata`.
 
 | Seeds | What is wrong |
 |---|---|
-| 24862900072735 | The product: [a spare copy is dropped too early after a restore](../journal/bugs/a-release-outlived-a-restore.md). |
-| 42349700088490 † | Probably the simulated network: [a dead node's write reaches a restored etcd](../journal/bugs/a-dead-nodes-repair-outlived-a-restore.md). The product has no guard against it. |
-| 24862900066365, 42349700060830 † | The checker: [it counts a late seek for the wrong subscribe](../journal/bugs/the-checker-counted-a-late-seek-twice.md). |
-| 77072500094296, 42349700098861 † | Probably the simulated client: [it expects a message again after a seek without an answer](../journal/bugs/the-simulated-reader-trusted-a-lost-seek.md). |
+| 24862900072735 | The product: [a spare copy is dropped too early after a restore](bugs/a-release-outlived-a-restore.md). |
+| 42349700088490 † | Probably the simulated network: [a dead node's write reaches a restored etcd](bugs/a-dead-nodes-repair-outlived-a-restore.md). The product has no guard against it. |
+| 24862900066365, 42349700060830 † | The checker: [it counts a late seek for the wrong subscribe](bugs/the-checker-counted-a-late-seek-twice.md). |
+| 77072500094296, 42349700098861 † | Probably the simulated client: [it expects a message again after a seek without an answer](bugs/the-simulated-reader-trusted-a-lost-seek.md). |
 
 At `c2a6fd2`, 4 of 200,000 seeds failed, and at four commits between, 2 of 440,000. Each of those seeds was mended in the product, or shown to be the fault of a check,
-and passes now. A rare seed may also show a known issue, such as [resends that come six hours late](../journal/bugs/late-resends-looked-like-twins.md).
+and passes now. A rare seed may also show a known issue, such as [resends that come six hours late](bugs/late-resends-looked-like-twins.md).
 The longer runs below were not repeated there, and the table is theirs.
 
 **At `388b2ed`, a million fresh seeds passed, and so did 200,000 more that restore the metadata.** The million had 8.7 billion events, 202 million entries and
@@ -23,7 +23,7 @@ cargo run --profile soak -p sim -- --first 29535238220000 --seeds 200000 --fault
 ```
 
 A clean run does not mean that no seed fails. At `7f87cef`, 16 of 410,000 did, and the runs since then have found others that were as rare as one in 700,000.
-Each was mended in the product, or shown to be the fault of a check. [The journal](../journal/simulator.md) says what a seed does, what the simulator has found,
+Each was mended in the product, or shown to be the fault of a check. [The journal](simulator.md) says what a seed does, what the simulator has found,
 and what it does not cover.
 
 ## What the million reached

@@ -1,7 +1,6 @@
-# Benchmarks
+# Measurements up to `dafac1f`
 
-Every figure here comes from a run in which each message was checked. Each section says how to repeat it. **After the first section they are all from the first version**,
-`89e4350` or a little before it, and some name settings that have since gone. [The known issues](known-issues.md) have what was measured later.
+**A record of past runs.** [The manual](../docs/concepts/performance.md) has the current figures. After the first section all are from the first version, `89e4350` or a little before it, and some name settings that have since gone.
 
 **Harbormesh** is the imagined customer for whom Ledgerline was designed: a freight network whose 129,000 warehouses and trucks publish
 1.5 million small events a second into 50,000 topics, each read by billing, routing and alerting, on 40 brokers and 80 storage nodes.
@@ -25,7 +24,7 @@ So `e23c4ba` takes 12% more CPU and 11% more memory than `e6206ed`, and misses t
 The load is not compressed, so it does not pay for the check of compressed batches. No single change that raised these figures has been found.
 
 The drill `broker-crash` ran four times for each column, in turn, on another idle machine. All columns are from the drill of `c2a6fd2`, given each build with `--program`. The drill of `e6206ed` itself
-[killed a broker with fewer shards](../journal/bugs/a-takeover-became-slower.md), so its figures cannot be compared with later ones.
+[killed a broker with fewer shards](bugs/a-takeover-became-slower.md), so its figures cannot be compared with later ones.
 
 | Figure | Limit | `e6206ed` | `c2a6fd2` | A trial of `c2a6fd2` with no bound on the lists in a request to etcd |
 |---|---|---|---|---|
@@ -74,7 +73,7 @@ which were cut to 55 s, so that they cover the first 40 s of a catch-up that tak
 | The busiest lane's share of a core | 0.58, 0.67, 0.57 | 0.68, 0.70, 0.57 |
 | Written to the disk, MB/s | 77, 78, 80 | 85, 83, 79 |
 
-Two shorter runs of `c2a6fd2` under a profiler, on a busier host, gave 24 and 9 ms, and a third, whose CPUs were starved, did not end in time. [The slow seconds](../journal/bugs/a-catch-up-slows-publishes.md) are not the disk's.
+Two shorter runs of `c2a6fd2` under a profiler, on a busier host, gave 24 and 9 ms, and a third, whose CPUs were starved, did not end in time. [The slow seconds](bugs/a-catch-up-slows-publishes.md) are not the disk's.
 
 At `c2a6fd2`, `steady` passed three runs of three, with a publish p50 of 4.2 ms, a p99 of 7.0 to 7.1 ms, and 86 to 91 µs of the servers' CPU for each message.
 
@@ -89,12 +88,12 @@ in one run each of `broker-crash` at 6,000 messages a second on a busy machine.
 | Lists of a shard's closed generations | 9 | 103 | A transaction holds eight lists at most. About 25 of these come from the search for missing checksums, which a broker makes once after its start. |
 | Swaps that close a generation and open the next | 10 | 26 | Each also writes checksums. Slower lists bring them in smaller groups. |
 
-So four fifths of the increase are reads that keep a node from [deleting its copy on one member's word](../journal/bugs/one-members-word-deleted-every-copy.md). No takeover waits for them.
+So four fifths of the increase are reads that keep a node from [deleting its copy on one member's word](bugs/one-members-word-deleted-every-copy.md). No takeover waits for them.
 
 ## Speed
 
 **On 8 cores Ledgerline held the latency gate at 140,000 messages a second, 3.5 times what Pulsar sustains there at any latency. The goal was
-10 times, and is missed. And that figure did not repeat: on another machine of the same kind, `make bench` [found only 36,400](#on-another-machine).** Without the gate it carries 500,000 a second, at a p99 of 100 ms. [The journal](../journal/bottlenecks.md) has the profile:
+10 times, and is missed. And that figure did not repeat: on another machine of the same kind, `make bench` [found only 36,400](#on-another-machine).** Without the gate it carries 500,000 a second, at a p99 of 100 ms. [The journal](bottlenecks.md) has the profile:
 within the gate nearly every message is a packet in and a packet out, and the kernel alone takes 16 of the 20 µs that the goal allows.
 
 The traffic is unbatched
@@ -103,7 +102,7 @@ fsync. Three brokers, five storage nodes and three metadata nodes share the 8 co
 
 ![Publish p99 against the offered rate, for Ledgerline, its baseline and Pulsar](plots/speed.svg)
 
-| Measure | Goal | Ledgerline | [The baseline](../journal/baseline.md), `386549e` | Pulsar 4.2.4 | |
+| Measure | Goal | Ledgerline | [The baseline](baseline.md), `386549e` | Pulsar 4.2.4 | |
 |---|---|---|---|---|---|
 | Highest rate within the gate | 400,000; 60,000 for each core | 140,000 in three runs of three, **17,500 for each core**; 170,000 in two | 80,000 in three runs; 100,000 in one; not 200,000 | none: p99 67 ms at 10,000 | **missed** |
 | Highest rate at any latency | | 500,000, the most tried | 300,000, the most tried | about 40,000 | |
@@ -127,7 +126,7 @@ A single figure is from a single run, and a rate was held for 3 to 5 s. `steady`
 Pulsar's curve is one run on another machine of the same kind; above 40,000 it acknowledges up to 49,000 a second, but its deliveries fall 9 to 14 s behind.
 
 - **The baseline is quicker at low rates**: a p50 of 1.9 ms against 3.9 at 40,000 a second, and a delivery p99 of 8 ms against 19, for 1.8 times the CPU. That is
-  [pacing](../journal/pacing.md). Setting a broker's `pacing` to `false` makes the opposite trade.
+  [pacing](pacing.md). Setting a broker's `pacing` to `false` makes the opposite trade.
 - **The baseline's own limit lies between 100,000 and 200,000**, and was not narrowed down. The sure gain over it is CPU at the rates that the gate allows.
 - **Pacing spends much of the gate's slack.** On a machine whose disk and other cores were busy, the search found the gate holding only to 5,300 a second, with a p99 of 11 to 37 ms
   from there to 40,000.
@@ -163,7 +162,7 @@ run the earlier build or Pulsar there, so we cannot say how much of the differen
 | Publish p99, ms | 8.3 | 11.1 | 10.3 | 12.8 | 16.8 |
 | CPU for each message, µs | 82 | 87 | 67 | 64 | 58 |
 
-The p99 rises so slowly with the rate that a few milliseconds move the result fourfold. [Pacing](../journal/pacing.md) spends most of the gate's slack to save CPU.
+The p99 rises so slowly with the rate that a few milliseconds move the result fourfold. [Pacing](pacing.md) spends most of the gate's slack to save CPU.
 
 | The auditor's workload | Verdict | |
 |---|---|---|
@@ -228,18 +227,18 @@ what has the fewest copies first, is tested in `tests/scenarios/repair.rs`.
 
 - **Other brokers' p99 during a takeover.** For about 0.2 s each of the two survivors loads 170 shards and attaches 3,500 clients, on
   the thread that serves its own topics. Doing that in smaller slices met the limit with data in memory, but not on a disk, and doubled the
-  stall with 12,000 topics. We chose the shorter stall ([the journal](../journal/takeover-cost.md)). At forty brokers a survivor takes one shard.
+  stall with 12,000 topics. We chose the shorter stall ([the journal](takeover-cost.md)). At forty brokers a survivor takes one shard.
 - **etcd transactions in a takeover.** Three runs of an earlier build (b53d299 and one more commit) gave 0.83 to 0.86 for 10 topics. We have not
   found what raised it since. The count has every read, and the storage nodes' as well as the brokers'.
 - **Publish p99 during a catch-up** is 1.3 to 1.5 times quiet. A third run, disturbed before the reading began, had 22 ms against 48. One run
-  with the earlier fixed pace had 5.8 against 5.9 ms at 243 MB/s; we have not shown that [the new pace](../journal/backlog-pace.md) is the cause.
+  with the earlier fixed pace had 5.8 against 5.9 ms at 243 MB/s; we have not shown that [the new pace](backlog-pace.md) is the cause.
 - **Deliveries after an overload.** Publishes are back to quiet within 7 s. But they outran the deliveries meanwhile, and some subscriptions
-  are still half a minute behind, reading at the pace that spares the publishes ([the journal](../journal/overload.md)).
+  are still half a minute behind, reading at the pace that spares the publishes ([the journal](overload.md)).
 - **A rolling restart under the Java client** † stalled for 0.36 s in its one run, at a time when the machine's other work had more than doubled the median latency.
 
 Two drills were changed after they had missed, so their rows say less than the first forms would have. `reconnect-storm` first had a keep-alive of
 1 s, and its p99 then showed 10,000 simultaneous pings. `overload` first had all three brokers on one core, and its publishes had not recovered 15 s
-afterwards. That form is kept as `overload-on-one-core`, and still misses its limit, which is [a known issue](../README.md#known-issues). The warm-up is only 5 s, which raises the quiet p99 and so loosens the limits that are relative to it.
+afterwards. That form is kept as `overload-on-one-core`, and still misses its limit, which is [a known issue](../docs/reference/known-issues.md). The warm-up is only 5 s, which raises the quiet p99 and so loosens the limits that are relative to it.
 
 ### Beside Pulsar
 
@@ -267,7 +266,7 @@ Each point is the p99 of the receipts that came in that second, so a stall shows
 
 ## Growth
 
-Whole clusters on one machine, to find what grows faster than the cluster. [The journal](../journal/growth.md) tells what broke.
+Whole clusters on one machine, to find what grows faster than the cluster. [The journal](growth.md) tells what broke.
 
 ### Harbormesh's shape
 
@@ -278,7 +277,7 @@ Java client, all on 14 cores and one disk. The worst stall was 0.28 s when a bro
 
 `scripts/growth sizes 10 40 160 330` gives each broker two storage nodes, 25 shards, 100 topics and 10 messages a second. The load is light on
 purpose: what is left is the cost of being in the cluster. Three cores run etcd and eleven all the rest, with the data in memory. One run of
-each size, and the worse of two at 1,000. In brackets is the code before [this work](../journal/growth.md). That exact commit was not kept; `b276926` is the last one before the work began.
+each size, and the worse of two at 1,000. In brackets is the code before [this work](growth.md). That exact commit was not kept; `b276926` is the last one before the work began.
 
 ![What a broker and etcd cost at each size, before and after](plots/growth.svg)
 
@@ -320,7 +319,7 @@ all in 10 s (`cargo bench -p storage-node --bench start`). No node with a real 3
 
 ## Scale
 
-Separate virtual machines with 4 GiB for each core. [The journal](../journal/scale.md) tells what broke at each step.
+Separate virtual machines with 4 GiB for each core. [The journal](scale.md) tells what broke at each step.
 
 **The cluster carries Harbormesh's peak with every message verified, but misses the latency gate on this network.** Its packets pass through a
 tunnel, one thread on each machine, which costs more CPU than the broker does. An idle round trip takes 1.5 ms, and a publish needs two. So beside
@@ -436,11 +435,22 @@ takeovers were as quick, but the tunnels of two other broker machines filled up,
 ![1,000 nodes](plots/scale-thousand.svg)
 
 **At ten times that**, on paper, the first thing to break is that every broker watches every shard: a start would be 540 million events from etcd.
-Next is the link from every lane to every storage node. [The arithmetic](../journal/growth.md#what-breaks-at-10000-nodes) is in the journal.
+Next is the link from every lane to every storage node. [The arithmetic](growth.md#what-breaks-at-10000-nodes) is in the journal.
+
+### Sizes
+
+| Messages a second | Topics | Brokers | Storage nodes | Cores that the two use | Memory in use: a broker, a storage node | Each disk, for each day kept (extrapolated) |
+|---|---|---|---|---|---|---|
+| 20,000 | 5,000 | 4 | 8 | 1.0 + 0.8 | 70 MB, 110 MB | 0.2 TB |
+| 150,000 | 5,000 | 4 | 8 | 2.6 + 1.2 | 110 MB, 150 MB | 1.6 TB |
+| 1,500,000 | 50,000 | 40 | 80 | 28 + 13 | 130 MB, 260 MB | 1.6 TB |
+| 495,000 | 400,000 | 330 | 670 | 40 + 35 | 60 MB, 70 MB | 0.06 TB |
+
+An etcd member used a quarter of a core with 120 nodes, and 0.7 with 1,000.
 
 ### Repeating it
 
-Lay the cluster out with `ledgerline cluster init --hosts`, and run this on each of 80 client machines, as [load-testing.md](load-testing.md) describes:
+Lay the cluster out with `ledgerline cluster init --hosts`, and run this on each of 80 client machines, as [load-testing.md](../docs/reference/bench.md) describes:
 
     ledgerline bench --url ... --slice N/80 --start-at ... --json N.json --threads 1 --neighbours 2 --mix-subscriptions --max-pending 20000000 \
         --rate 1500000 --topics 50000 --producer-sockets 129000 --consumer-sockets 1 --warmup 20 --duration 300

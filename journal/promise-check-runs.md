@@ -1,0 +1,78 @@
+# The promise check's runs up to `e23c4ba`
+
+**A record of past runs.** None was clean, because the check counted clients' known faults as broken promises.
+
+[`make promises`](../tools/promises) records stock clients while a real cluster fails, and judges the record against
+[a numbered list](../tools/promises/LIST.md). Every run of all its scenarios belongs here, whatever it found. A seed fixes the order of faults but not
+their timing. "Client bug" means that an application got a wrong answer although the wire shows that the cluster did its part.
+
+| Commit | Seeds | Scenarios | Faults | Acknowledged | Broken | Client bug | Held |
+|---|---|---|--:|--:|---|---|--:|
+| `e6206ed` | 2, 4, 5, 6, 10 ¹ | All eight, and three more runs ² | 1,219 | 3,397,451 | B1–B5, B7, B10, B11, D3, D10, D16, D24 | B12, D1, D5, D17, D18, D22, D35, D36 | 36 |
+| `e6206ed` | 918273 | All eight | 250 | 648,663 | The same twelve, and B12 ³ | Not kept | Not kept |
+| `e6206ed` | 828661 | All eight | 245 | 637,310 | B1–B5, B7, B10, B11, D3, D10, D24 | B8, B12, D1, D5, D8, D16–D18, D22, D35, D36 | 34 |
+| `a6fe9ed` | 987778 | All eight | 225 | 610,131 | B1, B2, B11, B12, D24, D36; and B4, D18, D19 ⁴ | D16, D17 | 46 |
+| `c95db22` | 683921 | All eight | 230 | 622,521 | B11, D24 | B12, D1, D16–D18, D22, D35, D36 | 48 |
+| `c95db22` | 251376 | All eight | 230 | 575,193 | B1, B2, B11, B12, D22, D24, D26, D36 | D1, D16, D17, D35 | 45 |
+| `48738a3` | 447828 | All eight | 219 | 669,858 | B11, D24 | B12, D1, D16, D17, D22, D35, D36 | 48 |
+| `48738a3` | 730113, 323726, 615737 | `moves` twice, `proxy`, `tls` and `storm` ⁵ | 221 | 490,508 | B4, D5, D16, D17, D24, D25 | | |
+| `c756c8a` | 96843 | All eleven | 312 | 996,683 | B1, B2, B4, B11, B12, D1, D5, D16, D24, D25, D36; and D21, D49, D70, D80 ⁶ | D17, D22, D35 | 46 |
+| `2e9374d` | 57820 | All eleven | 298 | 1,030,290 | B1, B2, B4, B11, D5, D16, D17, D24, D25 | B12, D1, D22, D35, D36, D90 | 48 |
+| `0037e9f` | 79031 | All eleven | 268 | 1,040,145 | B11, B12, D1, D16, D17, D24, D25, D35, D36, D90 ⁷ | D22 | 53 |
+| `04649d0` | 847384 | All eleven | 300 | 1,014,515 | B1, B2, B11, B12, D17, D24, D25, D36, D90 | D1, D16, D22, D35 | 51 |
+| `ab76675` | 352885 | All eleven ⁸ | 274 | 865,240 | B1, B2, B4, B11, B12, D1, D18, D24, D25, D36, D90 | D16, D17, D22, D35 | 48 |
+| `529bff6` | 663312 | All but the two `known-` ⁹ | 279 | 813,576 | B12, D24, D25, D36, D49–D51, D90 | D16, D17, D22 | 53 |
+| `529bff6` | 28015 | All eleven | 268 | 957,892 | B11, B12, D24, D25, D36, D90 | D1, D16, D17, D22, D35 | 53 |
+| `529bff6` | 264601 | `mixed`, `moves`, `tls` | 79 | 264,588 | B12, D24, D25, D36, D90 | D17 | 51 |
+| `529bff6` | 416371 | `disks`, `etcd`, `storm` | 145 | 275,072 | D24, D25 | D16, D17 | 55 |
+| `529bff6` | 678996 | `brokers`, `moves`, `storage` | 58 | 296,030 | B12, D24, D25, D36, D90; and B14 ¹⁰ | D16, D17 | 47 |
+| `529bff6` | 481893 | `mixed`, `storm`, `tls` | 190 | 269,177 | D17, D24, D25; and B14, D36 ¹⁰ | | 53 |
+| `529bff6` | 876626 | `etcd`, `moves`, `proxy` | 50 | 308,973 | B12, D24, D25, D36, D90 | D16 | 49 |
+| `529bff6` | 40435 | `disks`, `mixed`, `storm` | 174 | 251,871 | D24, D25 | D16, D17 | 55 |
+| `529bff6` | 893187 | `known-network`, `known-restarts` | 10 | 211,817 | B11, B12, D1, D24, D35, D36 | D17, D22, D25 | 40 |
+| `22b1b8b` | 966696 | All eight, by the check as it was at `e6206ed` | 237 | 649,432 | B11, D24, D49–D51; and B4, D15, D18, D19 ¹¹ | B12, D1, D17, D22, D35, D36 | 41 |
+| `3fb3f37` | 854008 | All eleven | 279 | 1,046,026 | B1, B2, B11, B12, D17, D22, D24, D25, D36, D90 | D1, D16, D35 | 49 |
+| `90ecba5` | 255693 | `brokers`, `disks`, `mixed`, `moves`, `storm`, `tls` | 231 | 595,902 | B12, D17, D24, D25, D36, D90 | D16, D22, D35 | 51 |
+| `5b9db20` | 262260 | Only the fault `slow-all-disks`, once | 1 | 33,134 | B11 | | 45 |
+| `954f103` | 180584 | All eleven | 290 | 801,424 | B1–B3, B6, B10–B12, D4, D12, D16, D17, D24, D25, D36, D90 | B4, D1, D18, D22, D35 | 43 |
+| `3ebacfa` | 900396 | All eight, by the check as it was at `e6206ed` | 222 | 659,554 | B11, D24; and B4, D15, D16, D18, D19 ¹² | B12, D1, D17, D22, D35, D36 | 42 |
+| `3ebacfa` | 839179 | All eleven | 275 | 953,160 | B1, B2, B11, B12, D24, D25, D36 | B4, B8, D1, D8, D16–D18, D22, D35, D90 ¹³ | 46 |
+| `3ebacfa` | 811513 | All but `storage` and the two `known-` | 244 | 690,121 | B12, D17, D22, D24, D25, D36, D90 | D16 | 55 |
+| `3ebacfa` | 487870 | `brokers`, `known-restarts`, `mixed`, `moves`, `storm` | 199 | 408,488 | B11, B12, D17, D24, D25, D36, D90 | D1, D16, D22, D35 | 48 |
+| `f18268e` | 697492 | `mixed`, `moves`, `storm`, `tls` | 191 | 304,236 | B11, B12, D17, D22, D24, D25, D36, D90; and D15 ¹⁴ | B4, D5, D16 | 45 |
+| `f18268e` | 572688 | `brokers`, `moves`, `storm` | 173 | 263,750 | D24, D25 | D16, D17 | 52 |
+| `c948b67` | 252041 | `brokers`, `known-restarts`, `mixed`, `moves`, `storm` | 184 | 386,236 | B11, B12, D16, D24, D25, D36, D90 | D1, D17, D22, D35 | 47 |
+| `c948b67` | 491132 | `brokers`, `etcd`, `mixed`, `moves`, `storm` | 200 | 370,066 | B12, D1, D24, D25, D36, D90; and D34 ¹⁵ | D16, D17, D22, D35 | 48 |
+| `c948b67` | 996058 | `brokers`, `mixed`, `moves`, `proxy`, `storm` | 203 | 381,691 | B12, D17, D24, D25, D35, D36, D90 | D16 | 50 |
+| `c948b67` | 362922 | `brokers`, `disks`, `mixed`, `moves`, `storm` | 206 | 414,576 | D24, D25 | B12, D16, D17, D22, D35, D36 | 55 |
+| `ccdd703` | 677659 | `brokers`, `mixed`, `moves`, `storage`, `storm` | 196 | 367,144 | B12, D24, D25, D36, D90 | D16, D17, D22 | 52 |
+| `ccdd703` | 403364 | `brokers`, `mixed`, `moves`, `storm`, `tls` | 211 | 372,432 | B12, D17, D24, D25, D36, D90 | D16 | 51 |
+| `51757b8` | 533792 | All eleven | 267 | 768,546 | B1, B2, B11, B12, D17, D24, D25, D36, D90 | D1, D16, D22, D35 | 51 |
+| `51757b8` | 220415 | `mixed`, `moves`, `storage`, `storm` | 176 | 272,134 | B12, D1, D24, D25, D36, D90 | D16, D17 | 51 |
+| `51757b8` | 144246 | All eight, by the check as it was at `e6206ed` | 233 | 482,563 | B1, B2, B11, D24; and B4, D15, D16, D18, D19 ¹² | B12, D1, D17, D22, D35, D36 | 39 |
+| `c2a6fd2` | 79258 | All eleven | 256 | 888,171 | B1, B2, B4, B11, B12, D17, D18, D24, D25, D36 | D1, D16, D22, D35 | 50 |
+| `c2a6fd2` | 395724 | All eleven | 302 | 970,324 | B1, B2, B11, D17, D24, D25 | B12, D1, D16, D22, D35, D36 | 51 |
+| `c2a6fd2` | 205029 | All eleven | 291 | 979,934 | B1, B2, B11, B12, D17, D24, D25, D36, D90 | D1, D16, D22, D35 | 51 |
+| `c2a6fd2` | 201297 | `brokers`, `known-restarts`, `storm`, by the check as it was at `e6206ed` | 167 | 286,719 | B11, D24; and B4, D15, D16, D18, D19 ¹² | B12, D1, D22, D35, D36 | 38 |
+| `ce8e3e9` | 132238 | `brokers`, `disks`, `etcd`, `mixed`, `moves`, `storm` | 197 | 453,727 | B12, D22, D24, D25, D35, D36, D90 | D16, D17 | 54 |
+| `ce8e3e9` | 785980 | `known-network`, `mixed`, `proxy`, `storage`, `tls` | 79 | 404,180 | B11, D17, D24, D25 | B12, D1, D16, D22, D36 | 51 |
+| `0911244` | 75008 | `disks`, `known-restarts`, `mixed`, `moves`, `storm` | 183 | 373,505 | B1, B2, B11, D17, D24, D25 | B12, D1, D16, D22, D35, D36 | 49 |
+| `e23c4ba` | 413520 | All eleven | 254 | 771,013 | B1, B2, B4, B11, B12, D18, D22, D24, D25, D36 | D1, D16, D17, D35, D90 | 48 |
+| `e23c4ba` | 638505 | All eleven | 246 | 718,739 | B1, B2, B4, B11, B12, D1, D16, D24, D25, D36 | D17, D22, D35 | 51 |
+| `e23c4ba` | 691592 | All eleven | 239 | 765,481 | B1, B2, B11, B12, D1, D17, D22, D24, D25, D32, D35, D36, D90 | D16 | 48 |
+| `e23c4ba` | 704446 | All eleven | 236 | 637,136 | B1, B2, B4, B11, B12, D5, D17, D22, D24, D25, D36, D90 | D1, D16, D35 | 49 |
+
+¹ The check grew during these runs, so the same seeds now give other runs. ² `known-restarts` with the seed 11, and `last-copy-pauses` with 6 and 7.
+³ With this seed the count of broken promises rose to 17, but the other four numbers were not kept.
+⁴ The check's rule for chunks was wrong. Judged again by its replacement, these three held.
+⁵ These were trials of [the wider check](promise-check.md#a-wider-check), which all later runs use. It has four clients and eleven scenarios.
+⁶ The check misread these four, and its record cannot be judged again for them. This row and that of `0037e9f` were judged again after a mend of `wire-order`.
+⁷ Before that mend, B4 and D18 failed too, on the wire alone, for readers of pulsar-rs that missed nothing.
+⁸ A run at `657ee47` with the seed 201607 was stopped after two minutes, without a verdict, because a later fix had come.
+⁹ The run was stopped before those two had a verdict. ¹⁰ Another program on the machine killed three storage nodes by mistake, in the same second. No node ended by itself.
+¹¹ These four fail by the first rules for chunks and for the last sequence ID. Judged again by [their replacements](promise-check.md#the-checks-after-529bff6), they held.
+¹² These five fail by the same two rules, and by the padding after Go's seek. Judged again by the present rules, they held.
+¹³ One subscription lost 8,045 messages. The check puts that down to Go's client, but [the broker provoked it](promise-check.md#the-checks-at-3ebacfa).
+¹⁴ The check misjudged this one. Judged again after [a mend](promise-check.md#the-check-at-f18268e), it held.
+¹⁵ Java's process started so late that its topics [had yet to be created](promise-check.md#the-checks-after-f18268e) when etcd lost its quorum.
+[The journal](promise-check.md) explains each finding of these runs. Those at `e6206ed` judged the list up to D63.
