@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build bench test cases known-issues golden settings fixture soak replay model fuzz fuzz-guided mutants demo drills lint tools
+.PHONY: build bench test cases known-issues golden settings fixture soak fingerprint replay model fuzz fuzz-guided mutants demo drills lint tools
 .PHONY: help audit promises client-suites pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
@@ -37,6 +37,10 @@ fixture: tools
 SEEDS ?= 100000
 soak: tools
 	cargo run --profile soak --locked -p sim -- --seeds $(SEEDS)
+
+## Print a digest of what the fixed seeds do. A change that only moves code leaves it as it was.
+fingerprint: tools
+	@cargo run --quiet --profile soak --locked -p sim -- --first 0 --seeds 1000 | grep -E '^(digest|seed [0-9]+ failed)'
 
 ## Print the whole trace of one seed: make replay SEED=7.
 replay: tools

@@ -32,6 +32,7 @@ mod workload;
 mod world;
 
 pub use check::{Promise, Violation};
+pub use client::Kind;
 pub use fault::{Fault, Script};
 pub use run::{Report, Run};
 pub use soak::{Soak, Tally};

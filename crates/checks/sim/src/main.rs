@@ -95,6 +95,7 @@ fn soak(args: &Args) -> bool {
     for mark in tally.unreached() {
         println!("never reached: {mark}");
     }
+    println!("digest of the fingerprints: {:016x}", tally.digest);
     for (seed, (violation, events)) in &tally.failures {
         println!("seed {seed} failed after {events} events: {violation}");
     }

@@ -48,8 +48,18 @@ pub struct Question {
     inquiry: Inquiry,
     /// False once the caller has been told "unknown".
     is_awaited: bool,
-    /// It was held up inside the store before a restore, which none of the store's processes outlives.
-    predates_restore: bool,
+    was_sent_before_restore: bool,
+    was_held_up_before_restore: bool,
+}
+
+impl Question {
+    /// None of the store's processes or connections outlives a restore, and nor does what they hold. Only a caller that
+    /// is still running can connect to the restored store.
+    fn is_ended_by_restore(&self, env: &Env) -> bool {
+        let has_caller = env.checker.predates_restore(self.caller.incarnation);
+        env.checker.has_restored()
+            && (self.was_held_up_before_restore || (self.was_sent_before_restore && !has_caller))
+    }
 }
 
 pub struct Answer {
@@ -88,10 +98,14 @@ pub fn is_in_touch(env: &Env, host: Host) -> bool {
 
 pub fn ask(env: &mut Env, caller: Caller, inquiry: Inquiry) {
     let latency = env.network.latency();
-    env.agenda.after(
-        latency,
-        Event::Question(Box::new(Question { caller, inquiry, is_awaited: true, predates_restore: false })),
-    );
+    let question = Question {
+        caller,
+        inquiry,
+        is_awaited: true,
+        was_sent_before_restore: !env.checker.has_restored(),
+        was_held_up_before_restore: false,
+    };
+    env.agenda.after(latency, Event::Question(Box::new(question)));
 }
 
 /// Keeps a watch's list of the keys that it has told of. A broken watch starts again from a snapshot,
@@ -127,7 +141,7 @@ impl Metadata {
     pub fn on_question(&mut self, env: &mut Env, mut question: Box<Question>) -> Option<Rewritten> {
         let (caller, host) = (question.caller, question.caller.address.host);
         let is_rewrite = matches!(question.inquiry, Inquiry::Storage(reconcile::Question::Rewrite { .. }));
-        if is_rewrite && question.predates_restore && env.checker.has_restored() {
+        if is_rewrite && question.is_ended_by_restore(env) {
             return None;
         }
         if question.is_awaited && (!is_in_touch(env, host) || self.dice.chance(self.flakiness)) {
@@ -145,7 +159,7 @@ impl Metadata {
                 }
                 1 => {
                     probe::reached("fault: metadata request applies late");
-                    question.predates_restore = !env.checker.has_restored();
+                    question.was_held_up_before_restore = !env.checker.has_restored();
                     env.agenda.after(self.dice.millis(1..=8_000), Event::Question(question));
                     return None;
                 }

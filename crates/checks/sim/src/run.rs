@@ -8,6 +8,7 @@ use std::sync::Once;
 use probe::Bug;
 
 use crate::check::{Promise, Violation};
+use crate::client::Kind;
 use crate::dice::Dice;
 use crate::fault::{Fault, Script};
 use crate::scenario::Scenario;
@@ -30,6 +31,8 @@ pub struct Run {
     pub is_short_of_steps: bool,
     /// Whether to begin with the balancer's drill, which few seeds would draw.
     pub drills_growth: bool,
+    /// Every client is of this family, and every topic has a reader that seeks all the time.
+    pub seekers: Option<Kind>,
     /// Whether to keep a trace in words, which is many times slower.
     pub traced: bool,
 }
@@ -62,6 +65,7 @@ impl Run {
             is_short_of_memory: false,
             is_short_of_steps: false,
             drills_growth: false,
+            seekers: None,
             traced: false,
         }
     }
@@ -86,6 +90,7 @@ impl Run {
         if self.is_short_of_steps {
             scenario.tuning.topics.budgets.steps_per_turn = 8;
         }
+        scenario.seekers = self.seekers;
         let mut world = World::new(scenario, &mut dice, self.traced);
         probe::plant(self.bug);
         let violation = catch(|| world.live());

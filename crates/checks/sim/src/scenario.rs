@@ -13,6 +13,7 @@ use storage_engine::reconciler;
 use strum::IntoEnumIterator;
 use topics::TopicTuning;
 
+use crate::client::Kind;
 use crate::dice::Dice;
 use crate::drill::{DRILLS, Drill};
 use crate::fault::{Fault, Script};
@@ -65,6 +66,8 @@ pub struct Scenario {
     pub has_turnover: bool,
     /// Until the faults end, brokers have memory for only a few topics, clients and producer names.
     pub is_crowded: bool,
+    /// Every topic has a reader of this family, which seeks all the time. No seed draws it.
+    pub seekers: Option<Kind>,
 }
 
 impl Scenario {
@@ -245,6 +248,7 @@ impl Scenario {
             is_doomed: false,
             has_turnover: false,
             is_crowded: false,
+            seekers: None,
         }
     }
 }

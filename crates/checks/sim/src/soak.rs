@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use probe::Bug;
+use rustc_hash::FxBuildHasher;
 
 use crate::{Fault, Report, Run, Violation};
 
@@ -29,6 +31,8 @@ pub struct Tally {
     pub events: u64,
     pub entries: u64,
     pub virtual_seconds: u64,
+    /// Of all the seeds' fingerprints, in whatever order they ended.
+    pub digest: u64,
     /// For each fault and rare branch: in how many seeds it was reached, and how many times in all.
     pub reached: BTreeMap<&'static str, (u64, u64)>,
     /// By seed, with the number of events that it took, so that the shortest can be read first.
@@ -87,6 +91,7 @@ impl Soak {
 impl Tally {
     fn add(&mut self, seed: u64, report: Report) {
         self.seeds += 1;
+        self.digest = self.digest.wrapping_add(FxBuildHasher.hash_one((seed, report.fingerprint)));
         self.events += report.events;
         self.entries += report.entries as u64;
         self.virtual_seconds += report.virtual_seconds;

@@ -81,8 +81,12 @@ impl Workload {
                     plan.starts_at == InitialPosition::Earliest && scenario.retention.is_none();
                 roles.extend(self.consumers(&plan));
             }
-            if self.dice.chance(0.5) {
-                roles.push(Role::Consumer(Consumer::new(self.consumer_plan(topic, None, false))));
+            if self.dice.chance(0.5) || scenario.seekers.is_some() {
+                let mut plan = self.consumer_plan(topic, None, false);
+                if scenario.seekers.is_some() {
+                    plan.habits.seek = 0.2;
+                }
+                roles.push(Role::Consumer(Consumer::new(plan)));
             }
             for mut role in roles {
                 let from = if self.dice.chance(0.2) {
@@ -149,7 +153,10 @@ impl Workload {
 
     fn client(&mut self, number: usize, env: &mut Env, scenario: &Scenario) -> Client {
         let temper = Temper {
-            kind: if scenario.is_by_number { Kind::Java } else { self.dice.pick(&CLIENTS) },
+            kind: match scenario.is_by_number {
+                true => Kind::Java,
+                false => scenario.seekers.unwrap_or_else(|| self.dice.pick(&CLIENTS)),
+            },
             tick_millis: (scenario.duration.as_millis() as u64 / TICKS).clamp(10, 100),
             keep_alive: self.dice.millis(500..=10_000),
             operation_timeout: self.dice.millis(1_000..=20_000),

@@ -54,12 +54,3 @@ fn a_restore_is_found_although_the_nodes_that_know_joined_after_the_backup() {
 fn a_restore_is_found_although_a_disk_is_emptied() {
     is_found_in_time(Script::DiskEmptied, Bug::RollCallOnlyIfDeclared);
 }
-
-/// See `journal/bugs/the-checker-counted-a-late-seek-twice.md`. Only this seed is known to show it.
-#[test]
-#[should_panic(expected = "entry: 0 } without Position { generation: 10, entry: 0 }")]
-fn known_issue_the_checker_applies_no_late_seek_to_a_later_subscribe() {
-    if let Some(violation) = Run::new(24_862_900_066_365).execute().violation {
-        panic!("{violation}");
-    }
-}

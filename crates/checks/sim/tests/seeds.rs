@@ -1,7 +1,7 @@
 //! The fixed seeds, and the proof that the checks can fail.
 
 use probe::Bug;
-use sim::{Fault, Promise, Run, Soak, Violation};
+use sim::{Promise, Run, Soak, Violation};
 use strum::IntoEnumIterator;
 
 fn threads() -> usize {
@@ -14,34 +14,6 @@ fn the_fixed_seeds_keep_every_promise() {
         Soak { seeds: 0..1_000, bug: None, faults: None, threads: threads(), failures_max: 1 }.execute();
     if let Some((seed, (violation, _))) = tally.failures.first_key_value() {
         panic!("seed {seed} failed: {violation}\n`make replay SEED={seed}` prints its trace");
-    }
-}
-
-/// `journal/bugs/a-release-outlived-a-restore.md` tells the story.
-#[test]
-#[should_panic(expected = "although the store has only forgotten that it is a holder")]
-fn known_issue_an_extra_holder_without_a_watch_trusts_no_release_across_a_restore() {
-    if let Some(violation) = Run::new(24_862_900_072_735).execute().violation {
-        panic!("{violation}");
-    }
-}
-
-/// `journal/bugs/a-dead-nodes-repair-outlived-a-restore.md` tells the story.
-#[test]
-#[should_panic(expected = "a holder is released, but s6 lacks entry 0")]
-fn known_issue_a_dead_nodes_repair_seats_nobody_after_a_restore() {
-    let run = Run { faults: Some(&[Fault::RestoreMetadata]), ..Run::new(42_349_700_088_490) };
-    if let Some(violation) = run.execute().violation {
-        panic!("{violation}");
-    }
-}
-
-/// `journal/bugs/the-simulated-reader-trusted-a-lost-seek.md` tells the story.
-#[test]
-#[should_panic(expected = "15 of c2 on persistent://public/default/t1 has read None")]
-fn known_issue_the_simulated_reader_expects_nothing_of_a_seek_without_an_answer() {
-    if let Some(violation) = Run::new(77_072_500_094_296).execute().violation {
-        panic!("{violation}");
     }
 }
 

@@ -115,6 +115,9 @@ pub enum Bug {
     EveryCloseIsFinal,
     /// An ack's receipt is sent before the ack is confirmed.
     ReceiptBeforeDurable,
+    /// A reader that returns after a seek is believed to have had the message that it has sought to.
+    #[strum(props(caught_by = "a_broker_that_passes_over_a_sought_message_is_caught"))]
+    SoughtIsTaken,
     /// A damaged copy is reported as if the entry had never arrived.
     DamageIsAbsence,
     /// A producer's send is stored although an earlier one failed.

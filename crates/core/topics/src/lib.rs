@@ -50,7 +50,7 @@ pub use self::api::{
     StartAt, SubscriptionKind, admin,
 };
 pub use self::connections::Connections;
-pub use self::entries::generation_of;
+pub use self::entries::position_of;
 pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
 pub use self::settings::{BudgetTuning, TopicTuning};

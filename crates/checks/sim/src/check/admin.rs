@@ -8,8 +8,9 @@ use pulsar_wire::{Message, MessageId};
 use topics::admin::{Outcome, Request, RequestId, Verb};
 
 use super::answers::Line;
+use super::ids::position_of;
 use super::subscription::Messages;
-use super::topic::{Deletion, Stored, position_of};
+use super::topic::{Deletion, Stored};
 use super::{Asked, Checker, Label, ensure, violated};
 use crate::network::Socket;
 

@@ -7,8 +7,9 @@ use message::key_slot;
 use pulsar_wire::{HashRange, InitialPosition, Message, MessageId, SubType, Subscribe};
 
 use super::chunks::Assembly;
+use super::ids::position_of;
 use super::subscription::{Messages, Subscription};
-use super::topic::{Ordinal, Stored, Topic, position_of};
+use super::topic::{Ordinal, Stored, Topic};
 use super::{Step, ensure, violated};
 
 /// With four digits, a subscription's name such as pulsar-rs draws.
@@ -26,6 +27,7 @@ enum Start {
 #[derive(Default)]
 pub struct Career {
     first_requested_at: Option<Step>,
+    last_requested_at: Step,
     /// Since when it has been attached without closing.
     pub attached_since: Option<Step>,
     /// The name that came with the answer to its last attach.
@@ -39,9 +41,17 @@ pub struct Career {
 }
 
 impl Career {
+    /// A seek that the next subscribe has overtaken was given up with its connection. It says nothing of later starts.
+    pub fn note_seek(&mut self, attachment: &Attachment, request_id: u64) {
+        if attachment.requested_at == self.last_requested_at {
+            self.seek = Some((request_id, false));
+        }
+    }
+
     /// `repeats` is for pulsar-rs, whose reader names its old start when it wants to go on after its acks.
     pub fn resume(&mut self, attachment: &mut Attachment, subscribe: &Subscribe, repeats: bool) {
         attachment.first_requested_at = *self.first_requested_at.get_or_insert(attachment.requested_at);
+        self.last_requested_at = attachment.requested_at;
         // It has not heard that answer. Go's client then fails to create the reader, so this is a new one.
         if self.given_name.as_ref().is_some_and(|name| *name != subscribe.consumer_name) {
             self.attached_since = None;

@@ -9,8 +9,9 @@ use message::{Body, Metadata};
 use pulsar_wire::{Message, MessageId};
 
 use super::answers::Line;
+use super::ids::{entry_of, stands_in};
 use super::topic::{Ordinal, Topic};
-use super::{Checker, Label, Step, ensure, position_of, violated};
+use super::{Checker, Label, Step, ensure, violated};
 
 /// The chunks that an attachment has been sent of a message whose last one has yet to come.
 #[derive(Default)]
@@ -130,11 +131,10 @@ impl Assembly {
             return;
         }
         let is_own = |(&chunk, (given, bytes)): (&Ordinal, &(MessageId, Bytes))| {
-            let stands_in =
-                given.ledger == id.ledger && [id.entry, id.entry + (1 << 48)].contains(&given.entry);
-            let position = position_of(given.ledger, given.entry);
+            let position = entry_of(given.ledger, given.entry);
             let is_there = |at| topic.find(at).is_some_and(|it| topic.log[it].payload.bytes == bytes);
-            topic.log[chunk].payload.bytes == bytes && (stands_in || position.is_some_and(is_there))
+            topic.log[chunk].payload.bytes == bytes
+                && (stands_in(*given, id) || position.is_some_and(is_there))
         };
         ensure!(
             !last.chunks.is_empty()

@@ -9,6 +9,7 @@ mod attachment;
 mod chunks;
 mod duplicates;
 mod histories;
+mod ids;
 mod label;
 mod ledgers;
 mod records;
@@ -38,12 +39,12 @@ pub use self::chunks::is_early_chunk;
 use self::duplicates::Patience;
 use self::histories::Histories;
 pub use self::histories::Recollection;
+pub use self::ids::position_of;
 pub use self::label::{Label, SenderId, Serial};
 use self::ledgers::Ledgers;
 use self::rivals::Rivals;
 pub use self::seats::Word;
 use self::subscription::{Messages, Subscription};
-pub use self::topic::position_of;
 use self::topic::{Ordinal, Topic};
 pub use self::violation::{Promise, Violation};
 pub(crate) use self::violation::{ensure, violated};
@@ -245,6 +246,7 @@ impl Checker {
         let topic = &mut self.topics[index];
         topic.former_ledgers.extend(topic.chain());
         (topic.is_forgotten, topic.ledger, topic.log) = (true, None, Vec::new());
+        topic.ids = ids::Ids::default();
         topic.receipts_since.clear();
         topic.times_forgotten += 1;
         self.subscriptions.retain(|(topic, _), _| *topic != index);
@@ -311,7 +313,7 @@ impl Checker {
     fn check_id(&mut self, topic: usize, id: MessageId, body: &Body) {
         let first = self.named.entry((id.ledger, id.entry)).or_insert_with(|| body.bytes.clone());
         ensure!(duplicates::is_same(first, &body.bytes), Order, "{id:?} names two messages");
-        self.topics[topic].check_rising(id.ledger);
+        self.topics[topic].check_rising(id);
     }
 
     /// The topic's last message, unless it has none left.

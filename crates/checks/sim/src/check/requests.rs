@@ -6,8 +6,8 @@ use pulsar_wire::{
 };
 
 use super::attachment::{Attachment, unacked_in};
+use super::ids::{entry_of, position_of};
 use super::subscription::{Messages, Subscription};
-use super::topic::position_of;
 use super::{Asked, Checker, Label};
 use crate::network::Socket;
 
@@ -19,13 +19,13 @@ impl Checker {
             && let Some(career) = self.careers.get_mut(&(attachment.topic, ack.consumer_id))
         {
             career.acked =
-                ack.ids.iter().map(|id| position_of(id.ledger, id.entry)).fold(career.acked, Ord::max);
+                ack.ids.iter().map(|id| entry_of(id.ledger, id.entry)).fold(career.acked, Ord::max);
         }
         if let Command::Seek(seek) = &frame.command
             && let Some(attachment) = self.attachments.get(&(socket, seek.consumer_id))
             && let Some(career) = self.careers.get_mut(&(attachment.topic, seek.consumer_id))
         {
-            career.seek = Some((seek.request_id, false));
+            career.note_seek(attachment, seek.request_id);
         }
         if let Command::CloseConsumer(close) = &frame.command
             && let Some(attachment) = self.attachments.get(&(socket, close.consumer_id))
@@ -88,9 +88,9 @@ impl Checker {
                 let attachment =
                     self.attachments.get_mut(&(socket, request.consumer_id)).expect("it has attached");
                 let topic = &self.topics[attachment.topic];
-                attachment.refused.extend(
-                    request.ids.iter().filter_map(|id| topic.find(position_of(id.ledger, id.entry)?)),
-                );
+                attachment
+                    .refused
+                    .extend(request.ids.iter().filter_map(|id| topic.find(entry_of(id.ledger, id.entry)?)));
             }
             Command::Seek(seek) => self.on_seek(socket, seek),
             // Clients do this only where the subscription will be made again from the earliest message.
@@ -183,8 +183,7 @@ impl Checker {
         let Some(name) = attachment.subscription.clone() else { return };
         let mut covered = Vec::new();
         for id in &ack.ids {
-            let ordinal =
-                position_of(id.ledger, id.entry).and_then(|at| self.topics[attachment.topic].find(at));
+            let ordinal = entry_of(id.ledger, id.entry).and_then(|at| self.topics[attachment.topic].find(at));
             // It may give up a message's first chunk, whose id may be a stand-in.
             let Some(ordinal) = ordinal else {
                 assert!(

@@ -10,6 +10,7 @@ use message::Metadata;
 use pulsar_wire::MessageId;
 
 use super::duplicates::Patience;
+use super::ids::{Ids, entry_of, position_of};
 use super::ledgers::{Chain, Ledgers};
 use super::sender::{Numbers, Sender};
 use super::{Label, SenderId, Serial, Step, ensure, is_early_chunk, violated};
@@ -48,6 +49,7 @@ pub struct Topic {
     pub shard: ShardId,
     pub ledger: Option<LedgerId>,
     pub log: Vec<Stored>,
+    pub ids: Ids,
     /// The state ledger is known to hold the times of the entries before this.
     saved: Ordinal,
     /// By their ids.
@@ -84,10 +86,6 @@ pub struct Deletion {
     pub last_id: (i64, i64),
 }
 
-pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
-    Some(Position { generation: topics::generation_of(ledger)?, entry: entry.try_into().ok()? })
-}
-
 impl Stored {
     /// One bit for each message of the entry.
     pub fn all_messages(&self) -> u64 {
@@ -103,6 +101,7 @@ impl Topic {
             shard,
             ledger: None,
             log: Vec::new(),
+            ids: Ids::default(),
             saved: 0,
             senders: Vec::new(),
             latest_sends: BTreeMap::new(),
@@ -124,8 +123,8 @@ impl Topic {
     }
 
     /// A later generation's ids must be the higher ones, whatever has been deleted or lost between the two.
-    pub fn check_rising(&mut self, ledger: i64) {
-        let generation = topics::generation_of(ledger).unwrap_or_default();
+    pub fn check_rising(&mut self, MessageId { ledger, entry, .. }: MessageId) {
+        let generation = position_of(ledger, entry).map(|position| position.generation).unwrap_or_default();
         if self.numbers_given.insert((generation, ledger)) {
             let numbers = self.numbers_given.iter().map(|&(_, number)| number);
             ensure!(numbers.is_sorted(), Order, "{}: the ids fall, in {:?}", self.name, self.numbers_given);
@@ -157,9 +156,10 @@ impl Topic {
 
     /// A broker names `id` to a client, so it must be in the log from now on.
     pub fn expose(&mut self, now: Step, ledgers: &mut Ledgers, id: MessageId) -> Ordinal {
-        let Some(position) = position_of(id.ledger, id.entry) else {
+        let Some(position) = entry_of(id.ledger, id.entry) else {
             violated!(RightAnswer, "{}: {id:?} names no entry", self.name)
         };
+        self.ids.note(&self.name, position, id);
         if position.generation == ledgers.open_generation(self.shard) {
             self.extend(now, ledgers, position.generation, position.entry + 1);
         }

@@ -76,7 +76,7 @@ pub struct Consumer {
     /// Its last cumulative ack on this attachment, unless it has asked for redelivery.
     acked_through: (i64, i64),
     is_seeking: bool,
-    /// The seek of a reader of Go's, which is owed the message that it names only once it hears of success.
+    /// The seek of a reader, which is owed the message that it names only once it hears of success.
     unconfirmed_seek: Option<u64>,
     is_winding_down: bool,
 }
@@ -359,7 +359,7 @@ impl Consumer {
             publish_time: by_time.then_some(publish_time),
         });
         (self.is_seeking, self.start, self.reached) = (true, MessageId::new(id.ledger, id.entry), None);
-        if self.plan.subscription.is_none() && self.name.is_some() && messages == 1 {
+        if self.plan.subscription.is_none() && messages == 1 {
             (self.unconfirmed_seek, self.reached) = (Some(request_id), position_of(id.ledger, id.entry));
         }
     }

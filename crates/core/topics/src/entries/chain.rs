@@ -39,8 +39,15 @@ const COUNT_BITS: u32 = 26;
 /// Earlier builds raised the tags by this much for each skip, up to so many times. Their ids keep their meaning.
 const EARLIER_SKIPS: (u64, u64) = (TAGS / 64, 32);
 
+/// The first position that is not before this id, in a generation that this build has opened. `None` is before them all.
+///
+/// It lets the simulator's checker do without any knowledge of how an id is made up.
+pub fn position_of(id: MessageId) -> Option<Position> {
+    Some(Position { generation: generation_of(id.ledger)?, entry: id.entry.try_into().ok()? })
+}
+
 /// The generation that the ledger number of a message id names. `None` is before them all.
-pub fn generation_of(ledger: i64) -> Option<GenerationId> {
+fn generation_of(ledger: i64) -> Option<GenerationId> {
     let number = u64::try_from(ledger).ok()?;
     Some(match number.checked_sub(SKIPPED_FROM) {
         Some(rest) => GenerationId::new(

@@ -9,7 +9,7 @@ mod window;
 use ledger::{Position, WallTime};
 use message::Metadata;
 
-pub use self::chain::{Chain, Link, Offset, Start, generation_of};
+pub use self::chain::{Chain, Link, Offset, Start, position_of};
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
 pub use self::timeline::{Candidates, Timeline};

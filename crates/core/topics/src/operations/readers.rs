@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::{LedgerId, Now, Time};
+use probe::Bug;
 
 use crate::api::{
     Ack, Attach, ConsumerOptions, EntryPart, Events, Habits, Handle, Mark, MessageId, Refusal, RefusalKind,
@@ -174,6 +175,9 @@ impl<'a> Arrival<'a> {
         };
         match self.place(topic).filter(names_taken) {
             Some(place) if self.request.mark.is_some() && self.has_acked_start(place, topic) => {
+                StartReason::Taken
+            }
+            Some(Place { reason: StartReason::Sought, .. }) if probe::planted(Bug::SoughtIsTaken) => {
                 StartReason::Taken
             }
             None | Some(Place { reason: StartReason::Sought, .. } | Place { asked: None, .. }) => {
