@@ -1,6 +1,6 @@
 # A dead node's repair reached the etcd that was restored after it
 
-**Status.** Open. The check is right about the state, but the simulator most likely reached it by a delivery that a real network cannot make.
+**Status.** Mended, in the simulator. The check was right about the state, but the simulator reached it by a delivery that a real network cannot make.
 
 **Symptom.** At `e23c4ba`, the simulator's seed 42349700088490 with `--faults restore-metadata` breaks promise 1: "a holder is released, but s6 lacks entry 0 of ledger 1
 of shard-0-generation-6". It is no regression: `c2a6fd2` fails with the same words at the same simulated time.
@@ -25,9 +25,6 @@ It would take something like a proxy that keeps a dead caller's request and send
 leaves the record naming one copy that does not exist, and may let `s1` drop a real one. The other seats keep theirs, so a loss should take a further fault before repair has made up for it.
 That was not tested, and the real etcd client's retries were not examined.
 
-**Fix.** The simulator should discard every rewrite that was sent before a restore by a process that has since died, or on a connection that the restore ended. That makes it kinder, so it needs a review.
-To guard the product too, a rewrite could also compare the ID of the roll call under which its record was read, although a restored etcd answers for a moment before its roll call begins.
-
-No fix has been tried.
-
-**Test.** `known_issue_a_dead_nodes_repair_seats_nobody_after_a_restore` replays the seed, and is expected to fail.
+**Fix.** A line of trace confirmed the inference: the rewrite left at 11.570 s with a delay of 1.506 s. The simulator now discards a rewrite that was on the network at a restore
+if its sender had died by then (`Question::is_ended_by_restore`), and the seed passed. To discard every rewrite from before a restore would cure it too, but is too kind:
+a living sender may still be connecting, and so reach the restored etcd.

@@ -1,9 +1,11 @@
 # The simulator's checker counts a late seek for the wrong subscribe
 
+**Mended**, in the checker.
+
 **How it showed.** Seed 24862900066365 at `e23c4ba` reports a break of promise 2: a Java reader gets 12:0 without 10:0. The seed passes at `0911244`.
 No message is skipped. The trace shows that this reader received 10:0 at 3.945 s, acked it, and named it as its start when it reconnected.
 
-**Cause.** The fault is the checker's, and it is open.
+**Cause.** The fault was the checker's.
 
 1. At 2.183 s the reader seeks to 3:1. That request is held up, and the client gives up the connection.
 2. At 3.186 s its subscribe from 3:1 arrives on a new connection.
@@ -17,9 +19,7 @@ Seed 42349700060830 with `--faults restore-metadata` has the same four steps. Bo
 
 It is no regression. The broker passes over the start only of a reader that it knows again, which it does by Java's high request IDs. The simulated client [has had those only since `fcd8eb36`](the-simulated-java-counted-from-zero.md).
 
-**Fix.** None has landed. One was tried, and has not yet been attacked: `check/requests.rs` notes a seek only if it comes on the attachment of the consumer's latest subscribe.
-The seed then passes to its end. No other seed was run with it, and it makes a check kinder, so it needs a review by someone else first.
+**Fix.** `Career::note_seek` notes a seek only if it comes on the attachment of the consumer's latest subscribe. Both seeds then passed.
 
-**Cost.** None to the product. A soak can report this false failure.
-
-**Test.** `known_issue_the_checker_applies_no_late_seek_to_a_later_subscribe` replays the seed, and is expected to fail. A change to what the seed does can make it pass without a fix.
+**Test.** The fix makes a check kinder, so `sim/tests/seeks.rs` shows that it still catches a broker which passes over a sought message: 119 of 300 seeds with
+readers that seek all the time do, against 1 of 600 of the usual ones. The seed is not pinned, since any change of behaviour gives it another course.

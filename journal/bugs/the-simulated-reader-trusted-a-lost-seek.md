@@ -1,5 +1,7 @@
 # The simulator expected a Java reader to go back after a seek that never arrived
 
+**Mended**, in the simulated client.
+
 **How it showed.** At `e23c4ba`, seed 42349700098861 with `--faults restore-metadata` fails "progress after healing": after a restore, reader 6 of c0 is attached and "has read None" of a topic that ends at entry 2 of generation 1.
 It fails at `bd8cce9` too. It passes at `0911244`, but there the run takes another course, and the topic has later messages.
 
@@ -21,9 +23,8 @@ That the real Java client fails a seek whose connection is lost, and then goes o
 
 Seed 77072500094296 has the same shape without a restore, and the same commit exposes it. Its reader has taken the topic's last message and seeks to it. That seek does reach the broker, but the connection closes before any answer.
 
-**What a fix would be.** Let the simulated Java reader also use `unconfirmed_seek`: it does not demand the one message that it has sought to, and has had already, until it hears that the seek has succeeded.
-It must still demand every later message, and that one too after a success. Someone else should check that the test stays as strict, and this seed should be replayed.
+**Fix.** Every simulated reader now uses `unconfirmed_seek`: it does not demand the one message that it has sought to, and has had already, until it hears that the seek has succeeded.
+It still demands every later message, and that one too after a success. Both seeds then passed. The real client was checked meanwhile: with Java 4.2.4 such a seek raises an error,
+and the message does not come again, on Ledgerline and on Pulsar alike.
 
-No fix has been tried.
-
-**Test.** `known_issue_the_simulated_reader_expects_nothing_of_a_seek_without_an_answer` replays the second seed, and is expected to fail.
+**Test.** `sim/tests/seeks.rs` shows that the kinder client still catches a broker which passes over a sought message.
