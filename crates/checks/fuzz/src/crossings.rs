@@ -20,15 +20,20 @@ struct Scene {
     rig: Rig,
     client: ClientId,
     ids: Vec<MessageId>,
+    reader: Subscribe,
 }
 
 impl Scene {
     /// Three messages, and a reader that is attached.
     fn new(version: &str) -> Self {
+        Self::with(version, reader())
+    }
+
+    fn with(version: &str, reader: Subscribe) -> Self {
         let mut rig = Rig::new(Tuning::default());
         let client = rig.connect_as(version, 21);
         rig.port.listener = Some(client);
-        let mut scene = Self { rig, client, ids: Vec::new() };
+        let mut scene = Self { rig, client, ids: Vec::new(), reader };
         scene.ask(Producer { topic: TOPIC.into(), producer_name: Some("p".into()), ..Producer::default() });
         for sequence_id in 0..3 {
             let body =
@@ -39,7 +44,7 @@ impl Scene {
             scene.ids.push(receipt.message_id);
         }
         scene.ask(pulsar_wire::CloseProducer::default());
-        scene.ask(reader());
+        scene.ask(scene.reader.clone());
         scene
     }
 
@@ -104,13 +109,18 @@ impl Scene {
 
     /// The entries that the reader is sent once it has attached again.
     fn read_again(&mut self) -> Vec<MessageId> {
-        self.ask(reader());
+        self.ask(self.reader.clone());
         self.ask(Flow { consumer_id: 0, permits: 10 }).into_iter().filter_map(id_of).collect()
     }
 }
 
 fn id_of(command: Command) -> Option<MessageId> {
     if let Command::Message(it) = command { Some(it.message_id) } else { None }
+}
+
+/// A reader of pulsar-rs whose application has left one of its names to the client.
+fn reader_with_a_drawn_name() -> Subscribe {
+    Subscribe { consumer_name: "consumer_x7Qk2ZpB".into(), ..reader() }
 }
 
 fn reader() -> Subscribe {
@@ -392,7 +402,7 @@ fn known_issue_a_seek_of_javas_that_crosses_a_planned_move_succeeds() {
 
 #[test]
 fn what_pulsar_rs_acks_before_it_hears_of_an_unload_does_not_come_again() {
-    let mut scene = Scene::new("pulsar-rs-v6.9.1");
+    let mut scene = Scene::with("pulsar-rs-v6.9.1", reader_with_a_drawn_name());
     scene.ask(Flow { consumer_id: 0, permits: 10 });
     scene.unload();
     scene.ask(Ack { ids: vec![AckId::new(scene.ids[0].ledger, scene.ids[0].entry)], ..Ack::default() });
@@ -430,7 +440,8 @@ fn with_a_queue() -> Scene {
 
 #[test]
 fn what_pulsar_rs_has_queued_at_an_unload_does_not_come_again() {
-    let mut scene = with_a_queue();
+    let mut scene = Scene::with("pulsar-rs-v6.9.1", reader_with_a_drawn_name());
+    scene.ask(Flow { consumer_id: 0, permits: 2 });
     scene.unload();
     assert!(matches!(scene.answer_eviction()[..], [Command::Success(_)]));
     assert_eq!(scene.read_again(), scene.ids[2..]);
@@ -463,12 +474,15 @@ fn a_reader_of_pulsar_rs_that_is_made_anew_begins_at_its_start() {
 
 /// The same, but its application closes it just after its client has read the eviction.
 #[test]
-#[should_panic(expected = "the new reader misses what the old one had queued")]
-fn known_issue_a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start() {
-    let mut scene = with_a_queue();
-    scene.unload();
-    scene.answer_eviction();
-    assert_eq!(scene.read_again(), scene.ids, "the new reader misses what the old one had queued");
+fn a_reader_of_pulsar_rs_that_is_made_anew_at_an_unload_begins_at_its_start() {
+    for acked in 0..=2 {
+        let mut scene = with_a_queue();
+        let ids = scene.ids[..acked].iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
+        scene.ask(Ack { ids, ..Ack::default() });
+        scene.unload();
+        scene.answer_eviction();
+        assert_eq!(scene.read_again(), scene.ids, "the old reader had acked {acked}");
+    }
 }
 
 #[test]

@@ -141,8 +141,12 @@ impl<'a> Arrival<'a> {
         Ok(())
     }
 
+    /// Whether the place cannot be a namesake's, so that the reader may be put beyond the start that it asks for.
     fn surely_owns(&self, place: &Place) -> bool {
-        (place.client == Some(self.attach.address.client) && !place.was_closed)
+        // The close with which such a client answers an eviction may just as well be its application's.
+        let may_have_closed =
+            place.was_closed || (self.habits.keeps_its_queue && place.reason != StartReason::Sought);
+        (place.client == Some(self.attach.address.client) && !may_have_closed)
             || self.request.has_random_name
             || self.request.mark.is_some()
     }
