@@ -8,6 +8,7 @@
 mod body;
 mod claims;
 mod compression;
+mod content;
 pub mod fields;
 mod key_hash;
 mod metadata;

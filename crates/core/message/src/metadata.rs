@@ -8,7 +8,7 @@ const PRODUCER_NAME: u64 = 1;
 const SEQUENCE_ID: u64 = 2;
 pub(crate) const PUBLISH_TIME: u64 = 3;
 const REPLICATED_FROM: u64 = 5;
-const PARTITION_KEY: u64 = 6;
+pub(crate) const PARTITION_KEY: u64 = 6;
 const COMPRESSION: u64 = 8;
 const UNCOMPRESSED_SIZE: u64 = 9;
 const BATCH_SIZE: u64 = 11;
@@ -29,9 +29,9 @@ const CHUNK_INDEX: u64 = 29;
 pub(crate) const TOKEN: u64 = 2046;
 
 /// In the header of each message inside a batch.
-const BATCHED_PROPERTIES: u64 = 1;
+pub(crate) const BATCHED_PROPERTIES: u64 = 1;
 const BATCHED_PAYLOAD_SIZE: u64 = 3;
-const BATCHED_SEQUENCE_ID: u64 = 8;
+pub(crate) const BATCHED_SEQUENCE_ID: u64 = 8;
 /// Protobuf allows no higher tag. Some clients would read the low bits of one as another field.
 const TAG_MAX: u64 = (1 << 29) - 1;
 
@@ -264,7 +264,7 @@ impl<'a> Iterator for BatchEntries<'a> {
 }
 
 /// The size that the header of a batched message gives, if all of the header is well formed.
-fn payload_size(header: &[u8]) -> Option<usize> {
+pub(crate) fn payload_size(header: &[u8]) -> Option<usize> {
     let is_sound = |field: &Result<(u64, Value), Malformed>| matches!(field, Ok((1..=TAG_MAX, _)));
     let mut size = None;
     for field in Fields::new(header) {

@@ -3,6 +3,8 @@
 //! They are made of numbers, strings and identifiers, and of no type that a topic keeps in memory. So the rest
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `docs/reference/formats.md`.
 
+mod quirks;
+
 use std::ops::Range;
 
 use ledger::meta::LimitsVersion;
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+pub use self::quirks::{PossibleZero, QuirkRecord};
 use crate::api::Counting;
 use crate::attendance::Clients;
 
@@ -98,6 +101,8 @@ pub enum Record {
     Grown(Range<u32>),
     /// The latest row of chunks before the checkpoint of which none is its message's last.
     EarlyChunks(Range<u64>),
+    /// What the workarounds for clients keep.
+    Quirk(QuirkRecord),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -826,15 +826,61 @@ fn python_s_repeat_from_zero_loses_nothing_if_its_broker_dies_again_among_the_re
     }
 }
 
-/// These are the very frames of a run from 0, which is owed its 4.
-#[test]
-#[should_panic(expected = "the repeat is stored")]
-fn known_issue_python_s_only_new_message_is_stored_once_if_its_first_repeat_is_the_one() {
+/// A second run of Python's, whose list has grown by the message 4. It sends that, and then goes through its list again.
+fn one_more_and_again() -> (Rig, Vec<Frame>) {
     let mut rig = attached(PYTHON);
     rig.send_all(A, 0..4);
     run_from_zero(&mut rig, 1, 0);
-    let frames = [4, 1, 2, 3, 4].into_iter().enumerate().map(|(nth, id)| numbered(10 + nth, id));
-    assert!(!rig.send_frames(A, frames)[4], "the repeat is stored");
+    let frames = [4, 1, 2, 3, 4].into_iter().zip(1..).map(|(id, publish_time)| dated(id, publish_time));
+    (rig, frames.collect())
+}
+
+/// But for their contents, these are the very frames of a run from 0, which is owed its 4.
+#[test]
+fn python_s_only_new_message_is_stored_once_if_its_first_repeat_is_the_one() {
+    for is_pipelined in [false, true] {
+        let (mut rig, frames) = one_more_and_again();
+        for frame in frames {
+            if is_pipelined { rig.tell(A, frame) } else { drop(rig.ask(A, frame)) }
+        }
+        rig.settle();
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4], "{is_pipelined}");
+        assert_eq!(fail_over(&mut rig, 0), 4, "{is_pipelined}");
+    }
+}
+
+#[test]
+fn python_s_repeat_of_its_only_new_message_is_dropped_wherever_the_broker_dies() {
+    for ((confirmations, kept), cut) in crash_points().flat_map(|it| (1..=5).map(move |cut| (it, cut))) {
+        let (mut rig, frames) = one_more_and_again();
+        send_through_a_crash(&mut rig, &frames[..cut], confirmations, kept);
+        fail_over(&mut rig, 100);
+        rig.send_frames(A, frames[cut..].iter().cloned());
+        assert_eq!(rig.stored(), [0, 1, 2, 3, 4], "{confirmations}, {kept:?}, {cut}");
+    }
+}
+
+#[test]
+fn python_s_repeat_of_its_only_new_message_is_dropped_in_a_batch_and_in_a_later_run() {
+    for is_new_run in [false, true] {
+        let (mut rig, _) = one_more_and_again();
+        assert_eq!(rig.send_frames(A, [batch([4], 0, 1), batch([1], 0, 2)]), [true, false]);
+        if is_new_run {
+            run_from_zero(&mut rig, 2, 0);
+        }
+        let frames = [batch(2..5, LZ4, 3), batch([4], 0, 4), batch([5], 0, 5)];
+        assert_eq!(rig.send_frames(A, frames), [false, false, true], "{is_new_run}");
+    }
+}
+
+/// Each run's 0 goes under the number 4, with the same content.
+#[test]
+fn python_loses_nothing_when_its_repeated_zero_is_dropped() {
+    let (mut rig, frames) = one_more_and_again();
+    rig.send_frames(A, frames[..2].iter().cloned());
+    run_from_zero(&mut rig, 2, 0);
+    let frames = [dated(4, 9), dated(1, 9), numbered(14, 4)];
+    assert_eq!(rig.send_frames(A, frames), [false, false, true]);
 }
 
 /// The application sends 0, 0 and 1. One that sends 0, 1 and 1 makes the same frames, and wants the last dropped.

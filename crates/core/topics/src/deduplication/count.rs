@@ -11,10 +11,11 @@ use std::ops::Range;
 
 use message::{Body, Metadata};
 
+use super::fingerprint::HashKey;
 use super::numbers::NUMBERS_END;
 use super::session::Session;
 use crate::api::Counting;
-use crate::stored::{GivenUp, Recount, SavedCount};
+use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCount};
 
 /// Beyond this many gaps the older half become one, which can only have a message stored twice. But if no send has ever
 /// come for one, and no batch hides its numbers, they are the application's own and are given up, but for the sends
@@ -35,6 +36,8 @@ struct Gaps {
     /// It is 0 once the producer has repeated one of them, if the gaps begin no earlier.
     earlier_end: u64,
     given_up: Option<GivenUp>,
+    /// The message whose number [may be given back](Count::note_repeat), or has been and is still unused.
+    possible_zero: Option<PossibleZero>,
     /// The state ledger knows of no gap that begins here or later.
     unsaved_from: Option<u64>,
 }
@@ -72,6 +75,7 @@ impl Gaps {
             is_vague: false,
             earlier_end: 0,
             given_up: None,
+            possible_zero: None,
             unsaved_from: Some(0),
         }
     }
@@ -102,6 +106,7 @@ impl Gaps {
         if counting == Counting::FromZero || self.recount == Recount::UnderWay || first >= NUMBERS_END {
             return;
         }
+        let is_first_of_run = self.earlier_end > 1 && first == self.earlier_end && first == self.open_end();
         self.is_disordered |= first < self.open_end() && self.may_be_unused(metadata);
         if counting == Counting::Recounting && metadata.deliver_at.is_none() {
             self.close_below(first);
@@ -112,6 +117,11 @@ impl Gaps {
             self.is_vague |= numbers.len() < metadata.message_count() as usize;
             numbers.into_iter().for_each(|number| self.take(number, metadata.publish_time));
         }
+        self.possible_zero = if counting == Counting::Recounting && is_first_of_run {
+            content_of(first, metadata, body).map(|content| PossibleZero { number: first, content })
+        } else {
+            self.possible_zero.filter(|zero| self.find(zero.number).is_some())
+        };
     }
 
     fn take(&mut self, number: u64, publish_time: u64) {
@@ -183,7 +193,8 @@ impl Count {
         // Batches by key leave numbers inside them for other batches, which may never have been stored.
         let earlier = before.map(|count| &count.confirmed).filter(|gaps| !gaps.is_disordered);
         let earlier_end = earlier.map_or(0, |gaps| gaps.earlier_end.max(gaps.open_end()));
-        Some(Self::new(counting, Gaps { earlier_end, ..gaps }))
+        let possible_zero = earlier.and_then(|gaps| gaps.possible_zero).filter(|zero| zero.number == end);
+        Some(Self::new(counting, Gaps { earlier_end, possible_zero, ..gaps }))
     }
 
     /// For a producer that began before its numbers were followed. Any send of Go's may have been overtaken by then.
@@ -201,6 +212,32 @@ impl Count {
         self.counting == Counting::FromZero
             || self.accepted.may_be_unused(metadata)
             || (messages > 1 && may_hold_new(body.batched_sequence_ids(metadata)))
+    }
+
+    /// Whether a send ends with the very message whose number was given back. The topic has that content under that
+    /// number already, whether or not it stood for a 0.
+    pub fn repeats_possible_zero(&self, metadata: &Metadata, body: &Body) -> bool {
+        self.accepted.possible_zero.is_some_and(|PossibleZero { number, content }| {
+            let is_old =
+                |other: u64| other == number || (other < number && self.accepted.find(other).is_none());
+            self.accepted.find(number).is_some()
+                && body.batched_sequence_ids(metadata).into_iter().all(is_old)
+                && content_of(number, metadata, body) == Some(content)
+        })
+    }
+
+    /// Such a send has been dropped, so its number is used after all.
+    pub fn note_zero_repeated(&mut self, metadata: &Metadata, body: &Body) {
+        self.accepted.advance(self.counting, metadata, body);
+        self.given_back = None;
+        if self.zero_ends_in.take().is_some() {
+            // The confirmed gaps have not given it back yet, and now never will.
+            self.confirmed.earlier_end = 0;
+            self.confirmed.touch(0);
+        } else {
+            self.confirmed.advance(self.counting, metadata, body);
+        }
+        self.is_revised = true;
     }
 
     /// Whether the name's producer leaves it to the broker to find a batch's highest number.
@@ -294,7 +331,10 @@ impl Count {
             self.given_back = Some(earlier_end);
             self.is_revised = true;
         } else if number < earlier_end && earlier_end <= self.confirmed.open_end() {
-            (self.accepted.earlier_end, self.confirmed.earlier_end) = (0, 0);
+            for gaps in [&mut self.confirmed, &mut self.accepted] {
+                gaps.earlier_end = 0;
+                gaps.possible_zero = gaps.possible_zero.filter(|zero| gaps.find(zero.number).is_some());
+            }
             self.confirmed.touch(0);
             self.is_revised |= self.counting == Counting::Recounting;
         }
@@ -366,6 +406,17 @@ impl Count {
         }
     }
 
+    /// What must follow its saved gaps, for the name with this id.
+    pub fn save_possible_zero(&self, id: u64) -> Option<Record> {
+        self.confirmed.possible_zero.map(|zero| Record::Quirk(QuirkRecord::PossibleZero(id, zero)))
+    }
+
+    /// Takes that back.
+    pub fn load_possible_zero(&mut self, zero: PossibleZero) {
+        self.confirmed.possible_zero = Some(zero);
+        self.accepted.possible_zero = Some(zero);
+    }
+
     /// Applies what was saved to what was loaded `before`. `None` if its gaps are out of order.
     pub fn load(before: Option<Box<Self>>, saved: SavedCount) -> Option<Self> {
         let SavedCount {
@@ -375,8 +426,20 @@ impl Count {
         ranges.retain(|gap| gap.start < from);
         ranges.extend(gaps);
         let is_sorted = ranges.iter().flat_map(|gap| [gap.start, gap.end]).is_sorted();
-        let gaps =
-            Gaps { ranges, recount, is_disordered, is_vague, earlier_end, given_up, unsaved_from: None };
+        let gaps = Gaps {
+            ranges,
+            recount,
+            is_disordered,
+            is_vague,
+            earlier_end,
+            given_up,
+            possible_zero: None,
+            unsaved_from: None,
+        };
         is_sorted.then(|| Self::new(counting, gaps))
     }
+}
+
+fn content_of(number: u64, metadata: &Metadata, body: &Body) -> Option<u64> {
+    body.content_of(metadata, number).map(|content| HashKey([0; 16]).fingerprint(&[&content]).0)
 }

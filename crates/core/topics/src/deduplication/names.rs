@@ -320,9 +320,13 @@ impl Names {
         };
         let session = name.session.as_ref().expect("only a producer that was welcomed sends");
         let is_by_number = rule == Rule::BytesOrNumber || probe::planted(Bug::AlwaysByNumber);
-        let is_used = is_by_number
-            && stamp.sequence.is_some_and(|it| session.accepted.covers(it))
-            && !name.count().is_some_and(|count| count.excuses(metadata, body));
+        let repeats_zero = is_by_number
+            && !is_forwarded
+            && name.count().is_some_and(|count| count.repeats_possible_zero(metadata, body));
+        let is_used = repeats_zero
+            || (is_by_number
+                && stamp.sequence.is_some_and(|it| session.accepted.covers(it))
+                && !name.count().is_some_and(|count| count.excuses(metadata, body)));
         let verdict = if session.stage == Stage::Paused {
             Verdict::Ignored
         } else {
@@ -394,12 +398,19 @@ impl Names {
                 Verdict::New(_) if !is_forwarded => {
                     count.accept(metadata, body, session.expect("just looked at"), unconfirmed)
                 }
+                Verdict::UsedNumber if repeats_zero => {
+                    count.note_zero_repeated(metadata, body);
+                    is_taken_again = true;
+                }
                 Verdict::UsedNumber => count.note_repeat(metadata.sequence_id, unconfirmed),
                 Verdict::Resend(_) if !is_forwarded => is_taken_again = count.note_resend(metadata, body),
                 _ => {}
             });
             if let Some(sequence) = stamp.sequence.filter(|_| is_taken_again) {
-                self.edit(id, |name| name.numbers.advance(sequence));
+                self.edit(id, |name| {
+                    name.numbers.advance(sequence);
+                    name.session.iter_mut().for_each(|session| session.accepted.advance(sequence));
+                });
             }
             if matches!(verdict, Verdict::UsedNumber) {
                 self.edit(id, Name::forget_zero);

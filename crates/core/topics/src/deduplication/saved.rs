@@ -11,7 +11,7 @@ use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
 use crate::entries::Offset;
-use crate::stored::{SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
+use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
 /// About what a name takes in a snapshot beside its text, and what each of its fingerprints takes.
 const NAME_BYTES: usize = 16;
@@ -114,6 +114,19 @@ impl Names {
     /// The counts of these names, for a snapshot.
     pub fn save_counts(&self, names: &[SavedName]) -> Vec<SavedCount> {
         names.iter().filter_map(|name| Some(self.all[&NameId(name.id)].count()?.save(name.id))).collect()
+    }
+
+    /// The records that hold these counts.
+    pub fn records_of(&self, counts: Vec<SavedCount>) -> impl Iterator<Item = Record> + use<> {
+        let zero = |count: &SavedCount| self.all[&NameId(count.id)].count()?.save_possible_zero(count.id);
+        let zeros: Vec<_> = counts.iter().filter_map(zero).collect();
+        (!counts.is_empty()).then_some(Record::Counted(counts)).into_iter().chain(zeros)
+    }
+
+    /// `None` if it speaks of a name that is not there, or has no count.
+    pub fn load_possible_zero(&mut self, id: u64, zero: PossibleZero) -> Option<()> {
+        self.all.get_mut(&NameId(id))?.count.as_mut()?.load_possible_zero(zero);
+        Some(())
     }
 
     /// `None` if it speaks of a name that is not there, or contradicts itself.

@@ -248,6 +248,7 @@ impl Remains {
             | Record::UnackedMax(_)
             | Record::Properties(..)
             | Record::Stored(_)
+            | Record::Quirk(_)
             | Record::Postponed(..) => {}
         }
     }
