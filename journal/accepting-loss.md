@@ -1,5 +1,7 @@
 # Going on after more was lost than we promise to survive
 
+**Verdict.** When more is lost than the promises cover, what is affected stops until an operator consents to that very loss. Lost entries keep their places. **This stands.**
+
 ## The problem
 
 With two copies gone, Ledgerline stops what is affected rather than guess. Stopping for ever is no answer either: one lost entry would hold

@@ -1,5 +1,6 @@
 # The admin API: forward, and refuse what would not be honoured
 
+**Verdict.** Any broker forwards a request to the topic's owner, and does not redirect.
 **The section "Nothing is accepted unread" is superseded** by [what to refuse](refusals.md), and the last by [one gate](control-work.md). The rest stands.
 
 **Problem.** Tools and test suites call Pulsar's admin API, which has hundreds of endpoints. Most set things that we do not have.

@@ -1,6 +1,8 @@
 # An attack with real clients
 
-Someone who wrote none of the code attacked deduplication, times to live, delays and the topic watcher with the stock clients. The rule
+**Verdict.** An independent attack with stock clients tried deduplication by bytes, times to live and delays, and each defect that it found got a fix and a test. **This is a record; the rule by bytes stands.**
+
+A model that wrote none of the code attacked deduplication, times to live, delays and the topic watcher with the stock clients. The rule
 under attack: a send is dropped only if the same bytes are stored under its producer's name, and a client's resend is stored once. The
 programs were run by hand and are not in this repository. Each defect has a test of its own.
 

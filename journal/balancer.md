@@ -1,5 +1,7 @@
 # A balancer that would rather wait
 
+**Verdict.** Load is counted in messages. Shards move only when a broker is 18% over the mean or 30% under it, and never because of an overload. **This stands.**
+
 ## The problem
 
 Under Zipf traffic the busiest broker must come within 25% of the mean, and nothing may move while the load is steady or through

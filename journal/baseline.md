@@ -1,5 +1,7 @@
 # The baseline
 
+**Verdict.** The first version that did the main job cost 108 µs a message. **This is a record**, against which later versions were measured.
+
 The main job first worked from start to finish at 57e905f: the official Java client publishes durably through a
 broker's death or pause, and [the auditor](../tools/audit) finds every promise kept. It did so on the first run of the assembled
 parts. *The baseline* is `386549e`, the commit directly on top of it, which adds only this file. Later versions are measured against it.

@@ -1,5 +1,7 @@
 # Where a message's time goes
 
+**Verdict.** Within the gate nearly every message is a packet in and a packet out, and the kernel takes most of its time. The goal of ten times Pulsar was missed. **This is a record** of the first version.
+
 The goal was ten times Pulsar's highest rate on 8 cores, within the gate. Pulsar sustains about 40,000 messages a second there, so that is 400,000, or 20 µs a
 message with no core ever idle. We carry that rate, but not within the gate. [The benchmarks](measurements.md#speed) have the result. This is why.
 

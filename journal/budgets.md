@@ -1,5 +1,6 @@
 # Budgets: one tenant cannot take a broker down
 
+**Verdict.** A holder's share of a budget is three times what is still free.
 **Superseded in part.** The share of three times what is free stands. The many budgets and their levels of pressure hurt honest users, and
 are replaced by [one rule](one-rule.md). "How to share" is replaced by [slow links](slow-links.md).
 

@@ -1,5 +1,6 @@
 # Keeping one namespace's questions from hurting the others
 
+**Verdict.** The catalogue has its own thread and connections, and each of its steps is bounded, so no client's question delays a takeover.
 **Partly superseded.** The threads and the bounded steps stand. The gates were replaced by [one](control-work.md).
 
 **Problem.** An independent audit stopped a broker's control thread for 21 s with one Subscribe, killed a broker with one schema and

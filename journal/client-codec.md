@@ -1,5 +1,7 @@
 # The client protocol's codec
 
+**Verdict.** Commands are derived with `prost`, and the envelope and a message's metadata are read in place. **This stands.**
+
 **Problem.** At Harbormesh every message crosses the codec eight times in a broker: a send, its receipt, three
 deliveries and three acks. The whole cluster has about 16 µs for a message. Pulsar's `.proto` file is not ours to
 copy, and a newcomer should not need `protoc` to build.

@@ -3,11 +3,11 @@
 **Verdict.** The clients' own suites find what ours do not, so they are one command with a list of expected failures. **This stands.**
 Repeat with `make client-suites`.
 
-**Problem.** Our client tests were written by the people who wrote the broker, from the same reading of the protocol. They
+**Problem.** Our client tests were written beside the broker, from the same reading of the protocol. They
 all passed. They could not show what we had not thought of.
 
 **What we did.** We ran the suites that ship with the Go, Python, Rust, C++ and Node clients against `ledgerline standalone`,
-about 1,270 tests. [The counts are in the guide](../docs/develop/clients.md#the-clients-own-test-suites). None of their code is
+about 1,270 tests. [The counts are below](#the-run-at-23ae033). None of their code is
 here; each fault got a small test of our own.
 
 **What they found.**

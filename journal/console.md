@@ -1,5 +1,7 @@
 # The console surveys the cluster, and asks the lanes nothing
 
+**Verdict.** While the page is open, its broker reads every node's metrics on a thread of its own, and asks the lanes nothing. **This stands.**
+
 **Problem.** One page must show 40 brokers, 80 storage nodes and 50,000 topics, live. It is opened when things are going wrong, which
 is when lanes and etcd have least to spare. And the first thing on it, "is the data safe?", must not be wrong.
 

@@ -1,5 +1,6 @@
 # Telling a resend from a new send
 
+**Verdict.** A send is dropped only if the same bytes are stored under its producer's name.
 The rule by bytes stands. What this file says of memory, of forgetting names, and of the checker's excuses is superseded by
 [what producers' names may cost](producer-names.md).
 

@@ -1,5 +1,7 @@
 # Any number of delayed messages
 
+**Verdict.** A lane tracks as many delayed messages as its memory allows, and finds the others by reading them again, so any number may wait. **This stands.**
+
 ## The problem
 
 A Shared subscription kept each delayed entry in a sorted set, and stopped reading at a million. An independent audit showed that

@@ -1,5 +1,7 @@
 # A restarted node's denial is only doubtful
 
+**Verdict.** A node that has restarted is never believed when it says that it lacks an entry. A takeover may wait for that. **This stands.**
+
 ## The problem
 
 Recovery ends a ledger at the first entry that two of its three seats deny having. A node that was restarted on an old copy of

@@ -1,5 +1,7 @@
 # An etcd member that comes back on an empty or old disk
 
+**Verdict.** Every start of a member is doubted: it votes only once it has caught up with a live quorum, or all three have compared their logs. **This stands.**
+
 ## The problem
 
 Raft assumes that disks never forget. With the leader down, a member on an old disk and one that merely lagged elect each other: in our

@@ -1,5 +1,7 @@
 # etcd as the metadata store
 
+**Verdict.** etcd is the metadata store, and many shards share each of its transactions. **This stands.**
+
 ## The problem
 
 Shards need compare-and-swap, linearizable reads and watches from something small, replicated and trusted. It is not on the path of

@@ -1,5 +1,7 @@
 # One hand-written event loop for each lane
 
+**Verdict.** Each lane is a plain epoll loop that works in turns, and writes each socket once a turn. **This stands.**
+
 **The problem.** The budget is about 16 µs of CPU for each message over the whole cluster. Measured before any code
 was written: one packet for each hop costs 32 µs a message, everything coalesced costs 1.7 µs, and waking an idle core
 costs 24 µs. A broker also holds 3,200 sockets, and an idle one may cost 16 KB. So what matters is how many messages

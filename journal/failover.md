@@ -1,5 +1,7 @@
 # Storage nodes are the witnesses, and every move is a claim
 
+**Verdict.** A shard's seats witness its owner's death, and every move is a claim in etcd. Leases are only the fallback. **This stands.**
+
 ## The problem
 
 Most of a failover's stall is the time to notice. etcd's shortest lease is 2 s by default, and takes 4.5 s to expire if its leader

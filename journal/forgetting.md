@@ -1,5 +1,7 @@
 # Forgetting a node: look first, and ask twice
 
+**Verdict.** `storage forget` first reads the other copies, and needs a second flag if any may be missing. **This stands.**
+
 **Problem.** `storage forget` printed the same reassurance whatever the cluster's state
 ([the bug](bugs/forget-risked-nothing.md)). It is typed under stress, when a second fault is most likely.
 

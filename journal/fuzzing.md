@@ -1,5 +1,7 @@
 # Fuzzing behind the checksums
 
+**Verdict.** A fuzz target reads its bytes as decisions and makes the checksums good, so that hostile input gets behind them. **This stands.**
+
 **Problem.** Every frame, batch and header has a checksum, so random bytes test one comparison. And the input that
 hurts decodes well: an ack for entry 2^63, a batch of two billion messages.
 

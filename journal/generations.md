@@ -1,5 +1,7 @@
 # Ledgers are opened, fenced and closed in groups
 
+**Verdict.** A shard's ledgers are opened, fenced and closed together, so a takeover costs by the shard and not by the topic. **This stands.**
+
 ## The problem
 
 When a broker dies, Pulsar 4.2.4 stalls its topics for 10 to 15 s even with failure detection tuned to 3 s. Counting by

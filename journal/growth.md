@@ -1,10 +1,12 @@
 # What grows faster than the cluster
 
+**Verdict.** Up to 1,000 nodes, what a node costs does not grow with the cluster. Every broker's watch of every shard is what breaks next. **This stands.**
+
 ## The problem
 
 Everything had been measured on a dozen nodes. Harbormesh has 120, and the design should hold at 1,000. So `scripts/growth` runs whole
 clusters of rising size on one machine, with the same light load for each node. Whatever a node then costs more is work that grows with
-the cluster. The figures are in [benchmarks.md](measurements.md#growth).
+the cluster. The figures are in [the measurements](measurements.md#growth).
 
 ## Work that grew
 

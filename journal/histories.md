@@ -1,5 +1,6 @@
 # Two histories
 
+**Verdict.** A random tenure tells two generations with one number apart, and a shard that has lost history stops and deletes nothing.
 **Partly superseded by [the roll call](roll-call.md)**, which replaces the majority of watermarks and the admission of brokers. Tenures, the lineage, the rules for
 deleting and the ways of going on still stand.
 

@@ -1,5 +1,7 @@
 # A second attack on the budgets
 
+**Verdict.** A second, independent attack broke the budgets in eighteen ways, so steps are now counted as well as bytes. **The fixes stand**, under [one rule](one-rule.md).
+
 [The budgets](budgets.md) ended every attack of the first audit. An independent reviewer then read that code and wrote 34 new attacks.
 Fourteen of them killed a broker or held up another tenant for over 3 s, and four more did harm that the pass mark did not measure.
 

@@ -1,5 +1,7 @@
 # How a request reaches its shard's thread
 
+**Verdict.** Each lane has a port of its own. Handing each request from thread to thread cost 6% more CPU and 1.5 ms. **This stands.**
+
 **The problem.** One thread, a lane, owns a shard's whole state. A stock client sends the requests of many topics down one connection. So
 either the connection must belong to the right lane, or its requests must cross threads.
 

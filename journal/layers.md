@@ -1,5 +1,7 @@
 # Keeping the layers apart
 
+**Verdict.** Imports run downwards and never in a circle, and a test says so. **This stands.**
+
 **The problem.** `docs/architecture.md` said that imports run downwards, and only the compiler checked it. An independent audit found
 Pulsar's schemas and backlog policies in `ledger`, the bottom crate. `metadata` was three things: the client of the store, the
 catalogue's rules, and the supervisor of etcd. When we first counted, 30 groups of files imported each other in a circle.

@@ -1,5 +1,7 @@
 # Plain words in the ledger and the storage node
 
+**Verdict.** Each word of the ledger has one meaning, and is a plain one where possible. **This stands.**
+
 **Problem.** An independent audit found names that had to be opened to be understood, and words with several meanings. The
 `ledger` crate had two types called `Witness` and two called `Testimony`. A *mark* was a ledger's confirmed length and also a
 coverage counter, *doubt* had four meanings and *vet* had two. Older commits and some of this journal use the old names.

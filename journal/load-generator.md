@@ -1,5 +1,7 @@
 # The load generator, and checking every message in bounded memory
 
+**Verdict.** The load generator checks every message in bounded memory, and times each from when it was due. **This stands.**
+
 **Problem.** [The auditor](../tools/audit) uses the Java client and records everything: about a core for 8,000 messages a
 second, and 0.5 KB for each message. Five minutes of Harbormesh is 450 million messages. We needed a generator that
 is never what is measured, and that still checks each message, because a speed figure from an unchecked run is

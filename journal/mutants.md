@@ -1,5 +1,7 @@
 # Checks that can fail
 
+**Verdict.** Syncs are judged from the real program's system calls, and planted bugs and mutants show that the checks can fail. **This stands.**
+
 ## The problem
 
 An independent audit planted fifteen bugs. Eight passed every test that it ran, and a ninth was caught in two runs of seven. Among the eight

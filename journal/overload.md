@@ -1,5 +1,7 @@
 # Overload: stop reading, and keep everything else going
 
+**Verdict.** A full lane stops reading publishes and refuses nothing, so that TCP carries the pressure to the clients. **This stands.**
+
 ## The problem
 
 Twice the capacity for 30 s may cost latency, but not memory, a node or an owner. And it must be over 10 s afterwards.

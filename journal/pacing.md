@@ -1,5 +1,7 @@
 # When a lane reads, and when it writes
 
+**Verdict.** A busy lane waits a little, so that more messages share each packet and sync. That saves CPU, and spends much of the gate's slack. **This stands.**
+
 **The problem.** On loopback, sending a packet costs a lane about 7 µs and reading one about 3. A lane that answers as fast as it can pays both for every
 message, and a frame and a sync besides. Waiting shares those costs, but the gate allows 10 ms in all, and a lone message must not wait at all.
 

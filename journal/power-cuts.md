@@ -1,6 +1,8 @@
 # Power cuts, and an outside check of every promise
 
-Written by a reviewer who wrote none of the code.
+**Verdict.** Real power cuts on separate machines check what no test on one machine can. **This is a record** of three reviews of earlier builds, with what each found.
+
+Written by a model that wrote none of the code.
 
 ## The problem
 
@@ -191,7 +193,7 @@ Promises 1 to 5 and 7, and old, empty and corrupt disks, were checked as in the 
 
 ## The third review: the roll call, and one rule for memory
 
-Written by a reviewer who wrote none of the code. Thirteen virtual machines ran 3 etcd members, 5 storage nodes, 3 brokers and the clients. Each followed one seeded schedule of
+Written by a model that wrote none of the code. Thirteen virtual machines ran 3 etcd members, 5 storage nodes, 3 brokers and the clients. Each followed one seeded schedule of
 kills, pauses and bad disks, which often overlapped. Power cuts and partitions came on top. A cut of every machine took the three roles one after another. One storage node and one member had bad disks.
 
 Five recorders ran at about 26,000 messages a second: two auditors, Namesakes, `ledgerline bench`, and a Go program. That one has short-lived producers, Pulsar's deduplication,

@@ -1,5 +1,7 @@
 # What the promise check found
 
+**Verdict.** Recording stock clients under faults found what the simulator's own clients could not. **This is a record** of its findings up to `e23c4ba`.
+
 These were the first runs, at `e6206ed`, of [the promise check](../tools/promises), and the numbers are those of [its list](../tools/promises/LIST.md), which then ended at D63.
 Up to [its last section](#after-the-fixes) this page describes `e6206ed` alone, its line numbers and documents too. [The evidence](promise-check-runs.md) lists every run.
 
@@ -176,7 +178,7 @@ shard's writes, which a deposed owner never gets confirmed. Busy clients had the
 published through its successor. The old owner is then asked for the last ID, and only later for anything that it must store. With the bug planted it gave a stale ID in 4 of 4 such faults. Asked
 everything at once, it had given none in 8. It delivered nothing stale even with the bug, probably because that needs a read from storage, so deliveries still rest on the scripted tests.
 
-**The rule for chunks in `wire-order` was compared with its first form once more**, by someone who wrote neither. On a record whose topics without chunks were spoiled in 609 places, both found the
+**The rule for chunks in `wire-order` was compared with its first form once more**, by a model that wrote neither. On a record whose topics without chunks were spoiled in 609 places, both found the
 same 848 faults. Of 600 single spoilings of the topic with chunks, it caught every repeat and every swap, and 186 of 200 omissions. The other 14 left out the last or only entry of a message, whose ack
 stays in the record and excuses it, as under the first form. One thing had been lost beside it. A broker now shows no reader a chunk's second copy, so `stored-once` could not see one. It now counts the entries.
 

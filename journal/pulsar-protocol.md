@@ -1,5 +1,7 @@
 # Speaking Pulsar's protocol
 
+**Verdict.** Ledgerline speaks Pulsar's protocol, for its clients, its types of subscription and a peer to measure against. **This stands.**
+
 This was decided before any code existed, and written down afterwards. The rivals were rejected by reasoning and never built.
 
 ## The problem
@@ -33,5 +35,5 @@ Five clients' own test suites, about 1,270 tests that we did not write: [see wha
 - *The Java client is the specification.* We built deduplication on its rising sequence numbers. Go and C++ do not count that way, and
   neither do Java applications that set their own. [Replacing that guess](deduplication.md) took two designs.
 - *A field that we do not read does no harm.* A consumer that asked for some key ranges got every message. Each field is now
-  [honoured or refused by name](../docs/develop/clients.md).
+  [honoured or refused by name](../docs/reference/protocol.md).
 - *Topics may as well use the wire's types.* That saved a translation, and spread Pulsar's commands through 29 files.

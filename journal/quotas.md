@@ -1,5 +1,6 @@
 # Counting a namespace's topics while forty brokers create them
 
+**Verdict.** A namespace's usage is kept in 32 counters, each charged in the transaction that it pays for.
 **Partly superseded.** The 32 counters and the groups stand. The exactness and the defaults were replaced in [control work](control-work.md).
 
 **Problem.** Nothing limited what a namespace could put in etcd, and an independent audit killed etcd with a token that could only

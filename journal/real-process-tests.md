@@ -1,5 +1,7 @@
 # Testing real processes with the official client
 
+**Verdict.** Rust tests start and break real clusters, and drive one stock client over a pipe. They wait on conditions, never on time. **This stands.**
+
 **Problem.** The simulator runs the deciding code, but not the sockets, threads, disks, etcd, or a client that somebody
 else wrote. Those need real clusters, on 2 cores as on 32, in several checkouts at once, without flakiness.
 

@@ -1,5 +1,7 @@
 # Reconciling and repair without a master
 
+**Verdict.** Each generation's first running holder plans its repair. There is no master. **This stands.**
+
 ## The problem
 
 Closed generations lose copies in six ways: a hole left by a slow seat, an empty seat, an old disk, an emptied one, rot, and a node that

@@ -1,5 +1,7 @@
 # Giving space back
 
+**Verdict.** Rolls follow the retention's age, and a shared file is rewritten once a third of it is dead. **This stands.**
+
 ## The problem
 
 Space and etcd records must come back within a minute, and one stuck subscription must not pin the other topics of its shard. But

@@ -1,10 +1,12 @@
 # Rolling instead of changing ensembles
 
+**Verdict.** An open generation's seats never change. When one fails, the owner closes the generation and opens another. **This stands.**
+
 ## The problem
 
 When a storage node fails, BookKeeper keeps the ledger open and starts a *fragment* on other nodes. Several of its worst bugs
 live there: entries acknowledged on a node that the metadata never recorded, completions that fire half-way through the change,
-and a recovery that starts below the last fragment (failures 3, 4, 8 and 9 in `docs/evidence.md`).
+and a recovery that starts below the last fragment (failures 3, 4, 8 and 9 in `tests/EVIDENCE.md`).
 
 ## Options
 

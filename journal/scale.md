@@ -1,6 +1,8 @@
 # What broke on separate machines
 
-The figures are in [benchmarks.md](measurements.md#scale). The machines were virtual, and their network a tunnel with one thread on each.
+**Verdict.** On separate machines the first version carried the peak and lost nothing, but missed the gate on a network that was itself too slow for it. **This is a record.**
+
+The figures are in [the measurements](measurements.md#scale). The machines were virtual, and their network a tunnel with one thread on each.
 
 ## A tenth
 

@@ -1,5 +1,7 @@
 # Security: rights in the token, credentials for the whole process
 
+**Verdict.** A token carries its rights, so a broker decides without etcd. A process has one set of credentials for all its ports. **This stands.**
+
 ## Where rights are kept
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # A fixed number of shards
 
+**Verdict.** Topics are hashed into a number of shards that is fixed when the cluster is created. **This stands.**
+
 This was decided before any code existed, and written down afterwards. Only the number was ever varied; the other designs were
 rejected by reasoning.
 

@@ -1,6 +1,8 @@
 # The simulator
 
-**Problem.** The ledger protocol's known failures (`docs/evidence.md` lists 29) nearly all need two or three faults
+**Verdict.** The shipping state machines run in one thread and virtual time under seeded faults, and every answer is judged as it leaves. **This stands.**
+
+**Problem.** The ledger protocol's known failures (`tests/EVIDENCE.md` lists 29) nearly all need two or three faults
 within a few milliseconds. Tests on real processes meet a few hundred faults an hour, cannot replay one, and cannot
 see an fsync.
 

@@ -1,5 +1,7 @@
 # Standalone is the real system in one process
 
+**Verdict.** `standalone` is the real broker and storage node in one process. Only the metadata store differs. **This stands.**
+
 **Problem.** Laptops and application tests want one process, no etcd, ready within a second, and data that survives a
 restart. A second, simpler broker would behave differently from the one in production, which defeats testing against it.
 

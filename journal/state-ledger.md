@@ -1,5 +1,7 @@
 # The state ledger
 
+**Verdict.** A shard's names, cursors and fingerprints are kept in one more ledger of each generation. **This stands.**
+
 The design is from the first version. The figures were taken later, at `5336ee7`.
 
 ## The problem

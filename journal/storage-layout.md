@@ -1,5 +1,7 @@
 # How a storage node lays out its disk
 
+**Verdict.** A node has one reused journal, and one self-describing file for each generation, sorted by ledger. **This stands.**
+
 ## The problem
 
 A node of the target cluster holds 3 TB in 2,800 generations, 9 billion entries, of which 38 generations are open. A node of a small

@@ -1,5 +1,7 @@
 # Stored formats: positional bytes, generated samples, and no guessing
 
+**Verdict.** Formats are positional and versioned, generated samples pin their bytes, and what cannot be read is never taken for damage. **This stands.**
+
 **The problem.** An independent audit started `89e4350` on data from two earlier builds. Every node said that it was ready, `cluster verify`
 passed, and no topic was served. The log called the state ledger malformed and advised `accept-loss`, which then
 [discarded durable acks](bugs/older-format-called-a-loss.md). The encoding had changed and its version had not. The audit also swapped two

@@ -1,5 +1,7 @@
 # When a message was stored
 
+**Verdict.** A topic keeps a sparse timeline from offsets to the broker's times. **This stands.**
+
 ## The problem
 
 An entry carried one time, its producer's. The time to live went by it, so a truck whose clock was two hours slow had 0 of 100

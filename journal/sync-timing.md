@@ -1,5 +1,7 @@
 # When and how a storage node syncs its journal
 
+**Verdict.** The thread that reads the sockets also syncs the journal, and under load lets several senders share each sync. **This stands.**
+
 ## The problem
 
 An entry costs a node about a microsecond. A sync costs it about 150: two trips to the device, the wake-ups after each, and a packet to every

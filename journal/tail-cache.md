@@ -1,5 +1,7 @@
 # The tail cache
 
+**Verdict.** An entry stays in memory only while a consumer that is nearly up to date has yet to take it. Backlogs never enter that cache. **This stands.**
+
 The design is from the first version. The figures were taken later, at `5336ee7`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # What a takeover costs the topics that did not move
 
+**Verdict.** A takeover loads shards on the lane's own thread, for the shortest stall. Other topics' p99 misses its limit meanwhile. **This stands.**
+
 ## The problem
 
 When one broker of three dies, each survivor takes 170 shards and 3,500 producers and consumers in a tenth of a second, on the

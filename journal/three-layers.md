@@ -1,5 +1,7 @@
 # Three layers of a broker
 
+**Verdict.** A broker is three crates, `pulsar`, `lane` and `topics`, and each calls the one below with typed values. **This stands.**
+
 **The problem.** One crate, `shard`, held all that a broker decides. An independent audit counted what that cost. `Lane` had 70 methods in
 12 files that imported each other in a circle, and Pulsar's commands were sent from 16 files. Pacing and throttling were decided in the
 driver, where the simulator could not run them, and [one bug](bugs/throttle-answered-for-the-client.md) had come from just there. The

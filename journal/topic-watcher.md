@@ -1,5 +1,7 @@
 # Telling pattern consumers of new topics, in time
 
+**Verdict.** Java's pattern consumers are told of a new topic at once, and its first producers wait up to a second for them. **This stands.**
+
 **Problem.** A pattern consumer found a new topic at its next poll, and its subscription then began at the latest message. An
 independent audit got 127 of 700 messages.
 

@@ -1,5 +1,7 @@
 # Taking Pulsar out of the topics
 
+**Verdict.** The topics take typed requests and emit events, and know no wire protocol. **This stands.**
+
 ## The problem
 
 At `fefbf64`, a shard's topics were one type with 114 methods in 20 files that imported each other in a circle. They took Pulsar's

@@ -1,5 +1,7 @@
 # Two waits that are the price of a right answer
 
+**Verdict.** After a power cut, a shard waits for an absent seat, and a roll call for two absent nodes, because going on could lose messages. **This stands.**
+
 A fault should cost seconds. These two last until a node returns or an operator speaks, and each must. In both, two situations that the promises
 cover look exactly alike to every running node, and going on is wrong in one of them.
 

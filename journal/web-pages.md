@@ -1,5 +1,6 @@
 # Web pages: check the name and the origin on every port
 
+**Verdict.** Every HTTP port checks a request's origin and host name, and etcd's JSON gateway is off.
 **The choice of host names is superseded** by [what to refuse](refusals.md#host-names). The rest stands.
 
 **Problem.** A node without credentials listens on loopback, and we took that for safe. An independent audit deleted a topic with
