@@ -1,6 +1,6 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build bench test cases known-issues golden settings fixture soak fingerprint replay model fuzz fuzz-guided mutants demo drills lint tools
+.PHONY: build bench test cases known-issues golden settings fixture soak fingerprint replay model fuzz fuzz-guided mutants demo example drills lint tools
 .PHONY: help audit promises client-suites pulsar peers yardstick first-model plots advisories
 
 ## Build target/release/ledgerline.
@@ -70,6 +70,11 @@ mutants: tools
 ## Run a small Harbormesh on this machine, and kill a broker half-way.
 demo: build
 	@scripts/demo
+
+## Run the example, in which billing bills each scan once through two crashes: make example CLIENT=java.
+CLIENT ?= python
+example: build
+	@examples/harbormesh/run target/release/ledgerline $(CLIENT)
 
 ## Rehearse every failure three times under load, and hold it to its limits: make drills DRILLS=broker-crash.
 drills: build

@@ -25,6 +25,7 @@ pub use disk::Snapshot;
 pub use http::{Answer, exchange, http, metrics_of, says_it_is_ready};
 pub use load::Load;
 pub use raw_client::{OTHER_ADDRESS, RawClient, socket_from};
+pub use slot::Slot;
 pub use toolchain::{GO, JAVA, PYTHON, Program, RUST, promtool};
 
 /// How long anything may take. It ends a hung test, and is no limit on speed.

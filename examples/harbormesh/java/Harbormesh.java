@@ -1,0 +1,73 @@
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.pulsar.client.api.Consumer;
+import org.apache.pulsar.client.api.Message;
+import org.apache.pulsar.client.api.Producer;
+import org.apache.pulsar.client.api.ProducerBuilder;
+import org.apache.pulsar.client.api.PulsarClient;
+import org.apache.pulsar.client.api.PulsarClientException;
+import org.apache.pulsar.client.api.Schema;
+import org.apache.pulsar.client.api.SubscriptionInitialPosition;
+import org.apache.pulsar.client.api.SubscriptionType;
+
+/** Harbormesh trucks|billing SERVICE_URL */
+public class Harbormesh {
+    static final String NAMESPACE = "persistent://harbormesh/eu/";
+    static final List<String> TRUCKS = IntStream.range(0, 8).mapToObj(number -> "truck-" + number).toList();
+    static final int SCANS_EACH = 250;
+
+    public static void main(String[] args) throws Exception {
+        try (PulsarClient client = PulsarClient.builder().serviceUrl(args[1])
+                .connectionTimeout(1, SECONDS).maxBackoffInterval(200, MILLISECONDS).build()) {
+            switch (args[0]) {
+                case "trucks" -> trucks(client);
+                case "billing" -> billing(client);
+                default -> throw new IllegalArgumentException("the role is trucks or billing");
+            }
+        }
+    }
+
+    /** Without a send timeout, the client resends through any outage until the message is stored. */
+    static ProducerBuilder<String> producer(PulsarClient client, String topic) {
+        return client.newProducer(Schema.STRING).topic(NAMESPACE + topic).sendTimeout(0, SECONDS);
+    }
+
+    static void trucks(PulsarClient client) throws PulsarClientException, InterruptedException {
+        Map<String, Producer<String>> scans = new HashMap<>();
+        for (String truck : TRUCKS) {
+            scans.put(truck, producer(client, truck).create());
+        }
+        for (int number = 1; number <= SCANS_EACH; number++) {
+            for (String truck : TRUCKS) {
+                scans.get(truck).send(truck + " " + number);
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    static void billing(PulsarClient client) throws PulsarClientException {
+        // Sequence IDs must rise under each name, so each truck's invoices have a name of their own.
+        Map<String, Producer<String>> invoices = new HashMap<>();
+        for (String truck : TRUCKS) {
+            invoices.put(truck, producer(client, "invoices").producerName("billing-" + truck).create());
+        }
+        Consumer<String> scans = client.newConsumer(Schema.STRING)
+                .topics(TRUCKS.stream().map(truck -> NAMESPACE + truck).toList())
+                .subscriptionName("billing")
+                .subscriptionType(SubscriptionType.Failover)
+                .subscriptionInitialPosition(SubscriptionInitialPosition.Earliest)
+                .subscribe();
+        while (true) {
+            Message<String> scan = scans.receive();
+            String[] truckAndNumber = scan.getValue().split(" ");
+            invoices.get(truckAndNumber[0]).newMessage()
+                    .sequenceId(Long.parseLong(truckAndNumber[1])).value(scan.getValue()).send();
+            scans.acknowledge(scan);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+"""harbormesh.py trucks|billing SERVICE_URL"""
+
+import os
+import sys
+import time
+
+import pulsar
+
+NAMESPACE = "persistent://harbormesh/eu"
+TRUCKS = [f"truck-{number}" for number in range(8)]
+SCANS_EACH = 250
+
+
+def producer(client: pulsar.Client, topic: str, name: str | None = None) -> pulsar.Producer:
+    # Without a send timeout, the client resends through any outage until the message is stored.
+    return client.create_producer(f"{NAMESPACE}/{topic}", producer_name=name, send_timeout_millis=0)
+
+
+def trucks(client: pulsar.Client) -> None:
+    producers = {truck: producer(client, truck) for truck in TRUCKS}
+    for number in range(1, SCANS_EACH + 1):
+        for truck, scans in producers.items():
+            scans.send(f"{truck} {number}".encode())
+        time.sleep(0.02)
+
+
+def billing(client: pulsar.Client) -> None:
+    # Sequence IDs must rise under each name, so each truck's invoices have a name of their own.
+    invoices = {truck: producer(client, "invoices", f"billing-{truck}") for truck in TRUCKS}
+    scans = client.subscribe(
+        [f"{NAMESPACE}/{truck}" for truck in TRUCKS],
+        "billing",
+        consumer_type=pulsar.ConsumerType.Failover,
+        initial_position=pulsar.InitialPosition.Earliest,
+    )
+    while True:
+        scan = scans.receive()
+        truck, number = scan.data().decode().split()
+        invoices[truck].send(scan.data(), sequence_id=int(number))
+        scans.acknowledge(scan)
+
+
+if __name__ == "__main__":
+    role, url = sys.argv[1:]
+    quiet = pulsar.FileLogger(pulsar.LoggerLevel.Error, os.devnull)  # It would log each try at the dead broker.
+    client = pulsar.Client(url, connection_timeout_ms=1000, logger=quiet)
+    {"trucks": trucks, "billing": billing}[role](client)
+    client.close()
