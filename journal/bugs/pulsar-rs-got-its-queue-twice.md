@@ -35,7 +35,7 @@ The cost is a stop that takes 10 s longer if such a reader is frozen or has a fu
 
 ## A next owner that freezes
 
-**This is open, and no fix has been tried.** Nothing is lost.
+**This is mended.** Nothing was lost.
 
 **How it showed.** In [finding 43](../promise-check.md#the-checks-at-e23c4ba), a shard moved to a broker that was paused 0.1 s later. Two readers had answered the eviction at once, and no connection broke.
 The shard had a working owner again after 4 s, but their closes were answered only after 20 s. They then got 3 and 49 messages again.
@@ -44,6 +44,8 @@ The shard had a working owner again after 4 s, but their closes were answered on
 successor, and the close is answered with the place unsaved. It does no harm twice, so it could have a question's patience.
 
 In another run the disks were full, and the next owner was then cut off from them. Two closes were answered at the moment that it lost its shards, and the readers got one and three messages again.
-By that timing and the code, it answered that the errand had been interrupted, and `relay_one` does not repeat one after that answer. No test forces this form.
+By that timing and the code, it answered that the errand had been interrupted, and `relay_one` does not repeat one after that answer.
 
-**Test.** `known_issue_a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes` is expected to fail.
+**Fix.** The errand counts as a question: an owner has 3 s for it, and it is repeated after an interruption.
+
+**Tests.** `a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes` and `a_readers_queue_is_noted_again_if_its_owner_loses_the_shard_and_a_seek_is_not`.

@@ -190,13 +190,26 @@ async fn relay_one(broker: &dyn Broker, sockets: &Semaphore, Request { topic, ve
                 Outcome::At(owner) => forward(broker, sockets, None, &owner, &topic, &verb).await,
                 outcome => outcome,
             };
-            if !matches!(outcome, Outcome::At(_) | Outcome::NotNow) {
-                return outcome;
+            match outcome {
+                Outcome::At(_) | Outcome::NotNow => sleep(RETRY).await,
+                Outcome::Interrupted if is_harmless_twice(&verb) => sleep(RETRY).await,
+                outcome => return outcome,
             }
-            sleep(RETRY).await;
         }
     };
     timeout(broker.patience(), until_answered).await.unwrap_or(Outcome::Interrupted)
+}
+
+/// Whether the verb can be taken to a successor although the first owner may have carried it out.
+fn is_harmless_twice(verb: &Verb) -> bool {
+    matches!(
+        verb,
+        Verb::Inspect { .. }
+            | Verb::Mark
+            | Verb::CheckUnused(_)
+            | Verb::Bookmark { .. }
+            | Verb::Relay { request: Relayed::LastId | Relayed::Queued(_), .. }
+    )
 }
 
 async fn forward(
@@ -209,14 +222,7 @@ async fn forward(
 ) -> Outcome {
     let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
     let url = format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-    let is_question = matches!(
-        verb,
-        Verb::Inspect { .. }
-            | Verb::Mark
-            | Verb::CheckUnused(_)
-            | Verb::Bookmark { .. }
-            | Verb::Relay { request: Relayed::LastId, .. }
-    );
+    let is_question = is_harmless_twice(verb);
     let patience = if is_question { QUESTION_PATIENCE } else { broker.patience() };
     let mut request = call::Request::post(url);
     if let Some(credentials) = authorization {
@@ -245,8 +251,6 @@ async fn forward(
             status.as_u16()
         )),
         Err(_) if is_question => Outcome::NotNow,
-        // To note it twice does no harm, and otherwise the reader would get its queue again.
-        Err(_) if matches!(verb, Verb::Relay { request: Relayed::Queued(_), .. }) => Outcome::NotNow,
         Err(_) => Outcome::Interrupted,
     }
 }
@@ -315,13 +319,13 @@ pub async fn serve(api: Api, names: Names, Body(json): Body<serde_json::Value>) 
 mod tests {
     use super::*;
 
-    /// A broker whose lane names another owner once, and then serves the topic itself.
-    struct Successor(std::sync::Mutex<Option<Location>>, crate::Pauses, Duration);
+    /// A broker whose lane gives this outcome once, and then serves the topic itself.
+    struct Successor(std::sync::Mutex<Option<Outcome>>, crate::Pauses, Duration);
 
     impl Broker for Successor {
         fn ask(&self, _: Request) -> tokio::sync::oneshot::Receiver<Outcome> {
             let (answer, answered) = tokio::sync::oneshot::channel();
-            answer.send(self.0.lock().unwrap().take().map_or(Outcome::Done, Outcome::At)).unwrap();
+            answer.send(self.0.lock().unwrap().take().unwrap_or(Outcome::Done)).unwrap();
             answered
         }
         fn catalogue(&self) -> Option<metadata::catalogue::Service> {
@@ -363,7 +367,7 @@ mod tests {
             (Relayed::SeekTime(Default::default()), Outcome::Interrupted),
         ] {
             let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
-            let broker = Successor(Some(owner).into(), Default::default(), Duration::from_secs(600));
+            let broker = Successor(Some(Outcome::At(owner)).into(), Default::default(), Duration::from_secs(600));
             let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
             let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
             assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
@@ -371,18 +375,31 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the reader's place was not saved")]
-    async fn known_issue_a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes() {
+    async fn a_readers_queue_is_noted_by_the_next_owner_if_the_first_freezes() {
         // The kernel takes the call, and nobody answers it.
         let frozen = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let http_port = frozen.local_addr().unwrap().port();
         let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
-        let broker = Successor(Some(owner).into(), Default::default(), 2 * QUESTION_PATIENCE);
+        let broker = Successor(Some(Outcome::At(owner)).into(), Default::default(), 2 * QUESTION_PATIENCE);
         let request = Relayed::Queued(::topics::MessageId::EARLIEST);
         let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
         let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
         let outcome = relay_one(&broker, &Semaphore::new(1), request).await;
         assert_eq!(outcome, Outcome::Done, "the reader's place was not saved");
+    }
+
+    #[tokio::test]
+    async fn a_readers_queue_is_noted_again_if_its_owner_loses_the_shard_and_a_seek_is_not() {
+        for (request, outcome) in [
+            (Relayed::Queued(::topics::MessageId::EARLIEST), Outcome::Done),
+            (Relayed::SeekTime(Default::default()), Outcome::Interrupted),
+        ] {
+            let first = Some(Outcome::Interrupted).into();
+            let broker = Successor(first, Default::default(), Duration::from_secs(600));
+            let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
+            let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
+            assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);
+        }
     }
 
     #[test]
