@@ -1,6 +1,7 @@
 """Cases about the admin API's changes: deletions, growth and names."""
 
 import contextlib
+import json
 import re
 import socket
 import subprocess
@@ -461,6 +462,36 @@ def python_outlives_a_terminated_topic(folder):
         return not breaks, f"a consumer that had acked all of its topic was disconnected at {breaks} of 60 looks"
 
 
+# Each word of a route, and what a URL, a shell or a terminal treats specially.
+ROUTE_WORDS = "partitioned partitions stats subscription subscriptions owner schema topics skip_all permissions".split()
+ODD_NAMES = ["a.b.c", "a b", "a+b", "a%2Fb", "100%", "a?b", "a#b", "a:b", "a;b=c", "a\\b", "Zürich", "港口", "🚢", "{x}", ".", ".."]
+
+
+def odd_names(folder):
+    with namespace(folder) as cluster:
+        client, kept = stock_client(cluster.url), []
+        is_done = lambda *words: cluster.command(*words)[0]
+        for name in [*ROUTE_WORDS, *ODD_NAMES, "a-partition-x", "a-partition-007", "__internal", "-dash"][CONTROL:]:
+            send(client, full(name), ["event"])
+            is_shown, stats = cluster.command("topics", "--json", "stats", full(name))
+            is_shown = is_shown and json.loads(stats)["msgInCounter"] == 1 and full(name) in cluster.must("GET", NS)
+            is_gone = is_done("topics", "delete", full(name)) and full(name) not in cluster.must("GET", NS)
+            if not (is_shown and is_gone and is_done("topics", "create", full(name))):
+                kept.append(f"the topic {name!r}")
+        for name in [*ROUTE_WORDS, *ODD_NAMES, "a/b/c", "tail ", "line\r", "pasted\b\x1b[D", "persistent://a/b/c"]:
+            client.subscribe(full("plain"), name).close()
+            is_legible = "\x1b" not in cluster.command("subscriptions", "list", full("plain"))[1]
+            is_done("subscriptions", "delete", full("plain"), name)
+            if not is_legible or cluster.must("GET", f"{NS}/plain/subscriptions"):
+                kept.append(f"the subscription {name!r}")
+        for word in ROUTE_WORDS:
+            steps = [("PUT", f"tenants/{word}", {}), ("PUT", f"namespaces/{word}/{word}"), ("PUT", f"persistent/{word}/{word}/{word}")]
+            steps += [("DELETE", path) for _, path, *_ in reversed(steps)]
+            if any(cluster.admin(*step)[0] != 204 for step in steps[: 2 if CONTROL else None]):
+                kept.append(f"the namespace {word}/{word}")
+        return not kept, f"an operator cannot see, delete and create {', '.join(kept)}" if kept else "every name is served"
+
+
 CASES = by_name(
     late_namespace_deletion,
     late_deletion,
@@ -480,4 +511,5 @@ CASES = by_name(
     repeated_deletion,
     reset_to_foreign_id,
     python_outlives_a_terminated_topic,
+    odd_names,
 )

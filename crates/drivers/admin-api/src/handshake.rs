@@ -60,6 +60,7 @@ fn judge(uri: &Uri, now: WallTime) -> (Option<String>, Uri) {
     let query: String = others.iter().flat_map(|pair| [pair, "&"]).collect();
     // It is relative, since a proxy may serve this API under another name and path.
     let last = uri.path().rsplit('/').next().unwrap_or_default();
+    let last = if path::is_dots(last) { path::escape(last).to_string() } else { last.into() };
     let next_limit = age.saturating_mul(ALLOWANCE).max(GOOD_MILLIS);
     let location = (age >= limit).then(|| format!("./{last}?{query}{PARAMETER}{}_{next_limit}", now.0));
     (location, format!("{}?{query}", uri.path()).parse().unwrap_or_else(|_| uri.clone()))
@@ -82,6 +83,12 @@ mod tests {
             assert_eq!(location, next_limit.map(|limit| format!("./a%2Bb?force=true&askedAt=10000_{limit}")));
             assert_eq!(rest, "/admin/a%2Bb?force=true&");
         }
+    }
+
+    #[test]
+    fn a_name_of_dots_does_not_lead_to_what_holds_it() {
+        let location = judge(&"/topic/subscription/..".parse().unwrap(), WallTime(0)).0;
+        assert_eq!(location.as_deref(), Some("./%2E%2E?askedAt=0_2000"));
     }
 
     #[test]

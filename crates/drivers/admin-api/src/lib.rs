@@ -44,8 +44,7 @@ pub use self::owner::relay;
 pub use self::path::{escape, escape_subscription};
 use self::route::Routes;
 
-/// The routes under `/admin` and `/lookup`.
-pub fn router(broker: Arc<dyn Broker>) -> Router {
+fn routes() -> Routes {
     let parts = [
         cluster::routes(),
         namespaces::routes(),
@@ -58,8 +57,13 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
         peek::routes(),
         schemas::routes(),
     ];
-    let routes = parts.into_iter().fold(Routes::new(), Routes::merge).into_router();
-    routes
+    parts.into_iter().fold(Routes::new(), Routes::merge)
+}
+
+/// The routes under `/admin` and `/lookup`.
+pub fn router(broker: Arc<dyn Broker>) -> Router {
+    routes()
+        .into_router()
         // These would otherwise be taken for the names of clusters.
         .route("/admin/v2/brokers/leaderBroker", any(unsupported))
         .route("/admin/v2/brokers/configuration", any(unsupported))
@@ -76,4 +80,30 @@ pub async fn attend(broker: Arc<dyn Broker>) {
 
 async fn unsupported(method: Method, uri: Uri) -> Failure {
     Failure::unsupported(&method, &uri)
+}
+
+#[cfg(test)]
+mod tests {
+    /// Whether `route` takes a request that `other` would take, because it has a word where that has a user's name.
+    fn shadows(route: &str, other: &str) -> bool {
+        let is_parameter = |segment: &str| segment.starts_with('{');
+        let pairs = || route.split('/').zip(other.split('/'));
+        let overlaps = route.split('/').count() == other.split('/').count()
+            && pairs().all(|(own, its)| match (own, its) {
+                ("{domain}", word) | (word, "{domain}") => word == "{domain}" || word.ends_with("persistent"),
+                _ => own == its || is_parameter(own) || is_parameter(its),
+            });
+        let is_name =
+            |segment| ["{tenant}", "{namespace}", "{topic}", "{subscription}", "{role}"].contains(&segment);
+        overlaps && pairs().any(|(own, its)| !is_parameter(own) && is_name(its))
+    }
+
+    #[test]
+    fn no_route_hides_a_name() {
+        assert!(shadows("/{domain}/{tenant}/partitioned", "/{domain}/{tenant}/{topic}"));
+        let routes = super::routes();
+        for route in routes.paths() {
+            assert_eq!(routes.paths().find(|other| shadows(route, other)), None, "{route} hides it");
+        }
+    }
 }

@@ -367,7 +367,8 @@ mod tests {
             (Relayed::SeekTime(Default::default()), Outcome::Interrupted),
         ] {
             let owner = Location { host: "127.0.0.1".into(), broker_url: String::new(), http_port };
-            let broker = Successor(Some(Outcome::At(owner)).into(), Default::default(), Duration::from_secs(600));
+            let broker =
+                Successor(Some(Outcome::At(owner)).into(), Default::default(), Duration::from_secs(600));
             let verb = Verb::Relay { subscription: "reader".into(), reader: None, request };
             let request = Request { topic: TopicName::parse("a/b/t").unwrap(), verb };
             assert_eq!(relay_one(&broker, &Semaphore::new(1), request).await, outcome);

@@ -104,7 +104,12 @@ fn unescape_form(text: &str) -> Result<String, Failure> {
 /// Makes a name fit to be one segment of a path.
 pub fn escape(name: &str) -> impl std::fmt::Display {
     const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-    utf8_percent_encode(name, RESERVED)
+    utf8_percent_encode(name, if is_dots(name) { NON_ALPHANUMERIC } else { RESERVED })
+}
+
+/// Whether a client or a proxy would take this segment for a step through folders.
+pub fn is_dots(segment: &str) -> bool {
+    matches!(segment, "." | "..")
 }
 
 /// The same for a subscription that follows its topic.

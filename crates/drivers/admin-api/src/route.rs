@@ -26,23 +26,31 @@ type Shared = Arc<dyn Broker>;
 
 /// Paths, each with its methods.
 #[derive(Default)]
-pub struct Routes(Router<Shared>);
+pub struct Routes(Vec<(String, Methods)>);
 
 impl Routes {
     pub fn new() -> Self {
         Self::default()
     }
 
-    pub fn route(self, path: &str, methods: Methods) -> Self {
-        Self(self.0.route(path, methods.router))
+    pub fn route(mut self, path: &str, methods: Methods) -> Self {
+        self.0.push((path.into(), methods));
+        self
     }
 
-    pub fn merge(self, other: Self) -> Self {
-        Self(self.0.merge(other.0))
+    pub fn merge(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
+    }
+
+    /// Each route's pattern.
+    #[cfg(test)]
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().map(|(path, _)| path.as_str())
     }
 
     pub fn into_router(self) -> Router<Shared> {
-        self.0
+        self.0.into_iter().fold(Router::new(), |router, (path, methods)| router.route(&path, methods.router))
     }
 }
 

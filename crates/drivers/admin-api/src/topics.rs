@@ -28,9 +28,8 @@ pub fn routes() -> Routes {
     let at = |rest: &str| format!("{TOPIC}/{rest}");
     Routes::new()
         .route("/admin/v2/{domain}/{tenant}/{namespace}", get(list))
-        .route("/admin/v2/{domain}/{tenant}/{namespace}/partitioned", get(list_partitioned))
         .route("/lookup/v2/topic/{domain}/{tenant}/{namespace}/{topic}", lookup(look_up))
-        .route(TOPIC, put(create).delete(remove))
+        .route(TOPIC, get(list_partitioned).put(create).delete(remove))
         .route(
             &at("partitions"),
             lookup(partitions).put(create_partitioned).post(grow).delete(remove_partitioned),
@@ -67,7 +66,12 @@ async fn list(
     listing::respond(&api, names.namespace(), mode_of(&names), Listed::Members).await
 }
 
+/// Pulsar has this word where a topic's name stands. A route of its own would hide the topic of that name.
 async fn list_partitioned(api: Api, names: Names) -> Result<Response, Failure> {
+    if names.topic.local_name() != "partitioned" {
+        let reason = "Ledgerline does not support GET of a topic itself; ask for its `stats`";
+        return Err(Failure::new(StatusCode::NOT_IMPLEMENTED, reason));
+    }
     listing::respond(&api, names.namespace(), mode_of(&names), Listed::Partitioned).await
 }
 
