@@ -47,6 +47,14 @@ def nack_during_subscribe(site):
 
 
 @case
+def java_acks_a_packed_id(site):
+    """An ID goes through Java's MessageIdUtils and is acked, on a topic and on partitions. Control: the ID itself is acked."""
+    cluster = Cluster(site)
+    cluster.admin("PUT", f"{path_of(TOPIC)}/partitions", 2)
+    return java(cluster, "acks-a-packed-id")
+
+
+@case
 def nacks_through_restarts(site):
     """The same with no staging: 200 Failover consumers nack now and then, and brokers are killed. Control: Shared."""
     cluster = Cluster(site)

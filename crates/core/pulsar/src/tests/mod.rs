@@ -20,6 +20,7 @@ mod failures;
 mod forged;
 mod holds;
 mod hostile;
+mod ids;
 mod large_state;
 mod log;
 mod loss;

@@ -147,9 +147,20 @@ impl Chain {
         }
     }
 
-    /// Whether a ledger number has another topic's tag.
+    /// Whether a ledger number is surely another topic's. One that Java's helper has packed is judged by what is left of
+    /// its tag: ten bits after a skip, a late topic's slot, and otherwise nothing.
     pub fn is_foreign(&self, ledger: i64) -> bool {
-        self.generation_of(ledger).is_some_and(|generation| ledger != self.ledger_number(generation))
+        let Some(generation) = self.generation_of(ledger) else { return false };
+        let own = self.ledger_number(generation);
+        if ledger >> GENERATION_BITS > 0 {
+            return ledger != own;
+        }
+        // A packed number leads to its generation only while that is in the chain.
+        let may_be_trimmed = match self.late {
+            Some(late) => late.has_slot_of(ledger.cast_unsigned()),
+            None => ledger.cast_unsigned() >> COUNT_BITS == self.tag % (1 << (GENERATION_BITS - COUNT_BITS)),
+        };
+        ledger != own % (1 << GENERATION_BITS) && !may_be_trimmed
     }
 
     /// Whether it has a tag at all, and that is another topic's. Java's helper drops the tag, and the latest id has none.
@@ -368,6 +379,7 @@ mod tests {
             let id = late.id(offset);
             assert!(!late.is_foreign(id.ledger) && late.find(id.ledger, id.entry) == Ok(offset));
             assert_eq!(late.offset_from(id.ledger % (1 << 36), id.entry), offset);
+            assert!(!late.is_foreign(id.ledger % (1 << 36)));
         }
         for namesake in [chain(98_000, 7), chain(ordinal - 1, 7)] {
             let ledger = namesake.ledger_number(generations[0]);
@@ -375,6 +387,26 @@ mod tests {
         }
         let ends = [MessageId::EARLIEST, MessageId::LATEST].map(|id| late.offset_from(id.ledger, id.entry));
         assert_eq!(ends, [0, 27]);
+    }
+
+    #[test]
+    fn a_packed_id_is_judged_by_what_is_left_of_its_tag_even_once_it_is_trimmed() {
+        let late = Late::free_ordinal(1, [].into_iter(), 1024).unwrap();
+        let skipped = GenerationId(6).after_loss();
+        let packed = |chain: &Chain, generation| chain.ledger_number(generation) % (1 << 36);
+        for (mut own, other) in [(chain(1, 7), chain(1, 8)), (chain(late, 7), chain(late + 1, 7))] {
+            for generation in [GenerationId(5), skipped, skipped.next()] {
+                own.extend(generation, Extent { entries: 9, bytes: 9 }, WallTime(0));
+            }
+            for start in [Start::default(), Start { generation: skipped.next(), offset: 18 }] {
+                own.trim(start);
+                assert!(
+                    !own.is_foreign(packed(&own, GenerationId(5))) && !own.is_foreign(packed(&own, skipped))
+                );
+                assert!(own.is_foreign(packed(&other, skipped)));
+            }
+            assert!(own.generation_of(packed(&own, skipped)) < Some(own.start().generation));
+        }
     }
 
     #[test]

@@ -48,6 +48,11 @@ impl Late {
         self.first + era * ERA + generation.count() * self.slots
     }
 
+    /// Whether a ledger number, or as much of it as Java's helper keeps, is in this topic's slot.
+    pub fn has_slot_of(self, ledger: u64) -> bool {
+        ledger % self.slots == self.first % self.slots
+    }
+
     /// The generation with this ledger number, or else the next in its era.
     pub fn generation_from(self, ledger: u64) -> GenerationId {
         let era = ledger.saturating_sub(LATE_FROM + LATE_PART - ERA) / ERA;
