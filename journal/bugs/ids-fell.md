@@ -36,8 +36,8 @@ starts below the lost numbers, and climbs into them. So a guarantee that rests o
 
 Without a clock nothing can help: the resumed store and the seats that it names say to a new broker exactly what they would if the lost generation had never been opened. A random leap would only make a collision rare, and to ask all storage nodes at each takeover would let any two absent ones stop every failover.
 
-A restore from disks ends in that same state if it lands on the very Raft term that was last vouched for, or if a frozen leader wakes after `--recover trust-disk`. Until its supervisor has begun the roll call, such a store
-answers in a term that counts, and has made no leap. `known_issue_a_store_that_is_resumed_without_a_cold_start_reuses_no_number` shows what a broker does with that, though no test forces those two races.
+A restore from disks used to end in that same state if it landed on the very Raft term that was last vouched for, or if a frozen leader woke after `--recover trust-disk`.
+[The term now leaps at every cold start](../etcd-starts.md), and `a_frozen_leader_answers_nothing_in_its_old_term_after_a_cold_start` forces that race.
 
 Two copies of a store that run at once can meet in their numbers too, since each leaps by the same clock (`known_issue_two_copies_of_a_store_that_run_at_once_share_no_number`). The roll call stops the shard, unless the nodes that
 knew the other history have stayed with it or have lost their disks. Each store then sees exactly what it would see if the other did not exist, so neither can keep clear of the other's numbers. To add a random leap would only make a

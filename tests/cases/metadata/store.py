@@ -302,4 +302,19 @@ def old_cluster(folder):
         )
 
 
-CASES = (etcd_quota, old_cluster, damaged_member, full_members, restored_policy, reused_ids, foreign_directory)
+def settings_in_the_environment(folder):
+    """A member restarts with the variables that container images set for an etcd of their own."""
+    strays = {"ETCD_DATA_DIR": str(folder / "elsewhere"), "ETCD_NAME": "default", "ETCD_CONFIG_FILE": "/dev/null"}
+    with Cluster(folder, meta=3, storage=3, brokers=1, shards=1) as cluster:
+        cluster.up("meta")
+        for variable, value in strays.items():
+            cluster.kill("meta-0")
+            cluster.environment["meta-0"] = {**os.environ, **({} if CONTROL else {variable: value})}
+            cluster.start("meta-0")
+            is_ready = wait_until(lambda: cluster.ready("meta-0"), 30)
+            if (cluster.data("meta-0") / "set-aside").exists() or not is_ready:
+                return False, f"with {variable}, the member has given up its data or is not ready: {cluster.complaints('meta')}"
+        return True, f"the member keeps its data and its vote with each of {', '.join(strays)}"
+
+
+CASES = (settings_in_the_environment, etcd_quota, old_cluster, damaged_member, full_members, restored_policy, reused_ids, foreign_directory)

@@ -97,6 +97,11 @@ impl Config {
         self.data_dir.join("etcd")
     }
 
+    /// Where etcd is tried without the data; see `diagnosis`.
+    pub(super) fn trial_dir(&self) -> PathBuf {
+        self.data_dir.join("trial")
+    }
+
     pub(super) fn advertised(&self, address: SocketAddr) -> String {
         transport::credentials::secured(&match &self.advertise {
             Some(host) => format!("http://{host}:{}", address.port()),

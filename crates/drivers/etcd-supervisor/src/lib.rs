@@ -7,11 +7,14 @@
 mod admission;
 mod config;
 mod damage;
+mod database;
+mod diagnosis;
 mod error;
 mod origin;
 mod peers;
 mod process;
 mod recover;
+mod release;
 mod stamp;
 mod state;
 mod supervisor;

@@ -1,19 +1,28 @@
 //! The etcd process: where its binary is, and how it is started and stopped.
 
 use std::env;
+use std::ffi::OsString;
+use std::io;
+use std::net::SocketAddr;
 use std::path::{self, Path, PathBuf};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+use tokio::sync::watch;
 use transport::credentials::{self, AUTHORITY, CERTIFICATE, PRIVATE_KEY, secured};
 
-use crate::{Config, Error};
+use crate::release::Release;
+use crate::{Config, Error, diagnosis};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the lines of an etcd that has ended may take to arrive.
+const LOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 const GATEWAY: &str = "ETCD_ENABLE_GRPC_GATEWAY";
+/// The only variables of etcd's that are passed on. Without the second, 3.4 does not run on ARM.
+const PASSED_ON: [&str; 2] = [GATEWAY, "ETCD_UNSUPPORTED_ARCH"];
 
 const FLAGS: &[&str] = &[
     // A dead leader is replaced within a second, and a returning member unseats no live one.
@@ -23,8 +32,6 @@ const FLAGS: &[&str] = &[
     // A watch that has missed more than this starts from a snapshot.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=1m",
-    // Tells a quiet watch how far it has got, so that it too can resume where it was.
-    "--experimental-watch-progress-notify-interval=20s",
     // At a quota etcd refuses even the writes that would free space. A full disk can be given more room.
     "--quota-backend-bytes=-1",
     // An edit of a generation's record carries it twice. With the most topics, all of them lost, that is 3 MB.
@@ -45,73 +52,129 @@ pub enum Start {
     Alone,
     /// As `Alone`, but the other members may be running, and must not be reached.
     Copy,
+    /// On an empty directory and on ports that nobody knows, only to see whether it can.
+    Trial,
 }
 
-pub fn find_binary(config: &Config) -> Result<PathBuf, Error> {
-    let on_path: Vec<_> = env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
-    let own = env::current_exe()?;
-    let folders = on_path.into_iter().chain(own.ancestors().map(|folder| folder.join("tools")));
-    let found = || folders.map(|folder| folder.join("etcd")).find(|binary| binary.is_file());
-    config.etcd_binary.clone().or_else(found).ok_or(Error::NoEtcd)
+/// An etcd program that can run on the member's data.
+pub struct Program {
+    path: PathBuf,
+    release: Release,
 }
 
-pub fn spawn(binary: &Path, config: &Config, start: &Start) -> Result<Child, Error> {
-    let mut command = Command::new(path::absolute(binary)?);
-    command.args(FLAGS).arg("--data-dir").arg(path::absolute(config.etcd_dir())?).args([
-        format!("--name={}", config.name),
-        format!("--listen-client-urls={}", secured(&format!("http://{}", config.listen))),
-        format!("--advertise-client-urls={}", config.advertised(config.listen)),
-        format!("--initial-advertise-peer-urls={}", config.peer_url()),
-    ]);
-    if config.copy {
-        reach_no_member(&mut command, config);
-    } else {
-        command.arg(format!("--listen-peer-urls=https://{}", config.peer_listen));
+/// An etcd that has been started. It is killed when this is dropped.
+pub struct Etcd {
+    child: Child,
+    shortage: watch::Receiver<Option<&'static str>>,
+}
+
+pub struct Exit {
+    pub status: ExitStatus,
+    /// What etcd said that the machine had run out of.
+    pub shortage: Option<&'static str>,
+}
+
+impl Program {
+    /// The program may be replaced while the member runs, so this is asked before each start.
+    pub async fn find(config: &Config) -> Result<Self, Error> {
+        let on_path: Vec<_> = env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
+        let own = env::current_exe()?;
+        let folders = on_path.into_iter().chain(own.ancestors().map(|folder| folder.join("tools")));
+        let found = || folders.map(|folder| folder.join("etcd")).find(|binary| binary.is_file());
+        let path = path::absolute(config.etcd_binary.clone().or_else(found).ok_or(Error::NoEtcd)?)?;
+        let printed = command(&path).arg("--version").output().await;
+        let printed = printed.map_err(|error| Error::Spawn(path.clone(), error))?.stdout;
+        let Some(release) = Release::printed(&String::from_utf8_lossy(&printed)) else {
+            return Err(Error::NotEtcd(path));
+        };
+        release.check(&path, Release::of_data(&config.etcd_dir()))?;
+        Ok(Self { path, release })
     }
-    if let Some(credentials) = credentials::installed() {
-        // Any certificate of the cluster's authority is a node's. Its caller may have several addresses, or NAT.
-        command.arg("--experimental-peer-skip-client-san-verification");
-        let sides: &[&str] = if config.copy { &[""] } else { &["", "peer-"] };
-        for side in sides {
-            command.arg(format!("--{side}client-cert-auth"));
-            for (flag, file) in [("trusted-ca", AUTHORITY), ("cert", CERTIFICATE), ("key", PRIVATE_KEY)] {
-                command
-                    .arg(format!("--{side}{flag}-file"))
-                    .arg(path::absolute(credentials.dir().join(file))?);
+
+    pub fn spawn(&self, config: &Config, start: &Start) -> Result<Etcd, Error> {
+        let mut command = command(&self.path);
+        command.args(FLAGS).arg(format!("--name={}", config.name));
+        // Tells a quiet watch how far it has got, so that it too can resume where it was.
+        command.arg(self.release.graduated_flag("watch-progress-notify-interval=20s"));
+        let unknown_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (dir, listen, peer_listen) = match start {
+            Start::Trial => (config.trial_dir(), unknown_port, unknown_port),
+            _ => (config.etcd_dir(), config.listen, config.peer_listen),
+        };
+        command.arg("--data-dir").arg(path::absolute(&dir)?).args([
+            format!("--listen-client-urls={}", secured(&format!("http://{listen}"))),
+            format!("--advertise-client-urls={}", config.advertised(config.listen)),
+            format!("--initial-advertise-peer-urls={}", config.peer_url()),
+        ]);
+        if config.copy {
+            reach_no_member(&mut command, config);
+        } else {
+            command.arg(format!("--listen-peer-urls=https://{peer_listen}"));
+        }
+        if let Some(credentials) = credentials::installed() {
+            // Any certificate of the cluster's authority is a node's. Its caller may have several addresses, or NAT.
+            command.arg(self.release.graduated_flag("peer-skip-client-san-verification"));
+            let sides: &[&str] = if config.copy { &[""] } else { &["", "peer-"] };
+            for side in sides {
+                command.arg(format!("--{side}client-cert-auth"));
+                for (flag, file) in [("trusted-ca", AUTHORITY), ("cert", CERTIFICATE), ("key", PRIVATE_KEY)] {
+                    command
+                        .arg(format!("--{side}{flag}-file"))
+                        .arg(path::absolute(credentials.dir().join(file))?);
+                }
             }
+        } else {
+            keep_web_pages_out(&mut command, config, &dir);
         }
-    } else {
-        keep_web_pages_out(&mut command, config);
+        let initial = |state: &str, members: &[(String, String)]| {
+            let members: Vec<_> = members.iter().map(|(name, url)| format!("{name}={url}")).collect();
+            [format!("--initial-cluster-state={state}"), format!("--initial-cluster={}", members.join(","))]
+        };
+        match start {
+            Start::Found(members) => command.args(initial("new", members)),
+            Start::Trial => command.args(initial("new", &[(config.name.clone(), config.peer_url())])),
+            Start::Join(members) => command.args(initial("existing", members)),
+            // Should the log vanish just now, etcd fails instead of founding a cluster of its own.
+            Start::Resume => command.arg("--initial-cluster-state=existing"),
+            Start::Alone | Start::Copy => {
+                command.args(["--initial-cluster-state=existing", "--force-new-cluster"])
+            }
+        };
+        // A machine's web proxy is not the way to the other members.
+        command.env("NO_PROXY", "*");
+        let (log, lines) = io::pipe()?;
+        let (note, shortage) = watch::channel(None);
+        transport::log::relay(log, move |line| {
+            if let Some(shortage) = diagnosis::shortage_in(&String::from_utf8_lossy(line)) {
+                note.send_replace(Some(shortage));
+            }
+        })?;
+        let child = command.stderr(lines).spawn().map_err(|error| Error::Spawn(self.path.clone(), error))?;
+        Ok(Etcd { child, shortage })
     }
-    let initial = |state: &str, members: &[(String, String)]| {
-        let members: Vec<_> = members.iter().map(|(name, url)| format!("{name}={url}")).collect();
-        [format!("--initial-cluster-state={state}"), format!("--initial-cluster={}", members.join(","))]
+}
+
+/// The variables that were meant for another etcd, as container images set them. Each would override or contradict a flag.
+pub fn ignored_variables() -> impl Iterator<Item = OsString> {
+    let is_ignored = |name: &OsString| {
+        name.as_encoded_bytes().starts_with(b"ETCD_") && !PASSED_ON.iter().any(|kept| name == kept)
     };
-    match start {
-        Start::Found(members) => command.args(initial("new", members)),
-        Start::Join(members) => command.args(initial("existing", members)),
-        // Should the log vanish just now, etcd fails instead of founding a cluster of its own.
-        Start::Resume => command.arg("--initial-cluster-state=existing"),
-        Start::Alone | Start::Copy => {
-            command.args(["--initial-cluster-state=existing", "--force-new-cluster"])
-        }
-    };
-    // A machine's web proxy is not the way to the other members.
-    command.env("NO_PROXY", "*");
+    env::vars_os().map(|(name, _)| name).filter(is_ignored)
+}
+
+fn command(path: &Path) -> Command {
+    let mut command = Command::new(path);
+    for name in ignored_variables() {
+        command.env_remove(name);
+    }
+    command.stdin(Stdio::null()).kill_on_drop(true);
     die_with_parent(&mut command);
-    let (log, lines) = std::io::pipe()?;
-    transport::log::relay(log)?;
     command
-        .stdin(Stdio::null())
-        .stderr(lines)
-        .kill_on_drop(true)
-        .spawn()
-        .map_err(|error| Error::Spawn(binary.into(), error))
 }
 
 /// Without credentials, etcd would let any page in a browser on this network read and rewrite the metadata.
 /// Ledgerline speaks only gRPC to it, which no page can.
-fn keep_web_pages_out(command: &mut Command, config: &Config) {
+fn keep_web_pages_out(command: &mut Command, config: &Config, dir: &Path) {
     // The JSON gateway checks no origin. Whoever wants it for debugging can ask in etcd's own way.
     if env::var_os(GATEWAY).is_none() {
         command.arg("--enable-grpc-gateway=false");
@@ -122,7 +185,7 @@ fn keep_web_pages_out(command: &mut Command, config: &Config) {
     command.arg("--cors=http://nobody.invalid:1").arg(format!("--host-whitelist={}", hosts.join(",")));
     // The peer port takes Raft's messages over HTTP and checks no host name, but a browser refuses a certificate
     // that nobody has signed. etcd does not sync the one it makes, so after a power cut the old one may be torn.
-    let _ = std::fs::remove_dir_all(config.etcd_dir().join("fixtures"));
+    let _ = std::fs::remove_dir_all(dir.join("fixtures"));
     if !config.copy {
         command.arg("--peer-auto-tls");
     }
@@ -146,12 +209,28 @@ fn die_with_parent(command: &mut Command) {
 #[cfg(not(target_os = "linux"))]
 fn die_with_parent(_: &mut Command) {}
 
-/// Asks first, because a leader that is asked hands over without an election.
-pub async fn stop(mut child: Child) {
-    if let Some(pid) = child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-        let _ = kill_process(pid, Signal::TERM);
+impl Etcd {
+    pub fn pid(&self) -> Option<u32> {
+        self.child.id()
     }
-    if tokio::time::timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
-        let _ = child.kill().await;
+
+    pub async fn wait(&mut self) -> io::Result<Exit> {
+        let status = self.child.wait().await?;
+        let said = tokio::time::timeout(LOG_TIMEOUT, self.shortage.wait_for(Option::is_some)).await;
+        Ok(Exit { status, shortage: said.ok().and_then(|said| *said.ok()?) })
+    }
+
+    pub async fn kill(mut self) -> io::Result<()> {
+        self.child.kill().await
+    }
+
+    /// Asks first, because a leader that is asked hands over without an election.
+    pub async fn stop(mut self) {
+        if let Some(pid) = self.pid().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = kill_process(pid, Signal::TERM);
+        }
+        if tokio::time::timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
+            let _ = self.kill().await;
+        }
     }
 }

@@ -8,47 +8,56 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io;
 use std::net::Ipv4Addr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledger::ClusterSettings;
 use metadata::{Client, Endpoints, roll_call};
 use rustix::fs::{FlockOperation, flock};
-use tokio::process::Child;
 use tokio::time::sleep;
 
 use crate::admission::{self, Belonging, Disk, Member, Verdict};
 use crate::peers::{self, Peers};
-use crate::process::{self, Start};
+use crate::process::{self, Etcd, Program, Start};
 use crate::recover::Way;
 use crate::state::{Facts, Report, State};
-use crate::{Config, Error, Recover, damage, origin, wal};
+use crate::{Config, Error, Recover, damage, diagnosis, origin, wal};
 
 const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After an election, takeovers and rolls wait for about this long more.
 const VOUCH_EVERY: Duration = Duration::from_millis(50);
-/// etcd also gives up on a disk that is only full. So one is tried again, unless the others have let it rejoin by then.
+/// A disk on which etcd has failed is tried again, unless it is to blame and the others have let it rejoin by then.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
+
+/// What becomes of the member's Raft term before etcd starts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Term {
+    /// It joins a store that is running, whose leader a higher term would unseat.
+    Keep,
+    /// See [`wal::leap_term`].
+    Leap,
+}
 
 pub struct Supervisor {
     state: Arc<State>,
     others: BTreeMap<String, String>,
     new_cluster: ClusterSettings,
-    binary: PathBuf,
-    etcd: Option<Child>,
+    etcd: Option<Etcd>,
     _lock: File,
 }
 
 impl Supervisor {
     pub fn new(config: Config) -> Result<Self, Error> {
         let (others, new_cluster) = (config.others()?, config.new_cluster()?);
-        let binary = process::find_binary(&config)?;
+        for name in process::ignored_variables() {
+            tracing::warn!("{} is not passed on to etcd, whose settings are this member's", name.display());
+        }
         let _lock = lock(&config.data_dir).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         crate::stamp::establish(&config)?;
         origin::establish(&config, !others.is_empty())?;
-        Ok(Self { state: State::new(config), others, new_cluster, binary, etcd: None, _lock })
+        Ok(Self { state: State::new(config), others, new_cluster, etcd: None, _lock })
     }
 
     pub fn router(&self) -> transport::status::Router {
@@ -69,51 +78,99 @@ impl Supervisor {
     }
 
     async fn serve_until_damaged(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<(), Error> {
-        let mut retry_disk_at = None;
-        let start = loop {
-            let start = self.await_admission(retry_disk_at.take()).await?;
-            // etcd would take a log without entries for that of a cluster without members.
-            if matches!(start, Start::Found(_)) && wal::is_unwritten(&state.config.etcd_dir())? {
-                set_aside(&state.config)?;
-            }
-            let etcd = self.etcd.insert(process::spawn(&self.binary, &state.config, &start)?);
-            state.facts().pid = etcd.id();
-            let status = tokio::select! {
-                status = etcd.wait() => status?,
-                () = catch_up(state, &self.others, local) => break start,
-            };
-            // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
-            if !matches!(start, Start::Resume) || status.code().is_none() || self.others.is_empty() {
-                return Err(Error::Exited(status));
-            }
-            tracing::warn!("etcd cannot run on this disk ({status}); this member will rejoin as a new one");
-            let mut facts = state.facts();
-            facts.pid = None;
-            facts.unusable = true;
-            retry_disk_at = Some(Instant::now() + RETRY_DISK_AFTER);
-        };
+        let start = self.start_and_catch_up(state, local).await?;
         // After any other start the term itself may be one that was used before.
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
         tokio::select! {
-            status = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(status?)),
+            exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
             Err(error) = monitor(state, local, self.new_cluster, may_share) => Err(error),
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(()),
         }
     }
 
-    pub async fn stop(&mut self) {
-        if let Some(etcd) = self.etcd.take() {
-            process::stop(etcd).await;
+    async fn start_and_catch_up(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<Start, Error> {
+        let config = &state.config;
+        let mut retry_disk_at = None;
+        // Whether etcd has failed on the data, and has then run without it.
+        let mut is_suspect = false;
+        loop {
+            let program = Program::find(config).await?;
+            let (start, term) = self.await_admission(&program, retry_disk_at.take()).await?;
+            // etcd would take a log without entries for that of a cluster without members.
+            if matches!(start, Start::Found(_)) && wal::is_unwritten(&config.etcd_dir())? {
+                set_aside(config)?;
+            }
+            let may_rejoin = matches!(start, Start::Resume) && !self.others.is_empty();
+            let leap = || wal::leap_term(&config.etcd_dir(), transport::Clock::start().now().wall);
+            let other_cause = if term == Term::Leap
+                && let Err(error) = leap()
+            {
+                if !may_rejoin {
+                    return Err(Error::DataDir(config.data_dir.clone(), error));
+                }
+                (!diagnosis::is_damage(&error)).then(|| format!("its log cannot be written: {error}"))
+            } else {
+                let etcd = self.etcd.insert(program.spawn(config, &start)?);
+                state.facts().pid = etcd.pid();
+                let exit = tokio::select! {
+                    exit = etcd.wait() => exit?,
+                    () = catch_up(state, &self.others, local) => return Ok(start),
+                };
+                // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
+                if !may_rejoin || exit.status.code().is_none() {
+                    return Err(Error::Exited(exit.status));
+                }
+                state.facts().pid = None;
+                exit.shortage.map(|shortage| format!("it has ended with \"{shortage}\""))
+            };
+            let verdict = match other_cause {
+                Some(cause) => Err(cause),
+                None => diagnosis::rule_out_other_causes(&program, config).await,
+            };
+            match verdict {
+                Ok(()) if !is_suspect => is_suspect = true,
+                Ok(()) => {
+                    tracing::warn!(
+                        "etcd runs here, but not on this data; this member will rejoin as a new one"
+                    );
+                    state.facts().unusable = true;
+                    retry_disk_at = Some(Instant::now() + RETRY_DISK_AFTER);
+                }
+                Err(cause) => {
+                    is_suspect = false;
+                    self.sit_out(&cause).await;
+                }
+            }
         }
     }
 
-    async fn await_admission(&self, retry_disk_at: Option<Instant>) -> Result<Start, Error> {
+    /// Waits out a cause that is not the data. Meanwhile the others need not wait for this disk.
+    async fn sit_out(&self, cause: &str) {
+        tracing::error!("etcd cannot run, and its data is kept: {cause}");
+        self.state.facts().unusable = true;
+        self.state.facts().waiting_for =
+            Some(format!("etcd to be able to run, with its data as it is: {cause}"));
+        sleep(RETRY_DISK_AFTER).await;
+        self.state.facts().unusable = false;
+    }
+
+    pub async fn stop(&mut self) {
+        if let Some(etcd) = self.etcd.take() {
+            etcd.stop().await;
+        }
+    }
+
+    async fn await_admission(
+        &self,
+        program: &Program,
+        retry_disk_at: Option<Instant>,
+    ) -> Result<(Start, Term), Error> {
         let since = Instant::now();
         loop {
             if retry_disk_at.is_some_and(|at| at <= Instant::now()) {
                 self.state.facts().unusable = false;
             }
-            match self.admit().await? {
+            match self.admit(program).await? {
                 Ok(start) => return Ok(start),
                 Err(what) => {
                     // The members of a cluster start together, so a short wait is not worth a warning.
@@ -129,11 +186,11 @@ impl Supervisor {
     }
 
     /// Decides how etcd is to be started. The error says what the member must wait for.
-    async fn admit(&self) -> Result<Result<Start, String>, Error> {
+    async fn admit(&self, program: &Program) -> Result<Result<(Start, Term), String>, Error> {
         let config = &self.state.config;
         if config.copy {
             wal::commit_all(&config.etcd_dir())?;
-            return Ok(Ok(Start::Copy));
+            return Ok(Ok((Start::Copy, Term::Leap)));
         }
         let mut me = self.state.clone().report().await;
         let asked = if self.others.is_empty() { &self.others } else { &config.members };
@@ -152,27 +209,45 @@ impl Supervisor {
         if let Some(peers) = Peers::among(&reports).await
             && peers.pass_barrier().await
         {
-            return match me.disk {
-                Disk::Log(_) => Ok(Ok(Start::Resume)),
-                Disk::Blank | Disk::Unusable => self.rejoin(&peers, &me).await,
+            let start = match me.disk {
+                Disk::Log(_) => Ok(Start::Resume),
+                Disk::Blank | Disk::Unusable => self.rejoin(program, &peers, &me).await?,
             };
+            return Ok(start.map(|start| (start, Term::Keep)));
         }
         let is_alone = reports.iter().all(|report| !matches!(report.disk, Disk::Log(_)));
         let recover = self.state.config.recover.filter(|recover| me.disk == Disk::Log(recover.end));
         // A leader that has been frozen would carry on in its old term, so a cold start waits as if it were silent.
         reports.retain(|report| !(is_cold && report.leader));
-        Ok(match recover.map(|recover| recover.way) {
+        let start = match recover.map(|recover| recover.way) {
             Some(Way::TrustDisk) if reports.len() < self.others.len() => Ok(Start::Resume),
             Some(Way::Alone) if is_alone => {
                 wal::commit_all(&self.state.config.etcd_dir())?;
                 Ok(Start::Alone)
             }
             _ => self.admit_without_quorum(me, reports),
-        })
+        };
+        Ok(start.map(|start| (start, if is_cold { Term::Leap } else { Term::Keep })))
     }
 
-    async fn rejoin(&self, peers: &Peers, me: &Report) -> Result<Result<Start, String>, Error> {
+    async fn rejoin(
+        &self,
+        program: &Program,
+        peers: &Peers,
+        me: &Report,
+    ) -> Result<Result<Start, String>, Error> {
         let config = &self.state.config;
+        // A log that could not be read is not yet a bad one, and nothing is given up for an etcd that will not run.
+        let is_diagnosed = self.state.facts().unusable;
+        if !is_diagnosed && config.etcd_dir().exists() {
+            if let Err(cause) = diagnosis::rule_out_other_causes(program, config).await {
+                self.sit_out(&cause).await;
+                return Ok(Err(format!("etcd to be able to run: {cause}")));
+            }
+            if self.state.clone().report().await.disk != me.disk && me.cluster.is_some() {
+                return Ok(Err("its log to be read".into()));
+            }
+        }
         set_aside(config).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         self.state.facts().unusable = false;
         tracing::info!("joining as a new member, which has no vote until it has caught up");
@@ -355,12 +430,20 @@ fn lock(data_dir: &Path) -> io::Result<File> {
 
 /// Keeps the last unusable data for an operator to look at.
 fn set_aside(config: &Config) -> io::Result<()> {
-    let aside = config.data_dir.join("set-aside");
-    if config.etcd_dir().exists() {
+    let (dir, aside) = (config.etcd_dir(), config.data_dir.join("set-aside"));
+    if !dir.exists() {
+        return Ok(());
+    }
+    // What a failed attempt to rejoin has left must not take the place of the data from before it.
+    let has_served = origin::cluster(config).is_some();
+    if aside.exists() && !has_served {
+        fs::remove_dir_all(dir)?;
+    } else {
         if aside.exists() {
             fs::remove_dir_all(&aside)?;
         }
-        fs::rename(config.etcd_dir(), aside)?;
+        fs::rename(dir, aside)?;
     }
-    Ok(())
+    // Otherwise a power cut could bring the data back under a member that has left the cluster.
+    File::open(&config.data_dir)?.sync_all()
 }

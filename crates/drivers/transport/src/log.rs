@@ -43,9 +43,14 @@ pub fn finish() {
 }
 
 /// Logs the lines of a child process until it ends, so that a log that cannot be written does not harm it either.
-pub fn relay(child: impl Read + Send + 'static) -> io::Result<()> {
-    let lines = BufReader::new(child).split(b'\n').map_while(Result::ok);
-    let copy = || lines.for_each(|line| STANDARD_ERROR.push(&[&line[..], b"\n"].concat()));
+/// Each is shown to `inspect`, which is dropped after the last.
+pub fn relay(child: impl Read + Send + 'static, inspect: impl Fn(&[u8]) + Send + 'static) -> io::Result<()> {
+    let copy = move || {
+        for line in BufReader::new(child).split(b'\n').map_while(Result::ok) {
+            STANDARD_ERROR.push(&[&line[..], b"\n"].concat());
+            inspect(&line);
+        }
+    };
     thread::Builder::new().name("log-relay".into()).spawn(copy).map(drop)
 }
 

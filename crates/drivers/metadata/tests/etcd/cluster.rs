@@ -55,10 +55,9 @@ impl Members {
         Client::connect(&urls, None).await.unwrap()
     }
 
-    /// Starts a member without waiting for it.
-    pub fn launch(&mut self, member: usize, recover: Option<Recover>) {
+    fn config(&self, member: usize, recover: Option<Recover>) -> Config {
         let entry = |other| (format!("meta-{other}"), format!("http://{}", self.address(other, 1)));
-        let config = Config {
+        Config {
             name: format!("meta-{member}"),
             listen: self.address(member, 0),
             http: self.address(member, 1),
@@ -75,7 +74,21 @@ impl Members {
             seats: 3,
             write_quorum: 3,
             ack_quorum: 2,
-        };
+        }
+    }
+
+    /// Why a member does not start.
+    pub async fn refusal(&self, member: usize) -> String {
+        self.await_release(member).await;
+        etcd_supervisor::serve(self.config(member, None), std::future::pending())
+            .await
+            .unwrap_err()
+            .to_string()
+    }
+
+    /// Starts a member without waiting for it.
+    pub fn launch(&mut self, member: usize, recover: Option<Recover>) {
+        let config = self.config(member, recover);
         let serve = async { etcd_supervisor::serve(config, std::future::pending()).await.unwrap() };
         self.supervisors[member] = Some(tokio::spawn(serve));
     }
@@ -132,17 +145,20 @@ impl Members {
             let supervisor = self.supervisors[member].take().unwrap();
             supervisor.abort();
             assert!(supervisor.await.unwrap_err().is_cancelled());
-            eventually("etcd dies", async || transport::bind(self.address(member, 0)).is_ok()).await;
-            // Another test's child shares every lock of this process, from its fork until its exec.
-            let folder = File::open(self.data_dir(member)).unwrap();
-            let is_unlocked = async || {
-                [NonBlockingLockExclusive, Unlock].into_iter().all(|step| flock(&folder, step).is_ok())
-            };
-            eventually("its folder is free", is_unlocked).await;
-            // Such a child shares its listener too, and may close that later than the lock.
-            let is_closed = async || std::net::TcpStream::connect(self.address(member, 1)).is_err();
-            eventually("its own port is free", is_closed).await;
+            self.await_release(member).await;
         }
+    }
+
+    async fn await_release(&self, member: usize) {
+        eventually("etcd dies", async || transport::bind(self.address(member, 0)).is_ok()).await;
+        // Another test's child shares every lock of this process, from its fork until its exec.
+        let folder = File::open(self.data_dir(member)).unwrap();
+        let is_unlocked =
+            async || [NonBlockingLockExclusive, Unlock].into_iter().all(|step| flock(&folder, step).is_ok());
+        eventually("its folder is free", is_unlocked).await;
+        // Such a child shares its listener too, and may close that later than the lock.
+        let is_closed = async || std::net::TcpStream::connect(self.address(member, 1)).is_err();
+        eventually("its own port is free", is_closed).await;
     }
 
     pub async fn pid(&self, member: usize) -> Option<u32> {
