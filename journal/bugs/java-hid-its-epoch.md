@@ -6,12 +6,15 @@
 the broker. All that it is then sent carries the epoch of the subscribe.
 
 **Fix.** The client names its epoch when it subscribes, so the broker has it do that again. A Java consumer is doubted if it may be reconnecting, until it acks
-a new entry or asks for a redelivery. If it holds entries and acks none for 10 to 15 s, it is evicted, but only once for one epoch. If it came back with nothing
-unacked, it is given two minutes. A subscription's first consumer is not doubted, nor one that follows a seek or an orderly close.
+a new entry or asks for a redelivery. If it holds entries and acks none for two minutes, it is evicted, but only once for one epoch.
+A subscription's first consumer is not doubted, nor one that follows a seek or an orderly close.
 
 The first form of this evicted a consumer in the middle of its deliveries, which is [what makes Java skip messages](java-skipped-messages-at-a-move.md). So it now gets
 the same 400 ms of quiet as before an unload. It also evicted a consumer that was busy with one long job, whose standby then did that job too. A client gives back the permits of
 what it discards, so a consumer that has none left is now spared. Releases of Java's client that announce only their number are doubted too.
+
+The wait was 10 s at first. That evicted a sound consumer which acks only at checkpoints, and gave it all that was unacked a third time (`topics/java-checkpoints`). Pulsar evicts neither kind, and
+leaves the deaf one deaf for good. So the deaf one now pays: it stalls for two minutes instead of 10 to 15 s.
 
 **Rejected.** Deliveries without an epoch would cure it at once. But then what is on its way at a nack is not discarded, comes before the nacked messages, and lets a cumulative
 ack lose them. No epoch that the broker could choose is both high enough for the client's unknown one, and too low for the next.

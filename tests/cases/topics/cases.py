@@ -55,6 +55,13 @@ def java_acks_a_packed_id(site):
 
 
 @case
+def java_checkpoints(site):
+    """A sound consumer acks only at checkpoints, which are far apart. Its topic is unloaded once."""
+    cluster = Cluster(site)
+    return java(cluster, "checkpoints", unload=cluster.unload)
+
+
+@case
 def nacks_through_restarts(site):
     """The same with no staging: 200 Failover consumers nack now and then, and brokers are killed. Control: Shared."""
     cluster = Cluster(site)

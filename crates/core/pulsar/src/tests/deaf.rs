@@ -24,7 +24,8 @@ fn a_java_consumer_that_returns_and_acks_nothing_is_asked_for_its_epoch_once() {
     assert!(!is_evicted_within(&mut rig, 200), "a first consumer may be as slow as it likes");
     rig.crash();
     attach_java(&mut rig, 0);
-    assert!(is_evicted_within(&mut rig, 16));
+    assert!(!is_evicted_within(&mut rig, 119), "it may ack only at checkpoints");
+    assert!(is_evicted_within(&mut rig, 12));
     attach_java(&mut rig, 0);
     assert!(!is_evicted_within(&mut rig, 200), "it has named the same epoch");
 
@@ -54,7 +55,7 @@ fn a_java_consumer_that_returns_is_cleared_by_the_ack_of_a_new_message() {
     rig.disconnect(A);
     attach_java(&mut rig, 0);
     let ids = rig.fill(2);
-    assert!(!is_evicted_within(&mut rig, 100), "it had nothing to nack");
+    assert!(!is_evicted_within(&mut rig, 100), "it is given two minutes");
     rig.ask(A, ack(&ids[..1]));
     assert!(!is_evicted_within(&mut rig, 200));
 }
@@ -66,6 +67,7 @@ fn a_doubted_consumer_is_left_in_quiet_before_it_is_evicted() {
     attach_java(&mut rig, 0);
     rig.crash();
     attach_java(&mut rig, 0);
+    assert!(!is_evicted_within(&mut rig, 115));
     rig.flow(A, 1000);
     let mut quiet_millis = 0;
     for _ in 0..200 {

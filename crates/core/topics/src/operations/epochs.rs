@@ -15,19 +15,16 @@ use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::subscription::{Consumer, EpochDoubt, Subscription};
 
-/// How long a doubted consumer may hold entries without acking any.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// The same, if it came back with nothing unacked. It then had hardly any reason to raise its epoch.
-const PATIENCE_WITHOUT_BACKLOG: Duration = Duration::from_secs(120);
+/// How long a doubted consumer may hold entries without acking any. A sound one may ack only at its application's checkpoints.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The doubt with which a consumer joins a subscription whose topic ends at `end`.
 pub fn doubt(subscription: &Subscription, consumer: &Consumer, end: Offset) -> Option<Box<EpochDoubt>> {
     let epoch = consumer.epoch.filter(|_| consumer.habits.hides_its_epoch)?;
     let is_cleared =
         subscription.last_doubted.as_deref().is_some_and(|it| it.0 == consumer.name && it.1 == epoch);
-    let patience = if subscription.cursor.floor() < end { PATIENCE } else { PATIENCE_WITHOUT_BACKLOG };
     (subscription.awaits_return() && !is_cleared)
-        .then(|| Box::new(EpochDoubt { new_from: end, patience, silent_since: None }))
+        .then(|| Box::new(EpochDoubt { new_from: end, silent_since: None }))
 }
 
 /// Evicts the doubted consumers that have been silent for too long.
@@ -40,7 +37,7 @@ pub fn review(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, im
         let (Some(doubt), Some(epoch)) = (&mut consumer.epoch_doubt, consumer.epoch) else { continue };
         if !holds_any {
             doubt.silent_since = None;
-        } else if cx.now.time - *doubt.silent_since.get_or_insert(cx.now.time) >= doubt.patience
+        } else if cx.now.time - *doubt.silent_since.get_or_insert(cx.now.time) >= PATIENCE
             // A client gives back the permits of what it discards, so one that has none left is busy.
             && consumer.permits.total() > 0
         {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
-use std::time::Duration;
 
 use ledger::Time;
 use records::TopicName;
@@ -125,9 +124,7 @@ pub enum Appetite {
 pub struct EpochDoubt {
     /// No earlier attachment can have brought it the entries from here on.
     pub new_from: Offset,
-    /// How long it may hold entries without acking any.
-    pub patience: Duration,
-    /// Since when it has been seen to do so.
+    /// Since when it has been seen to hold entries without acking any.
     pub silent_since: Option<Time>,
 }
 
