@@ -22,7 +22,9 @@ A client that cannot read an entry does not count it. Once it has acked that ent
 So is one [whose queue has shrunk](a-paced-consumer-stalled-after-a-nack.md).
 
 The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/seekers.rs`). So every later owner knows, and a restarted application
-is not slowed. The consumer's own seek to a time before that ID fails with an error, and it goes on where it was. If another consumer or an operator takes the subscription back there, it is refused with an error that says to create it anew.
+is not slowed. The consumer's own seek to a time before that ID fails with an error, and it goes on where it was. An operator's request to go back there is refused, and names the consumer
+(`topics/go-is-rewound-after-a-seek`). At first it was carried out, which closed the consumer for good. The refusal also holds while the consumer is awaited after an eviction or a takeover, for which the subscription saves that ID.
+If another consumer takes the subscription back there, or an operator does while its connection is broken, it is refused with an error that says to create it anew.
 Release 0.21 then closes it. Earlier ones keep trying, and receive nothing. An unload spares such a consumer only if it is not paced.
 
 A consumer that is not durable is paced too. It then names the same ID at each attach, and goes on at its first unacked entry, which its place holds. Unpaced, one got 1,237 of 2,096 messages through six faults.

@@ -407,6 +407,13 @@ def go_reader_seeks_back(site):
 
 
 @case
+def go_is_rewound_after_a_seek(site):
+    """An operator asks to rewind a consumer to before the ID that it has sought to."""
+    cluster, path = Cluster(site), f"/admin/v2/{path_of(TOPIC)}/subscription/billing/resetcursor/0"
+    return go(cluster, "rewound-after-a-seek", rewind=lambda: cluster.http("POST", path))
+
+
+@case
 def go_reader_seeks_back_and_asks(site):
     cluster = Cluster(site)
     return go(cluster, "reader-seeks-back-and-asks", publish=lambda: cluster.publish(numbers(100)))

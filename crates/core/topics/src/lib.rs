@@ -34,6 +34,7 @@ mod golden;
 mod ledger_list;
 mod log;
 mod operations;
+mod quirks;
 mod settings;
 mod shard;
 mod shared;

@@ -4,6 +4,7 @@
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `docs/reference/formats.md`.
 
 mod quirks;
+mod subscription_id;
 
 use std::ops::Range;
 
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::quirks::{PossibleZero, QuirkRecord};
+pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
 use crate::attendance::Clients;
 
@@ -316,17 +318,4 @@ pub enum SavedAsk {
     Latest,
     /// At the message id with this ledger and entry.
     Id(i64, i64),
-}
-
-/// Stands for a subscription within its topic.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SubscriptionId(u64);
-
-impl SubscriptionId {
-    /// Ids count up from zero and never get this far, so they never run out.
-    pub const LIMIT: Self = Self(1 << 63);
-
-    pub(crate) fn next(self) -> Self {
-        Self(self.0.saturating_add(1))
-    }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ledger::WallTime;
 use pulsar_wire::{Ack, AckId, Command, Connect, Flow, MessageId, Seek, ServerError, SubType, Subscribe};
 
-use topics::admin::Verb;
+use topics::admin::{Outcome, Verb};
 
 use super::operator::run;
 use super::rig::*;
@@ -701,14 +701,62 @@ fn gos_consumer_is_ended_rather_than_sent_what_is_before_the_id_that_it_has_soug
     let (mut go, ids) = Go::new(SubType::Exclusive);
     go.seek(ids[6]);
     go.attach();
-    run(&mut go.rig, Verb::SeekTime { name: "billing".into(), time: WallTime(0) });
-    go.rig.heard(A);
+    // Nothing tells it from a consumer whose process has died.
+    go.rig.disconnect(A);
+    assert_eq!(run(&mut go.rig, rewinds()[0].clone()), Outcome::Done);
     assert_eq!(error_in(&go.rig.ask(A, go.request.clone())), Some(ServerError::NotAllowed));
 
     (go.request, go.start) = (subscribe(SubType::Exclusive), None);
     go.attach();
     go.take(100);
     assert_eq!(go.taken, (0..12).collect::<Vec<_>>());
+}
+
+fn rewinds() -> [Verb; 2] {
+    let (name, id) = (|| "billing".into(), topics::MessageId::EARLIEST);
+    [
+        Verb::SeekTime { name: name(), time: WallTime(0) },
+        Verb::SeekId { name: name(), id, unacked: Vec::new() },
+    ]
+}
+
+#[test]
+fn an_operator_s_rewind_is_refused_rather_than_end_gos_consumer() {
+    let absences: [fn(&mut Rig); 4] =
+        [|_| {}, |rig| drop(run(rig, Verb::Unload)), Rig::crash, super::snapshots::crash_after_a_snapshot];
+    for (nth, absence) in absences.into_iter().enumerate() {
+        for rewind in rewinds() {
+            let (mut go, ids) = Go::new(SubType::Exclusive);
+            go.seek(ids[6]);
+            go.attach();
+            absence(&mut go.rig);
+            let Outcome::Refused(reason) = run(&mut go.rig, rewind) else { panic!("it was rewound: {nth}") };
+            assert!(reason.contains("Go consumer"), "{reason}");
+            if nth > 0 {
+                go.come_back();
+            }
+            go.take(100);
+            assert_eq!(go.taken.last(), Some(&11), "{nth}");
+        }
+    }
+}
+
+#[test]
+fn an_operator_s_rewind_is_refused_for_gos_consumer_without_durability_too() {
+    let (mut go, ids) = Go::with(Subscribe { durable: Some(false), ..subscribe(SubType::Exclusive) }, false);
+    go.seek(ids[6]);
+    go.attach();
+    assert!(matches!(run(&mut go.rig, rewinds()[1].clone()), Outcome::Refused(_)));
+}
+
+#[test]
+fn an_operator_may_move_gos_consumer_back_as_far_as_the_id_that_it_has_sought_to() {
+    let (mut go, ids) = Go::new(SubType::Exclusive);
+    go.seek(ids[6]);
+    go.attach();
+    let id = topics::MessageId { ledger: ids[6].ledger, entry: ids[6].entry };
+    let verb = Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() };
+    assert_eq!(run(&mut go.rig, verb), Outcome::Done);
 }
 
 /// A return is followed by quiet only until it has granted permits, or it could hold up the others for good.

@@ -187,6 +187,10 @@ pub fn add_consumer(
     let was_active = subscription.active();
     subscription.kept_until = Default::default();
     subscription.lone_seeker = None;
+    let is_alone = subscription.consumers.is_empty() && !subscription.attendance.is_awaited(cx.now.time);
+    if consumer.start.is_some() || is_alone {
+        subscription.absent_start.set(consumer.start.as_deref().copied());
+    }
     consumer.habits = cx.shared.connections.habits(consumer.address.client);
     consumer.epoch_doubt = epochs::doubt(subscription, &consumer, chain.end());
     if subscription.may_lack_its_quiet && consumer.seeks_with_siblings() {

@@ -10,10 +10,12 @@ use ledger::log::Log;
 use ledger::{Time, WallTime};
 
 use super::{detach, readers, seekers, unload};
+use crate::api::admin::Outcome;
 use crate::api::{
     Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
 };
 use crate::entries::Offset;
+use crate::log::Action;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -163,6 +165,12 @@ pub fn move_cursor(
     asker: Asker,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    if let Asker::Operator(id) = asker
+        && let Err(reason) = seekers::check_rewind(shard, key, offset, cx.now.time)
+    {
+        shard.agenda.wake(key.ledger);
+        return shard.writer.when_durable(Action::Outcome(id, Outcome::Refused(reason)));
+    }
     move_knowingly(shard, key, offset, unacked, asker, None, cx);
 }
 
@@ -272,6 +280,7 @@ fn move_knowingly(
         }
     } else if let Some((seeker, (id, _))) = seeker.zip(known) {
         seekers::note_seek(shard, key.ledger, seeker, id, offset, cx);
+        shard.table.subscription(key).0.absent_start.set(Some(id));
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use ledger::LedgerId;
 use ledger::log::Log;
+use ledger::{LedgerId, Time};
 
 use super::detach;
 use crate::api::{Address, ConsumerOptions, Events, Mark, MessageId, Refusal, RefusalKind, StartAt};
@@ -90,6 +90,37 @@ pub fn check_search(
              seek to a message id, or create the consumer anew",
         )),
         _ => Ok(()),
+    }
+}
+
+/// Refuses an operator's move of a subscription to `offset`, if that would end a consumer which has sought to a later id.
+pub fn check_rewind(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    offset: Offset,
+    now: Time,
+) -> Result<(), String> {
+    let Topic { subscriptions, places, entries, .. } = &mut shard.table[key.ledger];
+    let subscription = subscriptions.with_id(key.id).expect("it is being moved");
+    let start_of = |consumer: &Consumer| {
+        let asked = consumer.place.filter(|_| consumer.pace.is_some()).and_then(|key| places.get(key)?.asked);
+        let named = if let Some(StartAt::Id(id)) = asked { Some(id) } else { None };
+        consumer.start.as_deref().copied().or(named)
+    };
+    let attached = subscription
+        .consumers
+        .iter()
+        .filter_map(|consumer| Some((format!("the Go consumer {:?}", consumer.name), start_of(consumer)?)));
+    // A consumer that is away may be asking for this itself.
+    let is_awaited = subscription.attendance.is_awaited(now) && subscription.absent_seeker.is_none();
+    let absent = subscription.absent_start.get().filter(|_| is_awaited);
+    let mut starts = attached.chain(absent.map(|start| ("a Go consumer that is reconnecting".into(), start)));
+    match starts.find(|&(_, start)| is_before(offset, start, &entries.chain)) {
+        Some((consumer, start)) => Err(format!(
+            "{consumer} has sought to {start}, and its client would discard all earlier messages; \
+             close that consumer first, or have it seek"
+        )),
+        None => Ok(()),
     }
 }
 

@@ -1,0 +1,16 @@
+//! The number by which records name a subscription.
+
+use serde::{Deserialize, Serialize};
+
+/// Stands for a subscription within its topic.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SubscriptionId(u64);
+
+impl SubscriptionId {
+    /// Ids count up from zero and never get this far, so they never run out.
+    pub const LIMIT: Self = Self(1 << 63);
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
