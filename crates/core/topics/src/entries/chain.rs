@@ -160,7 +160,9 @@ impl Chain {
             Some(late) => late.has_slot_of(ledger.cast_unsigned()),
             None => ledger.cast_unsigned() >> COUNT_BITS == self.tag % (1 << (GENERATION_BITS - COUNT_BITS)),
         };
-        ledger != own % (1 << GENERATION_BITS) && !may_be_trimmed
+        let is_known = generation.skips() == 0
+            || self.links.binary_search_by_key(&generation, |link| link.generation).is_ok();
+        !(may_be_trimmed || (is_known && ledger == own % (1 << GENERATION_BITS)))
     }
 
     /// Whether it has a tag at all, and that is another topic's. Java's helper drops the tag, and the latest id has none.
