@@ -23,8 +23,16 @@ goes on writing holds. Every other shard keeps the 1.5 s.
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.
 
-**What is left.** The race is the client's. After a crash or a lost connection, only its own backoff of 100 ms and the takeover lie between the last delivery and
-the reconnection. A client whose sorting thread is further behind than that can still skip messages, and no broker can tell: what it sends is
+**After a crash.** Only the client's backoff of 100 ms and the takeover lay between the last delivery and the reconnection. So a client that was 2.5 s behind skipped a message in 3 runs of 3, and on Pulsar, which fails
+over later, in none. The client empties its queue only after a lookup has succeeded, so the new owner now holds that lookup until 4 s after its claim (`topics/java-sorts-slowly-at-a-crash`).
+
+- *Who is held.* A durable Exclusive or Failover subscription saves the host of its Java consumer, and how that acks. It is at risk if it has acked cumulatively or not yet at all, and has two messages unacked.
+  To hold only after a cumulative ack would miss a consumer that crashes before its first checkpoint, as the one in that case does. To hold all of Java's would cost every individual acker 4 s, for nothing.
+- *Who else pays.* A lookup names no subscription, so Java's other producers and consumers of that topic on that host wait too. For 4 s after any takeover, other brokers redirect Java's lookups to the owner,
+  which answers once it has loaded the shard. That is one more round trip, on the connection that the client needs anyway.
+- *Who is not covered.* A client that looks topics up by HTTP, or whose connection breaks while its broker lives.
+
+**What is left.** The race is the client's. One whose sorting thread is over 4 s behind at a crash, or over 100 ms at a lost connection, can still skip messages, and no broker can tell: what it sends is
 what a client that has processed them all would send. With individual acks the skipped messages come again. The case `topics/java-sorts-too-slowly` forces it.
 
 A reader gets those messages twice instead, since it names the last one that had been sorted (`topics/java-reader-sorts-too-slowly`). A broker cannot pass over them, because a reader that had never received them says the same.
@@ -53,4 +61,4 @@ and so a clean stop, takes up to 4.5 s more, and the other such consumers on tha
 **Test.** `java_is_left_in_quiet_before_a_move_and_backs_off_after_it_unless_it_has_no_order`,
 `deliveries_to_java_stop_when_a_move_is_announced_and_go_on_if_it_never_happens`, `the_target_of_a_move_gives_the_owner_notice`,
 `an_unload_leaves_java_in_quiet_before_it_evicts`, `an_unload_waits_for_javas_acks_but_not_for_ever`, `a_move_is_put_off_until_java_has_acked_what_it_was_sent_but_not_for_ever`,
-`a_hold_puts_off_the_move_of_its_own_shard_and_of_no_other`, `topics/java-sorts-slowly-at-a-stop`, `topics/java-sorts-slowly-at-an-unload`.
+`a_hold_puts_off_the_move_of_its_own_shard_and_of_no_other`, the tests in `fuzz/src/crashes.rs`, `topics/java-sorts-slowly-at-a-stop`, `topics/java-sorts-slowly-at-an-unload`.

@@ -92,6 +92,12 @@ def java_sorts_slowly_at_a_stop(site):
 
 
 @case
+def java_sorts_slowly_at_a_crash(site):
+    cluster = Cluster(site)
+    return java(cluster, "sorts-slowly", move=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def java_sorts_slowly_at_an_unload(site):
     cluster = Cluster(site)
     return java(cluster, "sorts-slowly", move=cluster.unload)

@@ -10,6 +10,8 @@ mod commands;
 #[cfg(test)]
 mod costs;
 #[cfg(test)]
+mod crashes;
+#[cfg(test)]
 mod crossings;
 mod decoders;
 mod disk;

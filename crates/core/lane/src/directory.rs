@@ -37,6 +37,8 @@ pub struct KnownShard {
     pub record: Versioned<ShardRecord>,
     /// When this revision was first seen.
     pub since: Time,
+    /// When its epoch was first seen, which rises at each takeover.
+    pub epoch_since: Time,
     /// Whether this lane has sent a claim to replace it, which may have applied.
     pub is_claimed: bool,
 }
@@ -112,7 +114,9 @@ impl Directory {
         if let Some(known) = self.shards.get_mut(shard.0 as usize)
             && known.as_ref().is_none_or(|known| known.record.revision < record.revision)
         {
-            *known = Some(KnownShard { record, since: now, is_claimed: false });
+            let same_epoch = known.as_ref().filter(|known| known.record.value.epoch == record.value.epoch);
+            let epoch_since = same_epoch.map_or(now, |known| known.epoch_since);
+            *known = Some(KnownShard { record, since: now, epoch_since, is_claimed: false });
             self.review(shard);
         }
     }

@@ -7,6 +7,8 @@
 //! form a circle. The client first follows the records, each of which is newer than the last. If that leads to an owner
 //! that does not serve, it searches down the order of succession, which all brokers agree on. The last one holds it.
 
+mod after_a_crash;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use ledger::{NodeName, ShardId, Time};
 use records::TopicName;
 use topics::ClientId;
 
+use self::after_a_crash::{Caution, caution};
 use crate::cluster::Cluster;
 use crate::directory::Member;
 use crate::port::{Destination, Protocol, Referral, Response};
@@ -40,7 +43,7 @@ pub struct Lookup {
 #[derive(Debug, Default)]
 pub struct Lookups {
     /// Each with what its namespace pays meanwhile.
-    waiting: Vec<(Lookup, ShardId, Charge)>,
+    waiting: Vec<(Lookup, TopicName, ShardId, Charge)>,
     /// The client that was last told to attach at each broker, and when.
     referred: BTreeMap<NodeName, (ClientId, Time)>,
 }
@@ -55,25 +58,25 @@ impl Lookups {
         out: &mut impl Protocol,
     ) {
         let shard = cluster.shard_of(topic);
-        if let Some(found) = destination(lookup, shard, shards, cluster) {
+        if let Some(found) = destination(lookup, topic, shard, shards, cluster) {
             self.refer(lookup, shard, found, cluster, out);
             return;
         }
         match shards.shared.budgets.charge_waiting(topic.namespace(), LOOKUP_BYTES) {
-            Ok(charge) => self.waiting.push((lookup, shard, charge)),
+            Ok(charge) => self.waiting.push((lookup, topic.clone(), shard, charge)),
             Err(refusal) => lookup.answer(Err(refusal.to_string()), out),
         }
     }
 
     pub fn retry(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
         self.referred.retain(|_, (_, at)| cluster.env.now.time - *at < REFERRAL_LASTS);
-        for (lookup, shard, charge) in std::mem::take(&mut self.waiting) {
-            match destination(lookup, shard, shards, cluster) {
+        for (lookup, topic, shard, charge) in std::mem::take(&mut self.waiting) {
+            match destination(lookup, &topic, shard, shards, cluster) {
                 Some(found) => self.refer(lookup, shard, found, cluster, out),
                 None if lookup.until <= cluster.env.now.time => {
                     lookup.answer(Err("the topic has no owner yet; try again".into()), out);
                 }
-                None => self.waiting.push((lookup, shard, charge)),
+                None => self.waiting.push((lookup, topic, shard, charge)),
             }
         }
     }
@@ -107,6 +110,7 @@ impl Lookup {
 
 fn destination<'a>(
     lookup: Lookup,
+    topic: &TopicName,
     shard: ShardId,
     shards: &Shards,
     cluster: &'a Cluster,
@@ -123,7 +127,13 @@ fn destination<'a>(
     } else {
         (broker_for(shard, shards, cluster), Referral::Recorded)
     };
-    Some((broker?, referral))
+    let host =
+        shards.shared.connections.host_that_sorts(lookup.client).filter(|_| referral == Referral::Final);
+    match host.map_or(Caution::None, |host| caution(topic, host, shard, shards, cluster)) {
+        Caution::None => Some((broker?, referral)),
+        Caution::AskOwner => Some((broker?, Referral::Recorded)),
+        Caution::Hold => None,
+    }
 }
 
 /// Whether the newest record that this lane has seen makes it the shard's owner.

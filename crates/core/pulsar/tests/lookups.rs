@@ -224,3 +224,23 @@ fn a_client_that_follows_a_redirect_has_arrived() {
     broker.feed(Input::Client(CLIENT, lookup.into()));
     assert_eq!(broker.server.lane.stats().client_heard, Some(Duration::ZERO));
 }
+
+#[test]
+fn java_must_ask_the_owner_itself_just_after_a_takeover() {
+    let mut broker = Broker::new("a", "b");
+    broker.hear(Change::Following(true));
+    let java = ClientId(2);
+    let connect =
+        Connect { client_version: "Pulsar-Java-v4.2.4".into(), protocol_version: 21, ..Connect::default() };
+    broker.feed(Input::ClientOpened(java));
+    broker.feed(Input::Client(java, connect.into()));
+    let outcome_for = |broker: &mut Broker, client| {
+        broker.feed(Input::Client(client, Lookup { topic: "t".into(), ..Default::default() }.into()));
+        let Some(Command::LookupResponse(answer)) = broker.port.sent.pop() else { panic!("it is held") };
+        answer.outcome()
+    };
+    assert_eq!(outcome_for(&mut broker, java), LookupOutcome::Redirect);
+    assert_eq!(outcome_for(&mut broker, CLIENT), LookupOutcome::Connect);
+    broker.wait(4);
+    assert_eq!(outcome_for(&mut broker, java), LookupOutcome::Connect);
+}

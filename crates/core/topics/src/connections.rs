@@ -10,9 +10,11 @@ use std::time::Duration;
 use ledger::Time;
 use records::TopicName;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use siphasher::sip::SipHasher13;
 use smol_str::SmolStr;
 
 use crate::api::{Address, Attachment, ClientId, Events, Habits};
+use crate::stored::Host;
 
 const VERSION_CHARS_MAX: usize = 128;
 /// Once a connection has lost this many producers, any that reconnects is taken for one of them.
@@ -33,6 +35,7 @@ struct Connection {
     /// The subject of its token. It is empty in a cluster without authentication.
     subject: SmolStr,
     habits: Habits,
+    host: Host,
     serial: u64,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
@@ -111,6 +114,17 @@ impl Connections {
     /// A number that no other connection to any lane has had.
     pub(crate) fn serial(&self, client: ClientId) -> u64 {
         self.by_client.get(&client).map_or(0, |connection| connection.serial)
+    }
+
+    /// The connection comes from the IP address with these bytes.
+    pub fn on_located(&mut self, client: ClientId, address: &[u8]) {
+        self.by_client.entry(client).or_default().host = Host(SipHasher13::new().hash(address) as u32);
+    }
+
+    /// The client's host, if its consumers [can skip messages](crate::quirks::SkipWatch) when they reconnect.
+    pub fn host_that_sorts(&self, client: ClientId) -> Option<Host> {
+        let connection = self.by_client.get(&client)?;
+        connection.habits.needs_quiet_before_eviction.then_some(connection.host)
     }
 
     /// The client has shown a token of this subject.

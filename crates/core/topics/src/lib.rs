@@ -54,6 +54,7 @@ pub use self::connections::Connections;
 pub use self::entries::position_of;
 pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
+pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
     BudgetStats, Budgets, BusyTopic, Context, Errand, Errands, Laggard, Latencies, Policies, Shared, TopTen,

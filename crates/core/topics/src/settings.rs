@@ -19,8 +19,6 @@ pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
 /// A client that is still sorting messages into its queue when it is sent on can lose their order. So before an eviction
 /// that is planned, it is sent nothing for this long.
 pub const QUIET: Duration = Duration::from_millis(400);
-/// Only an ack shows that the client has sorted a message. So that quiet lasts until all is acked, or for this long.
-pub const SORTING_MAX: Duration = Duration::from_secs(4);
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long after a takeover the last owner's clients are awaited. Stock clients take up to 90 s to find that a broker is silent.

@@ -1,9 +1,9 @@
 //! The parts that one shard's topics have in common. Each owns its state, and the operations combine them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use budget::Charge;
-use ledger::ShardId;
+use ledger::{LedgerId, ShardId};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
@@ -11,6 +11,7 @@ use crate::log::{HeldReceipts, Pending, Reads, WaitingCharges};
 use crate::settings::TopicTuning;
 use crate::shared::Roster;
 use crate::state::Writer;
+use crate::stored::Host;
 use crate::topic::{Table, TopicBudget};
 
 /// What an operation on one shard works with.
@@ -41,6 +42,8 @@ pub struct Shard {
     pub is_moving: bool,
     /// What tells a late request of an operator from one that is in time.
     pub changes: Changes,
+    /// Each topic and host with a consumer that may still have been sorting messages when this owner took over.
+    pub sorting_at_takeover: BTreeSet<(LedgerId, Host)>,
     waiting_charges: WaitingCharges,
 }
 
@@ -77,6 +80,7 @@ impl Shard {
             load: 0,
             changes: Changes::default(),
             is_moving: false,
+            sorting_at_takeover: BTreeSet::new(),
             waiting_charges: WaitingCharges::default(),
         }
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
-pub use self::quirks::{PossibleZero, QuirkRecord};
+pub use self::quirks::{Host, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
 use crate::attendance::Clients;

@@ -18,6 +18,7 @@ use crate::operations::{
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
+use crate::stored::Host;
 
 /// One shard's topics.
 #[derive(Debug)]
@@ -218,6 +219,14 @@ impl Topics {
     /// Whether the shard has this topic.
     pub fn has(&self, topic: &TopicName) -> bool {
         self.shard.table.find(topic).is_some()
+    }
+
+    /// Whether a consumer of this topic on that host could lose messages, if it reconnected just after the last owner's crash.
+    pub fn was_sorting(&self, topic: &TopicName, host: Host) -> bool {
+        self.shard
+            .table
+            .find(topic)
+            .is_some_and(|ledger| self.shard.sorting_at_takeover.contains(&(ledger, host)))
     }
 
     /// Whether a deletion holds this topic, so that the catalogue must admit each attach.

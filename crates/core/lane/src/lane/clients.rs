@@ -17,6 +17,11 @@ impl Lane {
         self.shards.routes.open(client);
     }
 
+    /// Notes the IP address that a connection comes from. Those of which nothing is said count as one host.
+    pub fn client_located(&mut self, client: ClientId, address: [u8; 16]) {
+        self.shards.shared.connections.on_located(client, &address);
+    }
+
     /// Notes who a client is: what it calls itself, how it behaves, and the subject of its token if it has one.
     pub fn client_identified(
         &mut self,

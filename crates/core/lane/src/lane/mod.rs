@@ -274,6 +274,8 @@ impl Lane {
     fn flush_shard(&mut self, shard: ShardId, out: &mut impl Protocol) {
         loop {
             if let Some(attaches) = self.shards.serve_if_loaded(shard, &self.cluster) {
+                // Some lookups have waited for the load.
+                self.cluster.has_news = true;
                 self.catalogue.forget_all_admissions();
                 self.attaching(out).release(shard, attaches);
             }

@@ -129,6 +129,7 @@ fn apply_ack(
         detach::hang_up(shard, address.client, cx);
         return Err(RefusalKind::TryAgain.because("that message will come again on a new connection"));
     }
+    subscription.skip_watch.on_ack(cumulative);
     let mut outcome = Ok(());
     let (mut is_any_dropped, mut is_whole_dropped) = (false, false);
     let index = ack.index.filter(|_| subscription.consumer(handle).habits.acks_by_index);

@@ -192,12 +192,16 @@ pub fn add_consumer(
         subscription.absent_start.set(consumer.start.as_deref().copied());
     }
     consumer.habits = cx.shared.connections.habits(consumer.address.client);
+    consumer.host_that_sorts = cx.shared.connections.host_that_sorts(consumer.address.client);
     consumer.epoch_doubt = epochs::doubt(subscription, &consumer, chain.end());
     if subscription.may_lack_its_quiet && consumer.seeks_with_siblings() {
         seek::await_other_seeks(subscription, cx.now.time);
     }
     subscription.attach(consumer, kind);
     subscription.announce_change(was_active, cx.events);
+    if subscription.skip_watch.is_unsaved() {
+        shard.writer.touch(key.ledger, cx.now);
+    }
     cx.shared.stats.consumers += 1;
     shard.agenda.wake(key.ledger);
 }

@@ -113,7 +113,11 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
     if detach(shard, address, cx)
         && let Some((key, others_lost)) = others_lost
     {
-        shard.table.subscription(key).0.has_lost_consumer = others_lost;
+        let subscription = shard.table.subscription(key).0;
+        subscription.has_lost_consumer = others_lost;
+        if subscription.consumers.is_empty() {
+            subscription.skip_watch.on_last_close();
+        }
     }
     if is_final {
         cx.shared.connections.on_producer_closed(address);

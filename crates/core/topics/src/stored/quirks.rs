@@ -11,7 +11,28 @@ pub enum QuirkRecord {
     PossibleZero(u64, PossibleZero),
     /// The ledger and the entry of the id to which a consumer of Go's has sought, if the subscription has such a consumer.
     KeptStart(SubscriptionId, Option<(i64, i64)>),
+    /// It replaces the subscription's last.
+    SkipRisk(SubscriptionId, SkipRisk),
 }
+
+/// Whether a subscription's consumer could lose messages, if it reconnected at once after a crash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SkipRisk {
+    /// It is not Java's, or is not served alone.
+    #[default]
+    None,
+    /// It has yet to show how it acks.
+    BeforeFirstAck(Host),
+    /// What it skips stays unacked, and comes again.
+    IndividualAcks,
+    /// It would ack what it skips.
+    CumulativeAcks(Host),
+}
+
+/// Stands for the address from which a client connects. It is the low half of the fingerprint, under a key of zeros, of
+/// that address's bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Host(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// A message of Python's that may have been given its number in place of a 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

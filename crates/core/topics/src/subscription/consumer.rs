@@ -18,7 +18,7 @@ use crate::api::{Address, ConsumerOptions, Event, Events, Habits, Handle, Mark, 
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
 use crate::shared::Identity;
-use crate::stored::ReaderKey;
+use crate::stored::{Host, ReaderKey};
 
 #[derive(Debug)]
 pub struct Consumer {
@@ -27,6 +27,7 @@ pub struct Consumer {
     pub name: SmolStr,
     /// Those of its client.
     pub habits: Habits,
+    pub host_that_sorts: Option<Host>,
     /// Lower is served first.
     pub priority: i32,
     /// The client discards messages that are stamped with an older one.
@@ -141,6 +142,7 @@ impl Consumer {
             handle: Handle::default(),
             name: request.name.as_str().into(),
             habits: Habits::default(),
+            host_that_sorts: None,
             priority: request.priority,
             epoch: request.epoch,
             epoch_doubt: None,

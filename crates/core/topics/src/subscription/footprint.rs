@@ -21,10 +21,14 @@ const WINDOW_BYTES: usize = 128 * PENDING_ENTRY_BYTES;
 /// The same once such windows have overdrawn the budget: enough to keep moving, and too little to add up.
 const WINDOW_BYTES_MIN: usize = 8 * PENDING_ENTRY_BYTES;
 
+/// What a subscription costs beside its texts. It is fixed, so that no answer to a client depends on a type's layout.
+const SUBSCRIPTION_BYTES: usize = 1280;
+const _: () = assert!(size_of::<Subscription>() <= SUBSCRIPTION_BYTES, "it is charged what it takes");
+
 impl Subscription {
     /// What a subscription costs before it has any acks, if its name and properties have `text_bytes`.
     pub fn base_bytes(text_bytes: usize) -> usize {
-        size_of::<Self>() + text_bytes * STORED_BYTE
+        SUBSCRIPTION_BYTES + text_bytes * STORED_BYTE
     }
 
     /// Charges it to its namespace from now on, whether or not there is room: a successor must never fail to load.

@@ -19,7 +19,9 @@ use crate::settings::{RECONNECTION, STORED_BYTE};
 use crate::stored::{ReaderKey, SavedAsk, SavedPlace, StartReason, SubscriptionId};
 
 /// A place in memory, and in a snapshot.
-pub const PLACE_BYTES: usize = 2 * size_of::<Place>() + 48 * STORED_BYTE;
+pub const PLACE_BYTES: usize = 2 * PLACE_SIZE_MAX + 48 * STORED_BYTE;
+const PLACE_SIZE_MAX: usize = 240;
+const _: () = assert!(size_of::<Place>() <= PLACE_SIZE_MAX, "a place is charged what it takes");
 /// By default a client tries a question for 30 s, and the seek that follows it as long.
 const OWN_SEEKS_APART_MAX: Duration = Duration::from_secs(60);
 

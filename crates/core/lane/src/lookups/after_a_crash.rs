@@ -1,0 +1,39 @@
+//! Holding back the lookup of a consumer that [could skip messages](topics::Topics::was_sorting) if it reconnected at once.
+//!
+//! Only a shard's owner knows which those are, and only once it has loaded the shard. So for [`SORTING_MAX`] after a
+//! change of owner, other lanes send every lookup of such a client on to the owner.
+
+use ledger::ShardId;
+use records::TopicName;
+use topics::SORTING_MAX;
+use topics::stored::Host;
+
+use crate::cluster::Cluster;
+use crate::failover::Reason;
+use crate::shards::Shards;
+
+/// What becomes of a lookup from a host whose client sorts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caution {
+    /// It is answered like any other.
+    None,
+    /// It is not answered yet.
+    Hold,
+    /// The client must ask the owner itself.
+    AskOwner,
+}
+
+pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, cluster: &Cluster) -> Caution {
+    let now = cluster.env.now.time;
+    let Some(owned) = shards.table.get(shard) else {
+        let is_new =
+            cluster.directory.shard(shard).is_some_and(|known| now < known.epoch_since + SORTING_MAX);
+        return if is_new { Caution::AskOwner } else { Caution::None };
+    };
+    // Before a planned move, the last owner has waited for its consumers.
+    let was_crash = matches!(owned.reason, Reason::OwnerFailed | Reason::OwnerGone | Reason::Unfinished);
+    let loaded = owned.open().filter(|open| open.topics.is_ready());
+    let may_be_sorting = || loaded.is_none_or(|open| open.topics.was_sorting(topic, host));
+    let is_held = was_crash && now < owned.claimed_at + SORTING_MAX && may_be_sorting();
+    if is_held { Caution::Hold } else { Caution::None }
+}

@@ -1,0 +1,81 @@
+//! After a crash, a consumer that reconnects while it is still sorting messages skips some, and a cumulative ack loses them.
+//!
+//! - Client: Java, in every release.
+//! - Timer: [`SORTING_MAX`].
+//! - Bug: `journal/bugs/java-skipped-messages-at-a-move.md`.
+//!
+//! The client empties its queue only once a lookup has succeeded. So for a while after an unplanned takeover, the owner
+//! does not answer such a consumer's lookup. A lookup names no subscription, so it goes by the topic and the host.
+
+use std::time::Duration;
+
+use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
+
+/// How long the client is given to sort what it has been sent, before it is made to reconnect or is let do so.
+pub const SORTING_MAX: Duration = Duration::from_secs(4);
+
+/// Follows whether a durable subscription is at risk, and has that saved for the next owner.
+#[derive(Debug, Default)]
+pub struct SkipWatch {
+    risk: SkipRisk,
+    /// That of the consumer which is served, if its client sorts.
+    host: Option<Host>,
+    is_unsaved: bool,
+}
+
+impl SkipWatch {
+    /// Another consumer is served. It has a `host` if its client sorts, and it is served alone.
+    pub fn on_served(&mut self, host: Option<Host>) {
+        self.host = host;
+        self.set(match (host, self.risk) {
+            (None, _) => SkipRisk::None,
+            (Some(host), SkipRisk::None | SkipRisk::BeforeFirstAck(_)) => SkipRisk::BeforeFirstAck(host),
+            (Some(host), SkipRisk::CumulativeAcks(_)) => SkipRisk::CumulativeAcks(host),
+            (Some(_), SkipRisk::IndividualAcks) => SkipRisk::IndividualAcks,
+        });
+    }
+
+    /// The last consumer has closed itself. The next may be of another application.
+    pub fn on_last_close(&mut self) {
+        self.on_served(None);
+    }
+
+    #[inline]
+    pub fn on_ack(&mut self, is_cumulative: bool) {
+        match (self.host, self.risk) {
+            (Some(host), _) if is_cumulative => self.set(SkipRisk::CumulativeAcks(host)),
+            (Some(_), SkipRisk::BeforeFirstAck(_)) => self.set(SkipRisk::IndividualAcks),
+            _ => {}
+        }
+    }
+
+    /// The host of the consumer that could lose a message, if it has two that are unacked.
+    pub fn host_at_risk(&self) -> Option<Host> {
+        match self.risk {
+            SkipRisk::BeforeFirstAck(host) | SkipRisk::CumulativeAcks(host) => Some(host),
+            SkipRisk::None | SkipRisk::IndividualAcks => None,
+        }
+    }
+
+    pub fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
+    pub fn load(&mut self, risk: SkipRisk) {
+        self.risk = risk;
+    }
+
+    /// What a commit must say of it.
+    pub fn take_change(&mut self, id: SubscriptionId) -> Option<QuirkRecord> {
+        std::mem::take(&mut self.is_unsaved).then_some(QuirkRecord::SkipRisk(id, self.risk))
+    }
+
+    /// What a snapshot must say of it.
+    pub fn save(&self, id: SubscriptionId) -> Option<QuirkRecord> {
+        (self.risk != SkipRisk::None).then_some(QuirkRecord::SkipRisk(id, self.risk))
+    }
+
+    fn set(&mut self, risk: SkipRisk) {
+        self.is_unsaved |= std::mem::replace(&mut self.risk, risk) != risk;
+    }
+}
