@@ -12,7 +12,9 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+import pulsar
 from harness import CONTROL, HTTP, PROCESSES, Cluster, by_name, http, ledgerline, require, wait_until
+from members import stock_client
 
 SECONDS = 180
 PROGRAM = os.environ.get("LEDGERLINE")
@@ -384,7 +386,39 @@ def consume_ack(folder):
         return consumer.returncode != 0 or backlog == 0, f"it exits with {consumer.returncode}, and the backlog is {backlog}"
 
 
+def consume_keys(folder):
+    """`consume --verbose` reads a compressed batch whose messages have different keys."""
+    with Site(folder) as site:
+        site.up()
+        options = {"batching_enabled": not CONTROL, "batching_max_publish_delay_ms": 60_000}
+        for topic, compression in ("plain", pulsar.CompressionType.NONE), ("packed", pulsar.CompressionType.LZ4):
+            producer = stock_client(site.url).create_producer(topic, compression_type=compression, **options)
+            for word in "abc":
+                producer.send_async(word.encode(), None, partition_key=f"key-{word}")
+            producer.flush()
+            output = ledgerline("consume", "--url", site.url, topic, "--count", 3, "--verbose")[1]
+            rows = [line.split("\t")[1:] for line in output.splitlines()]
+            if rows != [[f"key-{word}", word] for word in "abc"]:
+                return False, f"of the {topic} batch it prints {output}"
+        return True, "each message is printed with its own key"
+
+
+def consume_encrypted(folder):
+    """`consume --subscription` meets a message that it cannot decrypt."""
+    with Site(folder) as site:
+        site.up()
+        private, public = str(folder / "private.pem"), str(folder / "public.pem")
+        require(*PROCESSES.run(["openssl", "genrsa", "-traditional", "-out", private], 60))
+        require(*PROCESSES.run(["openssl", "rsa", "-in", private, "-pubout", "-out", public], 60))
+        keys = {} if CONTROL else {"encryption_key": "k", "crypto_key_reader": pulsar.CryptoKeyReader(public, private)}
+        stock_client(site.url).create_producer("orders", **keys).send(b"invoice")
+        command = f"{shlex.quote(PROGRAM)} consume --url {site.url} orders -s billing --count 1 | grep -ac invoice"
+        printed, backlog = PROCESSES.run(["sh", "-c", command], 30, subprocess.DEVNULL)[0], site.backlogs("orders")["billing"]
+        return printed or backlog == 1, f"it is {'' if printed else 'not '}printed, and the backlog is {backlog}"
+
+
 CASES = by_name(
+    consume_keys, consume_encrypted,
     size_zero, ttl_lifted, forget_damaged, verify_journal, caught_up_early, forget_address, standalone_damage,
     silent_read, standalone_first_start, member_first_start, lost_tail, refused_unsubscribe, consume_latest, consume_ack,
 )

@@ -1,11 +1,12 @@
 //! What an application has put into one message, without what its client adds anew each time that it sends it.
 
 use crate::fields::{Fields, Value, put_bytes, split_sized};
-use crate::metadata::{BATCHED_PROPERTIES, BATCHED_SEQUENCE_ID, PARTITION_KEY, payload_size, split};
+use crate::metadata::{
+    BATCHED_PARTITION_KEY, BATCHED_PROPERTIES, BATCHED_SEQUENCE_ID, PARTITION_KEY, payload_size, split,
+};
 use crate::{Body, Metadata};
 
 const PROPERTIES: u64 = 4;
-const BATCHED_PARTITION_KEY: u64 = 2;
 
 impl Body {
     /// The properties, the key and the payload of this entry's message with the given sequence id. The bytes are the

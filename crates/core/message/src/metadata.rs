@@ -30,6 +30,7 @@ pub(crate) const TOKEN: u64 = 2046;
 
 /// In the header of each message inside a batch.
 pub(crate) const BATCHED_PROPERTIES: u64 = 1;
+pub(crate) const BATCHED_PARTITION_KEY: u64 = 2;
 const BATCHED_PAYLOAD_SIZE: u64 = 3;
 pub(crate) const BATCHED_SEQUENCE_ID: u64 = 8;
 /// Protobuf allows no higher tag. Some clients would read the low bits of one as another field.
@@ -243,6 +244,14 @@ impl<'a> BatchEntries<'a> {
     /// Reads the payload of an entry that is a batch.
     pub fn new(batch: &'a [u8]) -> Self {
         Self { rest: batch }
+    }
+
+    /// The key of the message that comes next. The batch's own key is only its first message's.
+    pub fn next_key(&self) -> Option<&'a [u8]> {
+        Fields::new(split_sized(self.rest)?.0).find_map(|field| match field {
+            Ok((BATCHED_PARTITION_KEY, Value::Bytes(key))) => Some(key),
+            _ => None,
+        })
     }
 }
 

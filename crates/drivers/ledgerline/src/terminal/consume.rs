@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use message::{BatchEntries, Body};
 use pulsar_client::{Id, Notice, Request, Sharing};
 use pulsar_wire::{
@@ -148,26 +148,35 @@ impl Consumer<'_> {
             self.last_read = Id::of(id);
             self.session.client.resume_from(self.session.handle, id);
         }
-        ensure!(
-            metadata.compression == 0 && metadata.chunk.is_none(),
-            "message {}:{} is compressed or chunked; read this topic with a Pulsar client",
-            id.ledger,
-            id.entry
-        );
-        let payloads = match metadata.batch_size {
-            Some(_) => BatchEntries::new(body.payload()?).collect::<Result<_, _>>()?,
-            None => vec![body.payload()?],
+        let Some(plain) = body.uncompressed(&metadata).filter(|_| metadata.chunk.is_none()) else {
+            let why = if metadata.is_encrypted { "encrypted" } else { "chunked, or cannot be decompressed" };
+            bail!(
+                "message {}:{} is {why}, and stays unacked; read it with a Pulsar client",
+                id.ledger,
+                id.entry
+            );
+        };
+        let payloads: Vec<_> = match metadata.batch_size {
+            Some(_) => {
+                let mut batch = BatchEntries::new(&plain);
+                let keyed = || {
+                    let key = batch.next_key();
+                    Some(batch.next()?.map(|payload| (key, payload)))
+                };
+                std::iter::from_fn(keyed).collect::<Result<_, _>>()?
+            }
+            None => vec![(metadata.partition_key, &*plain)],
         };
         // A bit for each message, set until it is printed. The broker names them if some were acked before.
         let mut unacked = message.ack_set.clone();
         if unacked.is_empty() {
             unacked = payloads.chunks(64).map(|word| (u64::MAX >> (64 - word.len())) as i64).collect();
         }
-        for (index, payload) in payloads.iter().enumerate() {
+        for (index, &(key, payload)) in payloads.iter().enumerate() {
             let bit = 1 << (index % 64);
             if let Some(word) = unacked.get_mut(index / 64).filter(|word| **word & bit != 0 && self.left > 0)
             {
-                self.print(id, metadata.partition_key, payload)?;
+                self.print(id, key, payload)?;
                 *word &= !bit;
                 self.left -= 1;
             }
