@@ -3,7 +3,8 @@
 use ring::digest::{Context, SHA256};
 use serde_json::{Value, json};
 
-use crate::{Compatibility, Schema, SchemaVersion, avro};
+use crate::avro::{self, Decoder};
+use crate::{Compatibility, Schema, SchemaVersion, protobuf};
 
 /// The protocol's numbers for the types that have a definition. All but the last two give it in Avro.
 const JSON: i32 = 2;
@@ -11,6 +12,8 @@ const PROTOBUF: i32 = 3;
 const AVRO: i32 = 4;
 const KEY_VALUE: i32 = 15;
 const PROTOBUF_NATIVE: i32 = 20;
+/// Only Java's client gives a schema this property. In a pair of key and value, it is within another.
+const MARK_OF_JAVA: &str = "__alwaysAllowNull";
 
 /// Equal for two schemas that differ only in name, properties or the layout of their JSON.
 pub type Digest = [u8; 32];
@@ -34,7 +37,14 @@ pub fn digest(schema: &Schema) -> Digest {
 
 /// Checks that a schema's definition can be understood. The error says why not.
 pub fn check_alone(new: &Schema) -> Result<(), String> {
-    can_read(new, new)
+    for (kind, definition) in parts(new)? {
+        match kind {
+            JSON | PROTOBUF | AVRO => avro::check(definition)?,
+            PROTOBUF_NATIVE => protobuf::check(definition)?,
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// How many of a topic's latest versions a new one must be checked against.
@@ -66,24 +76,41 @@ pub fn check(new: &Schema, old: &Schema, version: SchemaVersion, rule: Compatibi
 }
 
 fn can_read(reader: &Schema, writer: &Schema) -> Result<(), String> {
-    match reader.kind {
-        kind if kind != writer.kind => Err("their types differ".into()),
-        JSON | PROTOBUF | AVRO => avro::can_read(&reader.definition, &writer.definition),
-        KEY_VALUE if half_kinds(reader) != half_kinds(writer) => {
-            Err("their key or value types differ".into())
-        }
-        KEY_VALUE => {
-            let halves =
-                halves(reader).zip(halves(writer)).ok_or("the key and value definitions are cut short")?;
-            let pairs = halves.0.into_iter().zip(halves.1).zip(half_kinds(reader));
-            let mut in_avro = pairs.filter(|(_, kind)| matches!(kind, Some("JSON" | "PROTOBUF" | "AVRO")));
-            in_avro.try_for_each(|((reader, writer), _)| avro::can_read(reader, writer))
-        }
-        PROTOBUF_NATIVE if root_message(reader) != root_message(writer) => {
-            Err("their root messages differ".into())
-        }
-        _ => Ok(()),
+    if reader.kind != writer.kind {
+        return Err("their types differ".into());
     }
+    if reader.kind == KEY_VALUE && half_kinds(reader) != half_kinds(writer) {
+        return Err("their key or value types differ".into());
+    }
+    let is_java =
+        reader.properties.iter().any(|(key, value)| key == MARK_OF_JAVA || value.contains(MARK_OF_JAVA));
+    for ((kind, reader), (_, writer)) in parts(reader)?.into_iter().zip(parts(writer)?) {
+        match kind {
+            AVRO if is_java => avro::can_read(reader, writer, Decoder::JavaAvro)?,
+            AVRO => avro::can_read(reader, writer, Decoder::Avro)?,
+            JSON => avro::can_read(reader, writer, Decoder::Json)?,
+            PROTOBUF => avro::can_read(reader, writer, Decoder::Protobuf)?,
+            PROTOBUF_NATIVE => protobuf::can_read(reader, writer)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The type and the definition of the schema, or of its key and its value.
+fn parts(schema: &Schema) -> Result<Vec<(i32, &[u8])>, String> {
+    if schema.kind != KEY_VALUE {
+        return Ok(vec![(schema.kind, &schema.definition)]);
+    }
+    let number = |name| match name {
+        Some("JSON") => JSON,
+        Some("PROTOBUF") => PROTOBUF,
+        Some("AVRO") => AVRO,
+        Some("PROTOBUF_NATIVE") => PROTOBUF_NATIVE,
+        _ => 0,
+    };
+    let halves = halves(schema).ok_or("the key and value definitions are cut short")?;
+    Ok(half_kinds(schema).map(number).into_iter().zip(halves).collect())
 }
 
 /// The definitions of a key and of a value, each of which follows its length.
@@ -102,8 +129,4 @@ fn half_kinds(schema: &Schema) -> [Option<&str>; 2] {
     let property =
         |name| schema.properties.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str());
     ["key.schema.type", "value.schema.type"].map(property)
-}
-
-fn root_message(schema: &Schema) -> Option<Value> {
-    serde_json::from_slice::<Value>(&schema.definition).ok()?.get("rootMessageTypeName").cloned()
 }
