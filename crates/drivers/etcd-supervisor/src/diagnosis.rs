@@ -19,20 +19,6 @@ use crate::{Config, wal};
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(25);
 
-/// Causes that an empty directory might not meet, since it needs less. These are the words of Go's runtime.
-const SHORTAGES: [&str; 5] = [
-    "out of memory",
-    "cannot allocate memory",
-    "too many open files",
-    "no space left on device",
-    "disk quota exceeded",
-];
-
-/// The shortage that a line of etcd's log tells of.
-pub fn shortage_in(line: &str) -> Option<&'static str> {
-    SHORTAGES.into_iter().find(|shortage| line.contains(shortage))
-}
-
 /// Whether an error in reading a file shows that the disk has lost it.
 pub fn is_damage(error: &io::Error) -> bool {
     let is_from_the_disk = |errno| [Errno::IO, Errno::BADMSG, Errno::UCLEAN].contains(&errno);

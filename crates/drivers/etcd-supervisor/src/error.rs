@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 
-use crate::release::Release;
+use crate::release::Mismatch;
 
 /// Each of these ends the process, and its text says what to do.
 #[derive(Debug, thiserror::Error)]
@@ -24,17 +24,8 @@ pub enum Error {
         "{0} does not say which release of etcd it is, when it is run with --version; check `etcd_binary`"
     )]
     NotEtcd(PathBuf),
-    #[error(
-        "{program} is etcd {release}, and this member needs {needed} or later. Its data is untouched. Install \
-         that release, or name it in `etcd_binary`"
-    )]
-    EtcdTooOld { program: PathBuf, release: Release, needed: Release },
-    #[error(
-        "{program} is etcd {release}, and this member's data is that of {data}. etcd can skip no release, so run \
-         every member on {next} first. The data is untouched. If the other members have gone on without this \
-         one, start it on an empty directory"
-    )]
-    EtcdSkipsARelease { program: PathBuf, release: Release, data: Release, next: Release },
+    #[error(transparent)]
+    Release(#[from] Mismatch),
     #[error("cannot listen on {0}: {1}; stop what uses it, or choose another address")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use the data directory {0}: {1}")]

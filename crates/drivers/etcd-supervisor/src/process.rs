@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use transport::credentials::{self, AUTHORITY, CERTIFICATE, PRIVATE_KEY, secured};
 
 use crate::release::Release;
-use crate::{Config, Error, diagnosis};
+use crate::{Config, Error};
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the lines of an etcd that has ended may take to arrive.
@@ -43,6 +43,20 @@ const FLAGS: &[&str] = &[
     "--logger=zap",
     "--log-level=error",
 ];
+
+/// What a machine can run out of with the data, and not without it. These are the words of Go's runtime.
+const SHORTAGES: [&str; 5] = [
+    "out of memory",
+    "cannot allocate memory",
+    "too many open files",
+    "no space left on device",
+    "disk quota exceeded",
+];
+
+/// The shortage that a line of etcd's log tells of.
+fn shortage_in(line: &str) -> Option<&'static str> {
+    SHORTAGES.into_iter().find(|shortage| line.contains(shortage))
+}
 
 /// How etcd starts. The members' names and peer URLs are given when the disk does not have them.
 pub enum Start {
@@ -145,7 +159,7 @@ impl Program {
         let (log, lines) = io::pipe()?;
         let (note, shortage) = watch::channel(None);
         transport::log::relay(log, move |line| {
-            if let Some(shortage) = diagnosis::shortage_in(&String::from_utf8_lossy(line)) {
+            if let Some(shortage) = shortage_in(&String::from_utf8_lossy(line)) {
                 note.send_replace(Some(shortage));
             }
         })?;

@@ -4,9 +4,25 @@
 //! saying why. Neither is the disk's fault, so the two are compared before etcd is started.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use crate::{Error, database};
+use crate::database;
+
+/// Why a program is not run.
+#[derive(Debug, thiserror::Error)]
+pub enum Mismatch {
+    #[error(
+        "{program} is etcd {release}, and this member needs {needed} or later. Its data is untouched. Install \
+         that release, or name it in `etcd_binary`"
+    )]
+    TooOld { program: PathBuf, release: Release, needed: Release },
+    #[error(
+        "{program} is etcd {release}, and this member's data is that of {data}. etcd can skip no release, so run \
+         every member on {next} first. The data is untouched. If the other members have gone on without this \
+         one, start it on an empty directory"
+    )]
+    SkipsARelease { program: PathBuf, release: Release, data: Release, next: Release },
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Release {
@@ -37,15 +53,15 @@ impl Release {
     }
 
     /// Fails unless `program`, which is of this release, can run on data of the release `data`.
-    pub fn check(self, program: &Path, data: Option<Self>) -> Result<(), Error> {
+    pub fn check(self, program: &Path, data: Option<Self>) -> Result<(), Mismatch> {
         let program = program.to_owned();
         match data.map(|data| (data, Self { minor: data.minor.saturating_add(1), ..data })) {
             _ if self < Self::OLDEST => {
-                Err(Error::EtcdTooOld { program, release: self, needed: Self::OLDEST })
+                Err(Mismatch::TooOld { program, release: self, needed: Self::OLDEST })
             }
-            Some((data, _)) if self < data => Err(Error::EtcdTooOld { program, release: self, needed: data }),
+            Some((data, _)) if self < data => Err(Mismatch::TooOld { program, release: self, needed: data }),
             Some((data, next)) if self > next => {
-                Err(Error::EtcdSkipsARelease { program, release: self, data, next })
+                Err(Mismatch::SkipsARelease { program, release: self, data, next })
             }
             Some(_) | None => Ok(()),
         }
