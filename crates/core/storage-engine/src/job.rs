@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use ledger::protocol::{Class, Fence, Read, ReadResult, Reply};
 
-use crate::archive::{Archive, Tail};
 use crate::error::fitted;
-use crate::flush::{Checkpoint, Flush};
 use crate::journal::{Commit, Preparation};
 use crate::maintenance::Buffered;
 use crate::space::Free;
+use crate::store::{Archive, Checkpoint, Flush, Tail};
 use crate::watermarks::Save;
 use crate::{Access, ConnectionId, Disk, Key, Maintenance, MaintenanceId, MaintenanceResult, Result};
 

@@ -1,6 +1,6 @@
 //! A storage node's whole logic, without threads, clock or sockets, behind a disk interface.
 //!
-//! An entry is first written to the `journal`, where one sync covers many entries of many shards. It waits in its
+//! An entry is first written to the `journal`, where one sync covers many entries of many shards. In the `store` it waits in its
 //! generation's `buffer` until a `flush` adds it, in a chunk sorted by ledger, to the generation's file in the
 //! `archive`. Once that file is synced, the journal's space is reused. These are BookKeeper's journal, write cache
 //! and entry logs.
@@ -11,13 +11,8 @@
 
 #![warn(missing_docs)]
 
-mod archive;
-mod arena;
-mod buffer;
-mod buffers;
 mod disk;
 mod error;
-mod flush;
 pub mod identity;
 mod job;
 mod journal;
@@ -30,6 +25,7 @@ pub mod reconciler;
 mod settings;
 mod space;
 mod stats;
+mod store;
 mod watermarks;
 
 pub use disk::{Access, Disk, Files};

@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 
 use ledger::{ClusterId, Entry, Extent, LedgerId};
 
-pub(crate) use self::batch::BatchNumber;
 use self::batch::{Batch, Place};
+pub(crate) use self::batch::{BatchNumber, Record};
 pub(crate) use self::replay::{Replay, check_format};
 pub(crate) use self::segment::{Preparation, SegmentId};
 use crate::error::{DiskResult, WriteError};

@@ -7,7 +7,7 @@ use ledger::ClusterId;
 
 use crate::identity::Identity;
 use crate::journal::{self, SegmentId};
-use crate::{Disk, OpenError, archive, watermarks};
+use crate::{Disk, OpenError, store, watermarks};
 
 /// Fails if a file is intact and unreadable. It changes nothing.
 pub(super) fn check_format(
@@ -22,7 +22,7 @@ pub(super) fn check_format(
             journal::check_format(disk, cluster, segment, *length)?;
         } else if !has_identity {
             // There may be millions of these files, so an ordinary start does not open them.
-            archive::check_format(disk, cluster, name, *length)?;
+            store::check_format(disk, cluster, name, *length)?;
         }
     }
     Ok(())

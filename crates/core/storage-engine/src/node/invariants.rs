@@ -10,8 +10,7 @@ impl Node {
     /// running meanwhile.
     pub fn check_invariants(&self) {
         self.journal.check_invariants();
-        self.buffers.check_invariants();
-        self.archive.check_invariants();
+        self.store.check_invariants();
         assert!(self.awaiting_sync.iter().is_sorted_by_key(|(batch, _)| *batch));
         let awaited = self.awaiting_sync.front().map(|(batch, _)| *batch);
         assert!(awaited.is_none_or(|batch| batch > self.journal.synced()), "a sync releases what it covers");

@@ -10,7 +10,6 @@ mod open;
 mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
@@ -19,12 +18,11 @@ use ledger::witness::Witness;
 use ledger::{ClusterId, Seat, Time, Timeouts};
 
 pub use self::open::Setup;
-use crate::archive::Archive;
-use crate::buffers::Buffers;
 use crate::job::{Outcome, Work};
 use crate::journal::{BatchNumber, Journal, SegmentId};
 use crate::maintenance::Buffered;
 use crate::space::{Free, Space};
+use crate::store::Store;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job, Key, Maintenance, MaintenanceId, MaintenanceResult, Output, Stats};
 
@@ -43,8 +41,7 @@ pub struct Node {
     witness: Witness,
     timeouts: Timeouts,
     journal: Journal,
-    buffers: Buffers,
-    archive: Arc<Archive>,
+    store: Store,
     space: Space,
     /// The connections that have been welcomed.
     connections: BTreeMap<ConnectionId, Class>,
@@ -101,7 +98,7 @@ impl Node {
     /// While this is false, leave the requests of [`Class::Write`] connections unread: the disk is
     /// behind. A node with no room reads on, since it refuses appends and must still answer fences.
     pub fn accepts_appends(&self) -> bool {
-        let has_room = self.journal.has_spare() && !self.buffers.is_overfull();
+        let has_room = self.journal.has_spare() && !self.store.is_overfull();
         !self.journal.is_backlogged()
             && self.awaiting_sync.len() + self.awaiting_save.len() < AWAITING_SYNC_MAX
             && (has_room || self.status().room == Room::None)
@@ -128,7 +125,7 @@ impl Node {
             Maintenance::Drop { successor, .. } if !probe::planted(probe::Bug::DropWithoutWatermark) => {
                 self.replica.observe(*successor)
             }
-            Maintenance::Scrub(key) if self.buffers.get(*key).is_some_and(|buffer| !buffer.is_clean()) => {
+            Maintenance::Scrub(key) if self.store.is_buffered(*key) => {
                 return self.awaiting_flush.push((id, *key));
             }
             _ => return self.begin_task(id, task),
@@ -144,10 +141,9 @@ impl Node {
         let mut buffered = Buffered { is_full: self.status().room < Room::Ample, ..Buffered::default() };
         let mut result = None;
         match &task {
-            Maintenance::List => buffered.keys = self.buffers.unsynced().collect(),
+            Maintenance::List => buffered.keys = self.store.buffered_keys().collect(),
             Maintenance::Survey(key) => {
-                let slots = self.buffers.get(*key).into_iter().flat_map(|buffer| buffer.slots());
-                buffered.entries = slots.map(|slot| (slot.ledger, slot.id)).collect();
+                buffered.entries = self.store.buffered_entries(*key);
                 // With no room for a flush, a scrub cannot show these entries.
                 let is_hidden = self.space.is_exhausted() && !buffered.entries.is_empty();
                 buffered.admits_loss = is_hidden || self.may_have_lost(*key);
@@ -156,7 +152,7 @@ impl Node {
                 result = Some(MaintenanceResult::Full)
             }
             Maintenance::Store(key, _) => self.replica.observe(*key),
-            Maintenance::Drop { key, .. } => self.buffers.remove(*key),
+            Maintenance::Drop { key, .. } => self.store.discard(*key),
             Maintenance::Note(_) => {
                 result = Some(MaintenanceResult::Noted {
                     notes: if self.watermarks.has_signature() {
@@ -203,7 +199,7 @@ impl Node {
         }
         if self.space.start_measuring(now) {
             self.start(Work::Measure);
-            self.buffers.retire(|key| key.generation < self.replica.newest(key.shard));
+            self.store.retire(|key| key.generation < self.replica.newest(key.shard));
         }
     }
 
@@ -219,7 +215,7 @@ impl Node {
                 self.committing_since = None;
                 self.stats.journal_syncs += 1;
                 self.stats.journal_bytes_written += commit.bytes();
-                self.buffers.journal_advanced(commit.bytes());
+                self.store.journal_advanced(commit.bytes());
                 self.journal.finish_commit(commit, fitted);
                 self.journal_is_blocked = !fitted;
                 let synced = self.unsynced.partition_point(|(batch, ..)| *batch <= self.journal.synced());
@@ -229,7 +225,7 @@ impl Node {
             }
             Outcome::Prepared(preparation) => self.journal.finish_preparing(&preparation, fitted),
             Outcome::Flushed(flush) => {
-                for checkpoint in self.buffers.finish_flush(&flush) {
+                for checkpoint in self.store.finish_flush(&flush) {
                     self.start(Work::Checkpoint(checkpoint));
                 }
                 let scrubs = std::mem::take(&mut self.flushing_for);
@@ -241,7 +237,7 @@ impl Node {
                     self.once_saved(changes, next);
                 }
             }
-            Outcome::Checkpointed(checkpoint) => self.buffers.finish_checkpoint(checkpoint),
+            Outcome::Checkpointed(checkpoint) => self.store.finish_checkpoint(checkpoint),
             Outcome::Measured(free) => self.measured(free),
             Outcome::Answered(output) => self.outputs.push_back(*output),
         }
@@ -266,13 +262,12 @@ impl Node {
     pub fn stats(&self) -> Stats {
         let mut stats = Stats {
             stored_bytes: self.journal.file_bytes() + self.watermarks.file_bytes(),
-            buffered_bytes: self.buffers.bytes(),
             journal_backlog_bytes: self.journal.backlog_bytes(),
             free_bytes: self.status().free_bytes,
             full: self.status().room < Room::Ample,
             ..self.stats
         };
-        self.archive.report(&mut stats);
+        self.store.report(&mut stats);
         stats
     }
 
@@ -302,7 +297,7 @@ impl Node {
     }
 
     fn job(&self, work: Work) -> Output {
-        Output::Job(Job { archive: self.archive.clone(), work })
+        Output::Job(Job { archive: self.store.archive.clone(), work })
     }
 
     fn start_jobs(&mut self) {
@@ -323,9 +318,9 @@ impl Node {
         }
         let overdue =
             self.journal.overdue(self.space.is_exhausted()).max(self.forgetting.and(self.gaps_through));
-        if !self.buffers.is_flushing() {
+        if !self.store.is_flushing() {
             let scrubs = std::mem::take(&mut self.awaiting_flush);
-            match self.buffers.start_flush(overdue, scrubs.iter().map(|&(_, key)| key)) {
+            match self.store.start_flush(overdue, scrubs.iter().map(|&(_, key)| key)) {
                 Some(flush) => {
                     self.flushing_for = scrubs;
                     self.once_synced(self.job(Work::Flush(flush)));
@@ -333,7 +328,7 @@ impl Node {
                 None => self.begin_scrubs(scrubs),
             }
         }
-        if let Some(preparation) = self.journal.start_preparing(self.buffers.oldest_pin()) {
+        if let Some(preparation) = self.journal.start_preparing(self.store.oldest_pin()) {
             self.start(Work::Prepare(preparation));
         }
     }
@@ -378,7 +373,7 @@ impl Node {
     }
 
     fn once_generation_is_synced(&mut self, key: Key, output: Output) {
-        if self.buffers.get(key).is_some_and(|buffer| buffer.last_batch > self.journal.synced()) {
+        if self.store.last_batch(key) > self.journal.synced() {
             probe::reached("store: answer waits for the journal");
             self.once_synced(output);
         } else {
@@ -387,10 +382,10 @@ impl Node {
     }
 
     fn measured(&mut self, free: Free) {
-        let buffered = self.buffers.bytes();
-        let used = self.archive.stored_bytes() + buffered;
+        let buffered = self.store.buffered_bytes();
+        let used = self.store.archive.stored_bytes() + buffered;
         // Each generation has two files.
-        let files = 2 * self.buffers.unsynced().count() as u64;
+        let files = 2 * self.store.buffered_keys().count() as u64;
         self.space.measured(self.now, free.less(buffered, files), used);
     }
 

@@ -1,7 +1,6 @@
 //! Starting from whatever the disk holds: nothing, an old state, or a damaged one.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use ledger::protocol::Room;
 use ledger::witness::Witness;
@@ -9,14 +8,13 @@ use ledger::{ClusterId, DiskId, Incarnation, NodeName, Seat, Time};
 
 use super::Node;
 use super::check_format::check_format;
-use crate::archive::{Archive, RangeSets};
-use crate::buffers::Buffers;
 use crate::error::{DIRECTORY, DiskResult, fitted};
 use crate::identity::Identity;
 use crate::journal::{Journal, Replay, SegmentId};
 use crate::space::{Free, Space};
+use crate::store::Store;
 use crate::watermarks::Watermarks;
-use crate::{Disk, Key, OpenError, Result, Settings, Stats};
+use crate::{Disk, OpenError, Result, Settings, Stats};
 
 /// Who a node is to be, and how it is tuned. The driver supplies the random parts, so that a simulation replays
 /// exactly.
@@ -51,12 +49,11 @@ impl Node {
         let listing = disk.list().or_fatal(DIRECTORY)?;
         check_format(disk, cluster, &listing)?;
         let disk_id = Identity { cluster, disk: fresh_disk, node: name.clone() }.establish(disk)?;
-        let archive = Archive::open(disk, cluster, settings, &listing)?;
-        let mut buffers = Buffers::new(settings);
-        let segments = replay(disk, cluster, &listing, &archive, &mut buffers)?;
+        let mut store = Store::open(disk, cluster, settings, &listing)?;
+        let segments = replay(disk, cluster, &listing, &mut store)?;
 
         let (watermarks, mut replica) = Watermarks::load(disk, cluster, &listing, incarnation)?;
-        for key in archive.keys().into_iter().chain(buffers.unsynced()) {
+        for key in store.archive.keys().into_iter().chain(store.buffered_keys()) {
             replica.observe(key);
         }
         let mut node = Self {
@@ -67,8 +64,7 @@ impl Node {
             witness: Witness::new(settings.timeouts),
             timeouts: settings.timeouts,
             journal: Journal::new(cluster, settings, segments.used, segments.newest),
-            buffers,
-            archive: Arc::new(archive),
+            store,
             space: Space::new(&settings),
             connections: BTreeMap::new(),
             awaiting_sync: VecDeque::new(),
@@ -106,14 +102,12 @@ impl Node {
     }
 }
 
-/// Puts the journal's entries back in the buffers. Those that can be read from their files are left out, or
-/// every start would store them once more, and a full node has only its reserve.
+/// Puts the journal's entries back in the store.
 fn replay(
     disk: &dyn Disk,
     cluster: ClusterId,
     listing: &[(String, u64)],
-    archive: &Archive,
-    buffers: &mut Buffers,
+    store: &mut Store,
 ) -> Result<Segments> {
     let lengths: BTreeMap<_, _> =
         listing.iter().filter_map(|(name, length)| Some((SegmentId::parse(name)?, *length))).collect();
@@ -123,35 +117,11 @@ fn replay(
     for (segment, length) in lengths {
         let mut records = Vec::new();
         let is_used = replay.segment(disk, segment, length, |record| records.push(record))?;
-        let mut filed = BTreeMap::<Key, RangeSets>::new();
-        for (key, entries, _) in &records {
-            for entry in entries {
-                filed
-                    .entry(*key)
-                    .or_default()
-                    .entry(entry.ledger)
-                    .or_default()
-                    .insert(entry.id..entry.id + 1);
-            }
-        }
-        for (&key, ids) in &mut filed {
-            *ids = archive.intact_among(disk, key, ids)?;
-        }
-        for (key, mut entries, confirmed_ends) in records {
-            entries
-                .retain(|entry| !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)));
-            buffers.insert(archive, key, entries, &confirmed_ends, segment);
-        }
+        store.replay(disk, segment, records)?;
         if is_used { &mut segments.used } else { &mut segments.unused }.push(segment);
         segments.newest = segment;
         // On a full disk the buffers keep it all, which the journal's size bounds.
-        while has_room && let Some(mut flush) = buffers.start_flush(None, std::iter::empty()) {
-            has_room = fitted(flush.run(archive, disk))?;
-            for checkpoint in buffers.finish_flush(&flush) {
-                checkpoint.run(archive, disk)?;
-                buffers.finish_checkpoint(checkpoint);
-            }
-        }
+        has_room = has_room && store.flush_now(disk)?;
     }
     Ok(Segments { gaps: replay.gaps, ..segments })
 }

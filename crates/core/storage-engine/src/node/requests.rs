@@ -10,9 +10,8 @@ use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
 
 use super::{AfterSave, Node};
-use crate::archive::Tail;
-use crate::arena::Arena;
 use crate::job::Work;
+use crate::store::{Arena, Tail};
 use crate::{ConnectionId, Key, Output};
 
 /// Few enough that the reads of one request spread over several threads.
@@ -113,19 +112,15 @@ impl Node {
         if entries.is_empty() && confirmed_ends.is_empty() {
             return 0;
         }
-        let has_entries = !entries.is_empty();
         // On a full disk, what room the journal has left is kept for recoveries' copies.
-        if has_entries || !self.space.is_exhausted() {
+        if !entries.is_empty() || !self.space.is_exhausted() {
             self.journal.record(key, &entries, confirmed_ends);
         }
         let batch = self.journal.wanted();
         self.unsynced.extend(entries.iter().map(|entry| (batch, key, (entry.ledger, entry.id))));
         let bytes = ledger::payload_bytes(&entries);
         self.space.consume(entries.iter().map(Arena::cost).sum());
-        let buffer = self.buffers.insert(&self.archive, key, entries, confirmed_ends, self.journal.pin());
-        if has_entries {
-            buffer.last_batch = batch;
-        }
+        self.store.insert(key, entries, confirmed_ends, self.journal.pin(), batch);
         bytes
     }
 
@@ -137,13 +132,10 @@ impl Node {
         // The room that the journal waits for may come only from a trim, and so after this recovery.
         let is_stuck = self.space.is_exhausted() && self.journal.is_stalled();
         let left_out = if is_stuck { self.disown_unsynced(key) } else { BTreeMap::new() };
-        let buffer = self.buffers.get(key);
         let mut tail = Tail::new(read);
-        if let Some(buffer) = buffer {
-            buffer.add_to(&mut tail, left_out);
-        }
+        let is_whole = self.store.add_to_tail(key, &mut tail, left_out);
         tail.is_damaged = self.may_have_lost(key);
-        let output = if buffer.map_or_else(|| !self.archive.holds(key), |buffer| buffer.has_whole_tail()) {
+        let output = if is_whole {
             Output::Reply(from, tail.into_reply(fence, watermark))
         } else {
             probe::reached("store: fence reads the disk");
@@ -208,8 +200,7 @@ impl Node {
         let mut results = Vec::new();
         let mut misses = Vec::new();
         for read in reads {
-            let buffer = self.buffers.get(read.key());
-            match buffer.map(|buffer| buffer.read(&read.span)).filter(|payloads| !payloads.is_empty()) {
+            match self.store.read(&read) {
                 Some(payloads) => results.push(ReadResult { id: read.id, shard: read.shard, payloads }),
                 None => misses.push(read),
             }

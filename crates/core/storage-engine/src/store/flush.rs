@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use crate::archive::{Archive, Chunk};
 use crate::error::WriteError;
 use crate::journal::SegmentId;
+use crate::store::archive::{Archive, Chunk};
 use crate::{Access, Disk, Key, Result};
 
 /// A generation's hold on a segment and all later ones.

@@ -23,7 +23,7 @@ use ledger::{ClusterId, Entry, EntryId, Extent, LedgerId, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
-use crate::arena::{Arena, Slot};
+use crate::store::arena::{Arena, Slot};
 
 pub(super) const MAGIC: &[u8; 3] = b"LLC";
 pub(super) const PREFIX_BYTES: usize = 12;
@@ -223,7 +223,7 @@ impl Run {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::archive::{File, State};
+    use crate::store::archive::{File, State};
 
     #[test]
     fn golden_chunk() {

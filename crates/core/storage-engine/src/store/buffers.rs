@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use ledger::{Entry, Extent, LedgerId};
 use rustc_hash::FxHashMap;
 
-use crate::archive::Archive;
-use crate::buffer::Buffer;
-use crate::flush::{Checkpoint, Flush, Part, Pin};
 use crate::journal::SegmentId;
+use crate::store::archive::Archive;
+use crate::store::buffer::Buffer;
+use crate::store::flush::{Checkpoint, Flush, Part, Pin};
 use crate::{Key, Settings};
 
 /// Files that may be awaiting a sync at once.

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use ledger::protocol::{EntryKey, Span};
 use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
 
-use crate::archive::{Chunk, SpanRead, Tail};
-use crate::arena::{Arena, Slot};
 use crate::journal::{BatchNumber, SegmentId};
+use crate::store::archive::{Chunk, SpanRead, Tail};
+use crate::store::arena::{Arena, Slot};
 
 #[derive(Debug, Default)]
 pub(crate) struct Buffer {
