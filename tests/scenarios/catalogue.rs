@@ -79,7 +79,8 @@ fn schemas_and_listings_that_multiply_do_not_multiply_a_brokers_memory() {
     let fields = json!([{"name": "f", "type": union}]);
     let names = json!({"type": "record", "name": "r", "namespace": "n".repeat(128_000), "fields": fields});
     let wordy = json!({"type": "record", "name": "r", "doc": "x".repeat(250_000), "fields": []});
-    for (definition, is_taken) in [(names, false), (wordy, true)] {
+    // The second is parsed and compared, and then refused for its new field.
+    for (definition, is_taken) in [(wordy, true), (names, false)] {
         let schema = Schema { data: definition.to_string().into(), kind: 4, ..Default::default() };
         let reply = client.ask(GetOrCreateSchema { request_id: 1, topic: TOPIC.into(), schema });
         assert!(
