@@ -27,11 +27,11 @@ def stock_client(url, **options):
     return pulsar.Client(url, logger=logging.getLogger(), **options)
 
 
-def drain(consumer, seconds=3):
+def drain(consumer, seconds=3, most=100_000):
     """The payloads that come until there is a silence this long."""
     payloads = []
     with contextlib.suppress(pulsar.Timeout):
-        while len(payloads) < 100_000:
+        while len(payloads) < most:
             payloads.append(consumer.receive(seconds * 1000).data().decode())
     return payloads
 

@@ -14,6 +14,7 @@
 //! - `shard.rs` holds the parts of one shard that an operation works with: `agenda.rs` and those below.
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
+//! - `backlog/` weighs what a subscription has not acked.
 //! - `subscription/` is one subscription, with its cursor, its consumers and their dispatch.
 //! - `log/` is what waits for the log.
 //! - `shared/` is what all the shards of a lane have in common.
@@ -26,6 +27,7 @@
 mod agenda;
 mod api;
 mod attendance;
+mod backlog;
 mod connections;
 mod deduplication;
 mod entries;
@@ -46,9 +48,9 @@ mod topics;
 
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
-    Delivery, EntryPart, Event, Events, Habits, Handle, Labels, LastId, Mark, MessageId, NAME_BYTES_MAX,
-    ProducerAttached, ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role, SeekTarget, SendId,
-    StartAt, SubscriptionKind, admin,
+    Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, Labels, LastId, Mark, MessageId,
+    NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role,
+    SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin,
 };
 pub use self::connections::Connections;
 pub use self::entries::position_of;
@@ -57,8 +59,8 @@ pub use self::operations::invariants::Totals;
 pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
-    BudgetStats, Budgets, BusyTopic, Context, Errand, Errands, Laggard, Latencies, Policies, Shared, TopTen,
-    TopicStats, Wait, WaitingAttach, Waitlist,
+    BudgetStats, Budgets, BusyTopic, Context, DropCounts, Errand, Errands, Laggard, Latencies, OTHER,
+    Policies, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach, Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

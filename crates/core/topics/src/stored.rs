@@ -3,6 +3,7 @@
 //! They are made of numbers, strings and identifiers, and of no type that a topic keeps in memory. So the rest
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `docs/reference/formats.md`.
 
+mod backlog;
 mod quirks;
 mod subscription_id;
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
 
+pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::quirks::{Host, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
@@ -105,6 +107,8 @@ pub enum Record {
     EarlyChunks(Range<u64>),
     /// What the workarounds for clients keep.
     Quirk(QuirkRecord),
+    /// The sizes of entries, and the counts of drops.
+    Backlog(BacklogRecord),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -1,10 +1,11 @@
-//! A topic's statistics, under Pulsar's names. Backlogs count entries, as Pulsar's do.
+//! A topic's statistics, under Pulsar's names. `msgBacklog` counts entries, as Pulsar's does.
 
 use axum::Json;
+use ledger::WallTime;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use topics::MessageId;
 use topics::admin::{SubscriptionReport, TopicReport};
+use topics::{DropReason, MessageId};
 
 use crate::api::{Answer, Api};
 use crate::failure::Failure;
@@ -99,10 +100,8 @@ fn stored_entries(report: &TopicReport) -> u64 {
     report.ledgers.iter().map(|ledger| ledger.entries).sum()
 }
 
-/// An estimate from the entries' mean size, as Pulsar's is.
-fn backlog_bytes(report: &TopicReport, entries: u64) -> u64 {
-    (stored_bytes(report) as f64 * entries as f64 / stored_entries(report) as f64) as u64
-}
+/// For how long a subscription's oldest message has waited. Pulsar has no such figure.
+const LAG: &str = "lagSeconds";
 
 /// The age of the oldest message that a durable subscription has not acked, since it was stored. It is -1 if there is none.
 const BACKLOG_AGE: &str = "oldestBacklogMessageAgeSeconds";
@@ -129,14 +128,13 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
             "metadata": producer.client.properties,
         })
     });
-    let subscriptions = report
-        .subscriptions
-        .iter()
-        .map(|each| (each.name.to_string(), describe_subscription(each, report, options)));
-    let backlog = report.subscriptions.iter().filter(|each| each.durable).map(|each| each.backlog).max();
+    let subscriptions =
+        report.subscriptions.iter().map(|each| (each.name.to_string(), describe_subscription(each, options)));
+    let backlog =
+        report.subscriptions.iter().filter(|each| each.durable).map(|each| each.backlog_bytes).max();
     let durable = report.subscriptions.iter().filter(|each| each.durable);
     let oldest = durable.filter_map(|each| each.oldest_stored_at).min();
-    let age = oldest.map(|oldest| transport::Clock::start().now().wall.0.saturating_sub(oldest.0) / 1000);
+    let age = oldest.map(seconds_since);
     Ok(json!({
         BACKLOG_AGE: age.map_or(-1, u64::cast_signed),
         EARLIEST_TIMES[0]: oldest.map_or(-1, |time| time.0.cast_signed()),
@@ -149,13 +147,17 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
         "msgOutCounter": report.totals.messages_out,
         "bytesOutCounter": report.totals.bytes_out,
         "storageSize": stored_bytes(report),
-        "backlogSize": backlog_bytes(report, backlog.unwrap_or(0)),
+        "backlogSize": backlog.unwrap_or(0),
         "publishers": publishers.collect::<Value>(),
         "subscriptions": subscriptions.collect::<Map<_, _>>(),
     }))
 }
 
-fn describe_subscription(report: &SubscriptionReport, topic: &TopicReport, options: &Options) -> Value {
+fn seconds_since(time: WallTime) -> u64 {
+    transport::Clock::start().now().wall.0.saturating_sub(time.0) / 1000
+}
+
+fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Value {
     let consumers = report.consumers.iter().filter(|_| !options.exclude_consumers).map(|consumer| {
         json!({
             "consumerName": consumer.name,
@@ -170,7 +172,11 @@ fn describe_subscription(report: &SubscriptionReport, topic: &TopicReport, optio
         "durable": report.durable,
         "isDurable": report.durable,
         "subscriptionProperties": report.properties,
-        "backlogSize": backlog_bytes(topic, report.backlog),
+        "backlogSize": report.backlog_bytes,
+        "backlogMessages": report.backlog_messages,
+        LAG: report.waiting_since.map_or(0, seconds_since),
+        "totalMsgExpired": report.dropped[DropReason::Expired],
+        "droppedMessages": report.dropped.iter().map(|(reason, count)| (reason.name(), count)).collect::<Value>(),
         EARLIEST_TIMES[1]: report.oldest_stored_at.map_or(-1, |time| time.0.cast_signed()),
         "msgBacklog": report.backlog,
         "msgBacklogNoDelayed": report.backlog.saturating_sub(report.delayed),
@@ -188,7 +194,7 @@ fn add(whole: &mut Value, part: &Value) {
         (Value::Object(whole), Value::Object(part)) => {
             for (name, part) in part {
                 let whole = whole.entry(name).or_insert(Value::Null);
-                if name == BACKLOG_AGE {
+                if name == BACKLOG_AGE || name == LAG {
                     *whole = json!(whole.as_i64().max(part.as_i64()));
                 } else if EARLIEST_TIMES.contains(&name.as_str()) {
                     *whole =

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use topics::admin::{Outcome, RequestId};
-use topics::{BudgetStats, Latencies, TopTen, TopicStats};
+use topics::{BudgetStats, DropCounts, Latencies, TopTen, TopicStats};
 
 use super::Lane;
 use crate::shards::{Counters, Fatal, OUT_OF_ROOM, Timeline};
@@ -54,6 +54,8 @@ pub struct LaneStats {
     pub latencies: Latencies,
     /// Its busiest topics and largest backlogs.
     pub leaders: TopTen,
+    /// The unacked messages that it has dropped on purpose.
+    pub dropped: DropCounts,
     /// One sentence for each shard that is stuck, saying what to do.
     pub alerts: Vec<String>,
     /// Set for good once the lane has met a shard whose state this build cannot read.
@@ -88,6 +90,7 @@ impl Lane {
             budgets: shards.shared.budgets.stats(),
             latencies: shards.shared.latencies,
             leaders: shards.shared.top_ten.clone(),
+            dropped: shards.shared.dropped.clone(),
             unreadable: self.unreadable.first().map(str::to_owned),
             alerts: shards.alerts.sentences().chain(out_of_room).collect(),
         }

@@ -14,6 +14,7 @@ use records::intents::IntentId;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use super::backlog::Drops;
 use super::event::LastId;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
@@ -340,7 +341,15 @@ pub struct SubscriptionReport {
     pub kind: Option<SmolStr>,
     /// Entries that are not wholly acked; a batch counts as one.
     pub backlog: u64,
-    /// When the oldest of them was stored, or earlier by at most an eighth of its age. `None` without a backlog.
+    /// The unacked messages in them.
+    pub backlog_messages: u64,
+    /// Their size, which is what a backlog limit goes by.
+    pub backlog_bytes: u64,
+    /// Since when the oldest has waited, if any does. A delayed message waits from its time, which may be still to come.
+    pub waiting_since: Option<WallTime>,
+    /// The messages that have been acked on its behalf.
+    pub dropped: Drops,
+    /// When the oldest unacked entry was stored, or earlier by at most an eighth of its age. `None` without a backlog.
     pub oldest_stored_at: Option<WallTime>,
     /// About how many entries of the backlog wait for their delivery time.
     pub delayed: u64,

@@ -2,6 +2,7 @@
 
 mod address;
 pub mod admin;
+mod backlog;
 mod event;
 mod habits;
 mod labels;
@@ -11,6 +12,7 @@ mod refusal;
 mod request;
 
 pub use self::address::{Address, Attachment, ClientId, Handle};
+pub use self::backlog::{DropReason, Drops, Weight};
 pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAttached, SendId};
 pub use self::habits::{Counting, Habits};
 pub use self::labels::Labels;

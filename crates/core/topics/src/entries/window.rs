@@ -140,7 +140,7 @@ impl Window {
         self.entries.shrink_to(self.entries.len() * 2);
     }
 
-    fn end(&self) -> Offset {
+    pub fn end(&self) -> Offset {
         self.start + self.entries.len() as u64
     }
 }

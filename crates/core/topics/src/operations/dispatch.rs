@@ -27,6 +27,9 @@ pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
     shard.table[ledger].review_ttl(&cx.shared.policies);
     let may_expire = shard.table[ledger].ttl_seconds.is_some() && retention::may_drop(shard, ledger, cx);
+    if may_expire {
+        retention::apply_ttl(shard, ledger, cx);
+    }
     let topic = &mut shard.table[ledger];
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;

@@ -111,6 +111,9 @@ impl Housekeeper {
             let topic = &mut shard.table[ledger];
             topic.entries.shrink(cx.now.wall);
             topic.subscriptions.shrink();
+            if topic.tidy_sizes() {
+                shard.writer.touch(ledger, cx.now);
+            }
             if topic.life == Life::Deleted {
                 let named_until = *topic.named_until.get_or_insert(shard.writer.last_generation());
                 emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));

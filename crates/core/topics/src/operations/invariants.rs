@@ -47,6 +47,9 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     let (mut consumers, mut present) = (0, Clients::NONE);
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {
         present = present.and(topic.attendance.present());
+        if topic.entries.checkpoint == topic.entries.chain.end() {
+            topic.sizes.check_invariants(&topic.entries.chain);
+        }
         totals.name_bytes += topic.producers.names.recount_bytes();
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
         for subscription in topic.subscriptions.iter() {

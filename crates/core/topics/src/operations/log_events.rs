@@ -89,8 +89,16 @@ pub fn on_read(
         Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, read.offset, payloads, cx),
         Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, &read, payloads))),
         Reader::Subscription(key) => {
-            let fetcher = shard.table.subscription(key).0.fetchers_mut().find(|fetcher| fetcher.awaits(id));
-            fetcher.expect("a read that is given up is cancelled").on_read(read.offset, payloads, cx.shared);
+            let topic = &mut shard.table[key.ledger];
+            let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
+            let will_ack = subscription.durable && subscription.search.is_none();
+            let offsets = read.offset..read.offset + payloads.len() as u64;
+            let fetcher = subscription.fetchers_mut().find(|fetcher| fetcher.awaits(id));
+            let fetcher = fetcher.expect("a read that is given up is cancelled");
+            fetcher.on_read(read.offset, payloads, cx.shared);
+            if will_ack {
+                topic.sizes.learn(&offsets, &fetcher.window);
+            }
             shard.agenda.wake(key.ledger);
         }
     }

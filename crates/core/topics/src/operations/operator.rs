@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use ledger::LedgerId;
 use ledger::log::Log;
-use ledger::{LedgerId, Now};
 use records::TopicName;
 
-use super::{bookmarks, create, detach, errands, holds, peek, report, seek, unload};
+use super::{bookmarks, create, detach, errands, holds, peek, report, retention, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
-use crate::api::{Events, MessageId, NAME_BYTES_MAX, Refusal};
+use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, Record};
-use crate::subscription::{Asker, Properties, STORED_BYTE};
+use crate::subscription::{Asker, Properties, STORED_BYTE, Subscription};
 use crate::topic::{Intake, Topic};
 
 /// Carries out a request. Its outcome appears in [`Shared::outcomes`] once it is durable.
@@ -133,13 +133,13 @@ fn apply_verb(
         Verb::Expire { name, before } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let end = shard.table[key.ledger].entries.stored_before(before, cx.now.wall);
-            skip_to(shard, key, end.min(asked_end), cx.now);
+            skip_to(shard, key, end.min(asked_end), cx);
         }
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
             let end = subscription.cursor.after_unacked(entries).min(chain.end()).min(asked_end);
-            skip_to(shard, key, end, cx.now);
+            skip_to(shard, key, end, cx);
         }
         Verb::Unsubscribe { name, force } => {
             let ledger = ledger?;
@@ -177,10 +177,9 @@ fn idle_key_of(shard: &mut Shard, ledger: LedgerId, name: &str) -> Result<Subscr
     }
 }
 
-fn skip_to(shard: &mut Shard, key: SubscriptionKey, end: Offset, now: Now) {
-    shard.table.subscription(key).0.ack_before(end);
-    shard.writer.touch(key.ledger, now);
-    shard.agenda.wake(key.ledger);
+fn skip_to(shard: &mut Shard, key: SubscriptionKey, end: Offset, cx: &mut Context<impl Log, impl Events>) {
+    let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { end } else { 0 };
+    retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
 }
 
 fn subscribe(

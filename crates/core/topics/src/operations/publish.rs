@@ -12,6 +12,7 @@ use records::TopicName;
 
 use super::{attach_producer, dating, detach, retention, rivals};
 use crate::api::{Address, Delivery, Event, Events, MessageId, Refusal, RefusalKind, SendId};
+use crate::backlog::Size;
 use crate::deduplication::{NameId, Piece, Rule, Verdict};
 use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, HeldReceipts, Publish, Resend};
@@ -294,6 +295,7 @@ pub fn published(
         &body,
         topic.producers.rule,
     );
+    topic.sizes.push(Size::new(summary.messages(), body.bytes.len()));
     let chunk = summary.is_chunk.then(|| body.clone());
     let offset =
         topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);

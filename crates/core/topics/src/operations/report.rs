@@ -80,6 +80,7 @@ impl Subscription {
     }
 
     fn report(&self, topic: &Topic, shared: &Shared, is_short: bool) -> SubscriptionReport {
+        let backlog = topic.sizes.backlog(&self.cursor);
         let chain = &topic.entries.chain;
         let consumer = |consumer: &Consumer| ConsumerReport {
             name: consumer.name.clone(),
@@ -93,7 +94,11 @@ impl Subscription {
             durable: self.durable,
             properties: self.properties.pairs().into_iter().collect(),
             kind: (!self.consumers.is_empty()).then(|| self.kind.name().into()),
-            backlog: self.cursor.backlog(chain.end()),
+            backlog: backlog.entries,
+            backlog_messages: backlog.messages,
+            backlog_bytes: backlog.bytes,
+            waiting_since: self.waiting_since(&topic.entries.timeline),
+            dropped: self.drops(),
             oldest_stored_at: topic.entries.timeline.stored_at(self.cursor.floor()),
             delayed: self.delayed().min(self.cursor.backlog(chain.end())),
             acked_through: chain.id_before(self.cursor.floor()),

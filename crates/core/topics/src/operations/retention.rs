@@ -8,13 +8,14 @@ use ledger::{GenerationId, LedgerId};
 use records::Retention;
 
 use super::{detach, peek};
-use crate::api::Events;
-use crate::entries::Start;
+use crate::api::{DropReason, Events};
+use crate::entries::{Offset, Start};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::stored::Record;
-use crate::topic::{expired_links, is_outgrown, skipping_limit, unwanted_end};
+use crate::subscription::Subscription;
+use crate::topic::{Topic, expired_links, is_outgrown, skipping_limit, unwanted_end};
 
 /// Lets the shard remember the lane's limits, so that it would know a store that has gone back to older ones.
 #[inline]
@@ -36,16 +37,33 @@ pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Eve
 /// Acks what has expired, also where no consumer is attached. Readers are spared: they may
 /// see whatever the retention keeps, acked or not.
 pub fn apply_ttl(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let topic = &mut shard.table[ledger];
-    let end = topic.expired_end(cx.now.wall);
-    let mut has_expired_any = false;
-    for subscription in topic.subscriptions.durable_behind(end) {
-        subscription.ack_before(end);
-        has_expired_any = true;
-    }
-    if has_expired_any {
-        shard.writer.touch(topic.ledger, cx.now);
-        shard.agenda.wake(topic.ledger);
+    let end = shard.table[ledger].expired_end(cx.now.wall);
+    drop_unacked(shard, ledger, DropReason::Expired, |_, each| if each.durable { end } else { 0 }, cx);
+}
+
+/// Has each subscription ack everything before the offset that `end_of` gives it, and counts what that drops.
+/// No unacked message may go in any other way.
+pub fn drop_unacked(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    reason: DropReason,
+    end_of: impl Fn(&Topic, &Subscription) -> Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    for index in 0..shard.table[ledger].subscriptions.len() {
+        let topic = &mut shard.table[ledger];
+        let end = end_of(topic, &topic.subscriptions[index]);
+        let subscription = &mut topic.subscriptions[index];
+        if subscription.cursor.floor() < end {
+            if reason == DropReason::BacklogLimit {
+                probe::reached("retention: the backlog limit drops unacked entries");
+            }
+            let messages = topic.sizes.unacked_before(&subscription.cursor, end).messages;
+            subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
+            subscription.ack_before(end);
+            shard.writer.touch(ledger, cx.now);
+            shard.agenda.wake(ledger);
+        }
     }
 }
 
@@ -65,22 +83,11 @@ pub fn limit_backlog(
 
 /// Acks whole closed ledgers. Readers are spared: they may see whatever the retention keeps.
 fn skip_backlog(shard: &mut Shard, ledger: LedgerId, limit: u64, cx: &mut Context<impl Log, impl Events>) {
-    let topic = &mut shard.table[ledger];
-    let open = topic.entries.chain.ledger_number(cx.log.open_generation());
-    let end = topic.beyond_backlog(limit).min(topic.entries.chain.offset_from(open, 0));
-    let mut has_skipped = false;
-    for subscription in topic.subscriptions.durable_behind(end) {
-        probe::reached("retention: the backlog limit drops unacked entries");
-        if cx.shared.budgets.log_rate.allows(cx.now.time) {
-            tracing::warn!(topic = %topic.name, subscription = %subscription.name, "dropping unacked messages beyond the backlog limit");
-        }
-        subscription.ack_before(end);
-        has_skipped = true;
-    }
-    if has_skipped {
-        shard.writer.touch(topic.ledger, cx.now);
-        shard.agenda.wake(topic.ledger);
-    }
+    let open = cx.log.open_generation();
+    let end_of = |topic: &Topic, each: &Subscription| {
+        if each.durable { topic.excess_end(&each.cursor, limit, open) } else { 0 }
+    };
+    drop_unacked(shard, ledger, DropReason::BacklogLimit, end_of, cx);
 }
 
 /// Trims the closed ledgers that may go. Returns the size of the open one if it would go too, once closed.
@@ -126,10 +133,10 @@ fn tidy_uploads(
 
 fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {
     probe::reached("retention: a chain is trimmed");
+    // A reader may be behind, if it is beyond the time to live or the backlog limit.
+    drop_unacked(shard, ledger, DropReason::Retention, |_, _| start.offset, cx);
     let topic = &mut shard.table[ledger];
     for subscription in topic.subscriptions.iter_mut() {
-        // A reader may be behind, if it is beyond the time to live or the backlog limit.
-        subscription.ack_before(start.offset);
         for fetcher in subscription.fetchers_mut() {
             fetcher.cancel_before(start.offset, &mut shard.reads, cx);
         }

@@ -18,7 +18,7 @@ use crate::entries::Offset;
 use crate::log::Action;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, SubscriptionKey};
+use crate::shared::{Context, Errands, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search, Subscription};
 
@@ -230,6 +230,25 @@ pub fn watch_grant(shard: &mut Shard, key: SubscriptionKey, handle: Handle, perm
     }
 }
 
+/// An application that seeks to its topic's start asks for whatever is left, so it is refused only if nothing is.
+fn check_expiry(
+    shard: &mut Shard,
+    key: SubscriptionKey,
+    offset: Offset,
+    asker: Asker,
+    cx: &Context<impl Log, impl Events>,
+) -> Result<(), Refusal> {
+    let topic = &mut shard.table[key.ledger];
+    topic.review_ttl(&cx.shared.policies);
+    let is_operator = matches!(asker, Asker::Operator(id) if !Errands::is_errand(id));
+    let chain = &topic.entries.chain;
+    if !is_operator && offset == chain.start().offset && topic.expired_end(cx.now.wall) < chain.end() {
+        return Ok(());
+    }
+    let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);
+    topic.check_rewind(subscription.expect("it is being moved"), offset, cx.now.wall)
+}
+
 /// `known` is the id that the client has sought to, which it will name when it comes back.
 fn move_knowingly(
     shard: &mut Shard,
@@ -240,6 +259,13 @@ fn move_knowingly(
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
+    if let Err(refusal) = check_expiry(shard, key, offset, asker, cx) {
+        shard.agenda.wake(key.ledger);
+        return match asker {
+            Asker::Client(address, request_id) => send_back(shard, key, address, request_id, refusal, cx),
+            Asker::Operator(id) => shard.writer.when_durable(Action::Outcome(id, refusal.into())),
+        };
+    }
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
         Asker::Client(address, _) => {

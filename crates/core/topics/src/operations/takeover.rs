@@ -11,6 +11,7 @@ use ledger::protocol::Class;
 use ledger::{LedgerId, Payload, Time};
 
 use crate::api::Events;
+use crate::backlog::Size;
 use crate::entries::{Offset, body_of, metadata_of};
 use crate::log::{Read, Reader};
 use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
@@ -67,6 +68,7 @@ impl Tails {
                     return;
                 }
                 topic.entries.replay(*offset, &metadata);
+                topic.sizes.push(Size::new(metadata.batch_size.unwrap_or(1), body.bytes.len()));
                 topic.producers.names.replay(*offset, &metadata, &body);
                 topic.note_chunk(*offset, &metadata);
                 payloads.pop_front();
@@ -164,6 +166,7 @@ impl Phase {
         for ledger in shard.table.ledgers() {
             let topic = &mut shard.table[ledger];
             topic.entries.chain.set_tag(topic.ordinal, shard.id, cx.shared.shards);
+            topic.sizes.fit_to(&topic.entries.chain, topic.entries.checkpoint);
             if topic.life == Life::Live {
                 topic.charge = Some(shard.topic_budget.take(&topic.name, &mut cx.shared.budgets));
             }

@@ -5,6 +5,7 @@ mod attachments;
 mod backlog_pace;
 mod budgets;
 mod context;
+mod dropped;
 mod effort;
 mod errands;
 mod latencies;
@@ -27,6 +28,7 @@ use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
 pub use self::context::Context;
+pub use self::dropped::{DropCounts, OTHER, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::errands::{Errand, Errands, Identity};
@@ -58,6 +60,8 @@ pub struct Shared {
     pub latencies: Latencies,
     /// The busiest topics and the largest backlogs.
     pub top_ten: TopTen,
+    /// The unacked messages that have been dropped on purpose.
+    pub dropped: DropCounts,
     /// What each namespace holds.
     pub budgets: Budgets,
     /// What operators have set.
@@ -93,6 +97,7 @@ impl Shared {
             errands: Errands::default(),
             latencies: Latencies::default(),
             top_ten: TopTen::default(),
+            dropped: DropCounts::default(),
             budgets: Budgets::new(&tuning.budgets),
             policies: Policies::default(),
             connections: Connections::new(secrets.random()),

@@ -242,6 +242,7 @@ impl Remains {
             | Record::Rewound(_)
             | Record::EarlyChunks(_)
             | Record::Grown(_)
+            | Record::Backlog(_)
             | Record::Terminated
             | Record::Held(_)
             | Record::InUse(..)
@@ -278,6 +279,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
         topic.entries.checkpoint = topic.entries.chain.end();
         topic.entries.anchor = None;
+        topic.sizes = Default::default();
         topic.entries.timeline = Timeline::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);

@@ -52,10 +52,23 @@ impl Acked {
 
     /// How many offsets before `end` it holds.
     pub fn count_before(&self, end: Offset) -> u64 {
-        let in_runs = self.runs().map(|run| run.end.min(end).saturating_sub(run.start));
-        let in_words =
-            self.words().map(|(word, bits)| u64::from((bits & mask(word, &(0..end))).count_ones()));
-        in_runs.chain(in_words).sum()
+        self.count_in(&(0..end))
+    }
+
+    /// How many of these offsets it holds.
+    pub fn count_in(&self, offsets: &Range<Offset>) -> u64 {
+        let (first, last) = (offsets.start / WORD, offsets.end / WORD);
+        let runs = self.runs.range(..=last).rev().take_while(|&(_, &end)| end > first);
+        let in_runs = runs.map(|(start, end)| {
+            (end * WORD).min(offsets.end).saturating_sub((start * WORD).max(offsets.start))
+        });
+        let words = self.words.range(first..=last);
+        in_runs.chain(words.map(|(&word, bits)| u64::from((bits & mask(word, offsets)).count_ones()))).sum()
+    }
+
+    /// The bits of the word with this number.
+    pub fn word(&self, word: u64) -> u64 {
+        if self.run_over(word).is_some() { u64::MAX } else { self.words.get(&word).copied().unwrap_or(0) }
     }
 
     /// The offset after the last one that it holds.

@@ -53,6 +53,23 @@ impl Cursor {
         self.partial.get(offset)
     }
 
+    /// Each batch that is acked in part, oldest first.
+    pub fn ack_sets(&self) -> impl Iterator<Item = (Offset, &AckSet)> {
+        self.partial.iter()
+    }
+
+    /// A bit for each entry from `offset` to the next multiple of 64, which is set unless that is wholly acked.
+    pub fn unacked_bits(&self, offset: Offset) -> u64 {
+        let below_floor = self.floor.saturating_sub(offset).min(64) as u32;
+        !self.above.word(offset / 64) >> (offset % 64) & u64::MAX.unbounded_shl(below_floor)
+    }
+
+    /// How many of these entries are not wholly acked.
+    pub fn unacked_in(&self, offsets: &Range<Offset>) -> u64 {
+        let offsets = offsets.start.max(self.floor)..offsets.end;
+        if offsets.is_empty() { 0 } else { offsets.end - offsets.start - self.above.count_in(&offsets) }
+    }
+
     /// What its acks cost in its namespace's budget.
     #[inline]
     pub fn footprint(&self) -> usize {
@@ -67,7 +84,7 @@ impl Cursor {
 
     /// How many entries before `end` are not wholly acked.
     pub fn unacked_before(&self, end: Offset) -> u64 {
-        end.saturating_sub(self.floor) - self.above.count_before(end)
+        self.unacked_in(&(0..end))
     }
 
     /// The same for the `end` of the whole chain, without a visit to every hole.

@@ -27,6 +27,8 @@ pub struct Delays {
     /// Set while `due` is being filled with what was due by this time. The further behind a subscription is, the more
     /// it gathers, and the more each read brings. So it catches up although it has only one read at a time.
     pub gathering: Option<WallTime>,
+    /// When `due` last began to fill.
+    pub gathered_at: WallTime,
     /// Those that have gone on to be lent or parked, until they are acked.
     pub released: BTreeSet<Offset>,
     /// Reads for the index, and for the entries that are due.

@@ -46,17 +46,12 @@ impl Subscription {
         if is_any_paced {
             (0..self.consumers.len()).for_each(|index| self.follow_pace(index, round));
         }
-        if self.durable && self.cursor.floor() < round.expired_end {
-            if round.may_expire {
-                self.ack_before(round.expired_end);
-                round.has_expired_any = true;
-            } else if !self.consumers.is_empty() {
-                probe::reached("dispatch: waits to learn whether a time to live still holds");
-                round.wake_after(LIMITS_POLL);
-                let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
-                if parcels.any(|parcel| parcel.last < round.expired_end) {
-                    return;
-                }
+        if self.is_in_doubt(self.cursor.floor(), round) && !self.consumers.is_empty() {
+            probe::reached("dispatch: waits to learn whether a time to live still holds");
+            round.wake_after(LIMITS_POLL);
+            let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+            if parcels.any(|parcel| parcel.last < round.expired_end) {
+                return;
             }
         }
         round.steps += self.take_back_refused() / VISITS_PER_STEP;

@@ -24,7 +24,7 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub ttl: Option<Duration>,
     /// The entries before this have outlived their time to live.
     pub expired_end: Offset,
-    /// Whether that limit is known to hold now. If not, those entries are neither dropped nor sent.
+    /// Whether that limit is known to hold now. If so, those entries are acked already. If not, they are not sent.
     pub may_expire: bool,
     /// If not, its clients need not ack, so an entry counts as acked once it is sent.
     pub is_persistent: bool,

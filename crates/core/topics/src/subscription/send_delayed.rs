@@ -135,6 +135,7 @@ impl Subscription {
             let shared = &mut *round.cx.shared;
             if delays.due.is_empty() {
                 delays.gathering = Some(now);
+                delays.gathered_at = now;
             }
             let Some(horizon) = delays.gathering.map(|horizon| horizon.min(now)) else {
                 return delays.first_due();

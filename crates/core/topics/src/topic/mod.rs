@@ -34,6 +34,7 @@ use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
 use crate::attendance::Attendance;
+use crate::backlog::Sizes;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
 use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Policies, Shared, SubscriptionKey, TopTen};
@@ -59,6 +60,7 @@ pub struct Topic {
     pub name: TopicName,
     pub life: Life,
     pub entries: Entries,
+    pub sizes: Sizes,
     pub producers: Producers,
     pub subscriptions: Subscriptions,
     pub places: Places,
@@ -94,6 +96,7 @@ impl Topic {
             name: TopicName::parse("deleted").expect("the name is well formed"),
             life: Life::Deleted,
             entries: Entries::default(),
+            sizes: Sizes::default(),
             producers: Producers::default(),
             subscriptions: Subscriptions::default(),
             places: Places::default(),
@@ -132,6 +135,11 @@ impl Topic {
     pub fn has_cached_entries(&self) -> bool {
         let mut fetchers = self.subscriptions.iter().flat_map(|each| each.fetchers());
         !self.entries.tail.is_empty() || fetchers.any(|fetcher| !fetcher.window.is_empty())
+    }
+
+    /// Sums the sizes that no longer matter one by one. Returns whether it must be saved.
+    pub fn tidy_sizes(&mut self) -> bool {
+        self.sizes.tidy(&self.entries, &self.subscriptions)
     }
 
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.

@@ -12,6 +12,7 @@ use super::Topic;
 use crate::api::{Refusal, RefusalKind};
 use crate::entries::{Link, Offset};
 use crate::settings::OPEN_FOR_MIN;
+use crate::subscription::{Cursor, Subscription};
 
 /// A shard rolls for the sake of retention only if that frees this much. Otherwise a tiny limit would cause a write to
 /// etcd every few seconds.
@@ -24,7 +25,7 @@ pub fn skipping_limit(retention: Retention) -> Option<u64> {
 
 impl Topic {
     /// The end of the oldest ledgers that could go and still leave at least `limit` bytes.
-    pub fn beyond_backlog(&self, limit: u64) -> Offset {
+    fn beyond_backlog(&self, limit: u64) -> Offset {
         let mut left = self.entries.chain.bytes_from(0);
         let beyond = self.entries.chain.links().iter().take_while(|link| {
             left -= link.bytes;
@@ -40,14 +41,45 @@ impl Topic {
             (BacklogPolicy::Fail, Some(limit)) => (RefusalKind::BacklogFailsProducers, limit),
             (BacklogPolicy::Skip, _) | (_, None) => return Ok(()),
         };
-        let durable = self.subscriptions.iter().filter(|subscription| subscription.durable);
-        match durable.min_by_key(|subscription| subscription.cursor.floor()) {
-            Some(slowest) if self.entries.chain.bytes_from(slowest.cursor.floor()) > limit => {
-                let message =
-                    format!("{} has a backlog of over {limit} bytes; let it catch up", slowest.name);
-                Err(error.because(message))
+        let mut durable = self.subscriptions.iter().filter(|subscription| subscription.durable);
+        match durable.find(|subscription| self.sizes.backlog(&subscription.cursor).bytes > limit) {
+            Some(slow) => {
+                Err(error
+                    .because(format!("{} has a backlog of over {limit} bytes; let it catch up", slow.name)))
             }
-            Some(_) | None => Ok(()),
+            None => Ok(()),
+        }
+    }
+
+    /// The end of the oldest ledgers before `open` that a subscription could skip, and still have `limit` bytes unacked.
+    pub fn excess_end(&self, cursor: &Cursor, limit: u64, open: GenerationId) -> Offset {
+        let mut left = self.sizes.backlog(cursor).bytes;
+        let mut end = cursor.floor();
+        let links = self.entries.chain.links();
+        for link in &links[links.partition_point(|link| link.end <= end)..] {
+            left = left.saturating_sub(self.sizes.unacked_in(cursor, &(end..link.end)).bytes);
+            if left < limit || link.generation >= open {
+                break;
+            }
+            end = link.end;
+        }
+        end
+    }
+
+    /// Refuses to move a subscription back to `offset`, if its time to live would at once drop what is there.
+    pub fn check_rewind(
+        &self,
+        subscription: &Subscription,
+        offset: Offset,
+        now: WallTime,
+    ) -> Result<(), Refusal> {
+        let is_rewind = subscription.durable && offset < subscription.cursor.acked_end();
+        match self.ttl_seconds.filter(|_| is_rewind && offset < self.expired_end(now)) {
+            Some(ttl) => Err(RefusalKind::NotAllowed.because(format!(
+                "the messages there have outlived the time to live of {ttl} s, and would be dropped at once; \
+                 go back less far, raise the time to live, or use a reader"
+            ))),
+            None => Ok(()),
         }
     }
 }

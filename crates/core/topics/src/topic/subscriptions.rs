@@ -126,11 +126,6 @@ impl Subscriptions {
         }
     }
 
-    /// The durable ones that have not acked everything before `end`.
-    pub fn durable_behind(&mut self, end: Offset) -> impl Iterator<Item = &mut Box<Subscription>> {
-        self.by_id.iter_mut().filter(move |each| each.durable && each.cursor.floor() < end)
-    }
-
     /// Gives back what traffic, and the subscriptions that have gone, have left allocated and empty.
     pub fn shrink(&mut self) {
         self.by_id.iter_mut().for_each(|subscription| subscription.shrink());

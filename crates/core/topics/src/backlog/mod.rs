@@ -1,0 +1,17 @@
+//! What a subscription's unacked entries weigh. Limits, statistics and metrics all take that figure from here.
+//!
+//! A cursor says which entries are unacked, and the topic's [`Sizes`] say how large those are. The figure is worked out
+//! from the two when it is needed, so an ack keeps no total, and none can drift.
+//!
+//! A size for each entry would grow with the backlog. So each is kept only while it can matter by itself: from its
+//! publish or its read until it is acked, or is not about to be. The rest are summed into spans, which end wherever acks
+//! do. The figure is exact, unless a seek, a skip or an expiry has put the cursor inside a span that nobody has read
+//! since. It is then within a sixteenth, or 16 KiB. See `journal/one-backlog.md`.
+
+mod saved;
+mod sizes;
+mod span;
+mod tidy;
+
+pub use self::sizes::Sizes;
+pub use self::span::Size;

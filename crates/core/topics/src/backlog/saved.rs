@@ -1,0 +1,73 @@
+//! The sizes as the state ledger has them. Each commit adds the new entries' sizes, so a successor knows every one.
+
+use super::sizes::{Sizes, Standing};
+use super::span::{Detail, Size, Span, Sum};
+use crate::api::Weight;
+use crate::entries::Offset;
+use crate::stored::{BacklogRecord, SavedSizeSpan, SavedSizes};
+
+impl Sizes {
+    /// What is new since the last call, if anything is.
+    pub fn take_changes(&mut self) -> Option<BacklogRecord> {
+        if self.standing == Standing::Unsaved {
+            return Some(self.save_all());
+        }
+        let new = &self.fresh[std::mem::replace(&mut self.fresh_saved, self.fresh.len())..];
+        (!new.is_empty()).then(|| BacklogRecord::Added(save_each(new)))
+    }
+
+    /// Everything, for a snapshot.
+    pub fn save_all(&mut self) -> BacklogRecord {
+        (self.standing, self.fresh_saved) = (Standing::Saved, self.fresh.len());
+        let counts = |Weight { entries, messages, bytes }| [entries, messages, bytes];
+        let spans = self.spans.iter().map(|span| match &span.detail {
+            Detail::Each(sizes) => SavedSizeSpan::Each(save_each(sizes)),
+            Detail::Summed(Sum { total, error, gaps }) => SavedSizeSpan::Summed {
+                total: counts(*total),
+                error: *error,
+                gaps: gaps.as_deref().copied().map(counts),
+            },
+        });
+        let fresh = (!self.fresh.is_empty()).then(|| SavedSizeSpan::Each(save_each(&self.fresh)));
+        BacklogRecord::Sizes(self.start(), spans.chain(fresh).collect())
+    }
+
+    /// Takes [`BacklogRecord::Added`].
+    pub fn load_added(&mut self, saved: &SavedSizes) {
+        self.fresh.extend(load_each(saved));
+        self.fresh_saved = self.fresh.len();
+    }
+
+    /// Takes [`BacklogRecord::Sizes`]. `None` if no owner can have written that.
+    pub fn load(mut end: Offset, saved: &[SavedSizeSpan]) -> Option<Self> {
+        let weight = |[entries, messages, bytes]: [u64; 3]| Weight { entries, messages, bytes };
+        let mut spans = Vec::with_capacity(saved.len());
+        for span in saved {
+            let (entries, detail) = match *span {
+                SavedSizeSpan::Each(ref sizes) => {
+                    (sizes.bytes.len() as u64, Detail::Each(load_each(sizes).collect()))
+                }
+                SavedSizeSpan::Summed { total, error, gaps } => {
+                    let gaps = gaps.map(|gaps| weight(gaps).into());
+                    (total[0], Detail::Summed(Sum { total: weight(total), error, gaps }))
+                }
+            };
+            end = end.checked_add(entries).filter(|_| entries > 0)?;
+            spans.push(Span { end, detail });
+        }
+        (end < Offset::MAX / 2).then(|| Self { spans, fresh_from: end, ..Self::default() })
+    }
+}
+
+fn save_each(sizes: &[Size]) -> SavedSizes {
+    let batches = if sizes.iter().all(|size| size.messages == 1) { &[] } else { sizes };
+    SavedSizes {
+        bytes: sizes.iter().map(|size| size.bytes).collect(),
+        messages: batches.iter().map(|size| size.messages).collect(),
+    }
+}
+
+fn load_each(SavedSizes { bytes, messages }: &SavedSizes) -> impl Iterator<Item = Size> {
+    let messages = messages.iter().copied().chain(std::iter::repeat(1));
+    bytes.iter().zip(messages).map(|(&bytes, messages)| Size { messages, bytes })
+}

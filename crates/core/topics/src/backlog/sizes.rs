@@ -1,0 +1,139 @@
+//! The sizes of a topic's entries, without a gap from the start of its chain to the end.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use super::span::{Detail, Size, Span, Sum, overlap, weigh_each};
+use crate::api::Weight;
+use crate::entries::{Chain, Offset, Window};
+use crate::subscription::Cursor;
+
+#[derive(Debug, Default)]
+pub struct Sizes {
+    pub(super) spans: Vec<Span>,
+    /// The entries that have come since it was last tidied. A slow topic's lie inline, so that a publish misses no cache.
+    pub(super) fresh: SmallVec<[Size; 2]>,
+    /// Where they begin, and the spans end.
+    pub(super) fresh_from: Offset,
+    /// How many of them the state ledger has.
+    pub(super) fresh_saved: usize,
+    pub(super) standing: Standing,
+}
+
+/// How the spans compare with those in the state ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// A successor would know as much.
+    #[default]
+    Saved,
+    /// Reads have taught it more, which may turn out not to be worth saving.
+    Refined,
+    /// They must be saved whole.
+    Unsaved,
+}
+
+impl Sizes {
+    pub fn end(&self) -> Offset {
+        self.fresh_from + self.fresh.len() as u64
+    }
+
+    /// Adds the entry at [`Self::end`].
+    #[inline]
+    pub fn push(&mut self, size: Size) {
+        self.fresh.push(size);
+    }
+
+    /// Everything that a subscription has not acked. Of a batch that is acked in part, all the bytes count.
+    pub fn backlog(&self, cursor: &Cursor) -> Weight {
+        self.unacked_before(cursor, self.end())
+    }
+
+    /// The part of that before `end`.
+    pub fn unacked_before(&self, cursor: &Cursor, end: Offset) -> Weight {
+        let mut weight = self.unacked_in(cursor, &(cursor.floor()..end));
+        for (offset, unacked) in cursor.ack_sets().take_while(|&(offset, _)| offset < end) {
+            let left = unacked.iter().map(|word| u64::from(word.count_ones())).sum();
+            let acked = self.unacked_in(cursor, &(offset..offset + 1)).messages.saturating_sub(left);
+            weight.messages = weight.messages.saturating_sub(acked);
+        }
+        weight
+    }
+
+    /// The entries at these offsets that are not wholly acked.
+    pub fn unacked_in(&self, cursor: &Cursor, offsets: &Range<Offset>) -> Weight {
+        if offsets.is_empty() {
+            return Weight::default();
+        }
+        let spans = self.spans[self.indices_of(offsets)].iter().map(|span| span.weigh(cursor, offsets));
+        spans.sum::<Weight>() + weigh_each(self.fresh_from, &self.fresh, cursor, offsets)
+    }
+
+    /// Takes the sizes of entries that have been read for a subscription, and that it may soon ack in any order.
+    pub fn learn(&mut self, read: &Range<Offset>, window: &Window) {
+        for index in self.indices_of(read).rev() {
+            let Detail::Summed(sum) = &self.spans[index].detail else { continue };
+            let whole = self.spans[index].offsets();
+            let known = overlap(&whole, read);
+            let sizes = known.clone().map(|offset| window.get(offset).map(Size::of));
+            let Some(sizes) = sizes.collect::<Option<Box<[Size]>>>().filter(|sizes| !sizes.is_empty()) else {
+                continue;
+            };
+            let middle = Span { end: known.end, detail: Detail::Each(sizes) };
+            let rest = sum.total.less(middle.total());
+            let before = rest.share(known.start - whole.start);
+            let part = |end, total: Weight| {
+                let sum = Sum { total, error: sum.error.min(total.bytes), gaps: sum.gaps.clone() };
+                (total.entries > 0).then_some(Span { end, detail: Detail::Summed(sum) })
+            };
+            let parts = [part(known.start, before), Some(middle), part(whole.end, rest.less(before))];
+            self.spans.splice(index..=index, parts.into_iter().flatten());
+            if self.standing == Standing::Saved {
+                self.standing = Standing::Refined;
+            }
+        }
+    }
+
+    /// Call it once the state is loaded. If that lacks the sizes of the entries up to `checkpoint`, as after a salvage or
+    /// in format 2, each ledger's entries are taken to be alike, and to be single messages, until they are read.
+    pub fn fit_to(&mut self, chain: &Chain, checkpoint: Offset) {
+        let mut start = chain.start().offset;
+        if self.start() <= start && self.end() == checkpoint {
+            return;
+        }
+        *self = Self { fresh_from: checkpoint, standing: Standing::Unsaved, ..Self::default() };
+        for link in chain.links() {
+            let (entries, end) = (link.end - start, link.end.min(checkpoint));
+            if start < end {
+                let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);
+                let sum = Sum { total, error: total.bytes, gaps: None };
+                self.spans.push(Span { end, detail: Detail::Summed(sum) });
+            }
+            start = link.end;
+        }
+    }
+
+    /// Panics unless it has a size for each of the chain's entries.
+    pub fn check_invariants(&self, chain: &Chain) {
+        assert!(
+            self.start() <= chain.start().offset && self.end() == chain.end(),
+            "{self:?} misses {chain:?}"
+        );
+        let mut end = self.start();
+        for span in &self.spans {
+            assert!(span.offsets().start == end && end < span.end, "the spans adjoin: {self:?}");
+            end = span.end;
+        }
+        assert_eq!(end, self.fresh_from);
+    }
+
+    pub(super) fn start(&self) -> Offset {
+        self.spans.first().map_or(self.fresh_from, |span| span.offsets().start)
+    }
+
+    /// The spans that hold any of these offsets.
+    fn indices_of(&self, offsets: &Range<Offset>) -> Range<usize> {
+        let first = self.spans.partition_point(|span| span.end <= offsets.start);
+        first..first + self.spans[first..].partition_point(|span| span.offsets().start < offsets.end)
+    }
+}

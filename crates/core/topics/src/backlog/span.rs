@@ -1,0 +1,128 @@
+//! The sizes of some consecutive entries: each by itself, or only their sum.
+
+use std::ops::Range;
+
+use crate::api::Weight;
+use crate::entries::{CachedEntry, Offset};
+use crate::subscription::Cursor;
+
+/// A cursor answers for this many entries at once, from a multiple of it.
+pub const WORD: u64 = u64::BITS as u64;
+
+/// Of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    pub messages: u32,
+    pub bytes: u32,
+}
+
+impl Size {
+    #[inline]
+    pub fn new(messages: u32, bytes: usize) -> Self {
+        Self { messages, bytes: bytes.try_into().unwrap_or(u32::MAX) }
+    }
+
+    #[inline]
+    pub fn of(entry: &CachedEntry) -> Self {
+        Self::new(entry.summary.messages(), entry.body.bytes.len())
+    }
+}
+
+/// The entries from the end of the previous span up to `end`. It is never empty.
+#[derive(Debug)]
+pub struct Span {
+    pub end: Offset,
+    pub detail: Detail,
+}
+
+#[derive(Debug)]
+pub enum Detail {
+    Each(Box<[Size]>),
+    Summed(Sum),
+}
+
+/// Entries that are taken to be alike.
+#[derive(Clone, Debug)]
+pub struct Sum {
+    pub total: Weight,
+    /// By how many bytes that may misjudge its first entries, however many are taken.
+    pub error: u64,
+    /// Those among them that acks had passed by. Delayed messages, say, need not resemble their neighbours.
+    pub gaps: Option<Box<Weight>>,
+}
+
+impl Span {
+    pub fn offsets(&self) -> Range<Offset> {
+        let entries = match &self.detail {
+            Detail::Each(sizes) => sizes.len() as u64,
+            Detail::Summed(sum) => sum.total.entries,
+        };
+        self.end - entries..self.end
+    }
+
+    pub fn total(&self) -> Weight {
+        match &self.detail {
+            Detail::Each(sizes) => total_of(sizes),
+            Detail::Summed(sum) => sum.total,
+        }
+    }
+
+    /// What is unacked of those of its entries that lie within `wanted`.
+    pub fn weigh(&self, cursor: &Cursor, wanted: &Range<Offset>) -> Weight {
+        let offsets = self.offsets();
+        match &self.detail {
+            Detail::Each(sizes) => weigh_each(offsets.start, sizes, cursor, wanted),
+            Detail::Summed(sum) => sum.weigh(cursor, &overlap(&offsets, wanted)),
+        }
+    }
+}
+
+impl Sum {
+    fn weigh(&self, cursor: &Cursor, offsets: &Range<Offset>) -> Weight {
+        let unacked = cursor.unacked_in(offsets);
+        if unacked == self.total.entries {
+            return self.total;
+        }
+        let unreached = offsets.end.saturating_sub(cursor.acked_end().max(offsets.start));
+        (self.gaps_like().share(unacked - unreached) + self.total.share(unreached)).at_most(self.total)
+    }
+
+    /// What an entry in a gap is taken to resemble.
+    pub fn gaps_like(&self) -> Weight {
+        self.gaps.as_deref().copied().unwrap_or(self.total)
+    }
+}
+
+pub fn total_of(sizes: &[Size]) -> Weight {
+    let mut total = Weight { entries: sizes.len() as u64, ..Weight::default() };
+    for size in sizes {
+        total.messages += u64::from(size.messages);
+        total.bytes += u64::from(size.bytes);
+    }
+    total
+}
+
+/// The weight of the entries whose bits are set, of which the lowest stands for the first of `sizes`.
+pub fn total_where(sizes: &[Size], bits: u64) -> Weight {
+    let chosen = sizes.chunks(1).enumerate().filter(|(index, _)| bits >> index & 1 == 1);
+    chosen.map(|(_, size)| total_of(size)).sum()
+}
+
+/// What is unacked of the entries from `first` on, as far as they lie within `wanted`.
+pub fn weigh_each(first: Offset, sizes: &[Size], cursor: &Cursor, wanted: &Range<Offset>) -> Weight {
+    let Range { mut start, end } = overlap(&(first..first + sizes.len() as u64), wanted);
+    let slice = |start: Offset, end: Offset| &sizes[(start - first) as usize..(end - first) as usize];
+    let mut weight = Weight::default();
+    let acked_end = cursor.acked_end().min(end);
+    while start < acked_end {
+        let word_end = (start + 1).next_multiple_of(WORD).min(end);
+        weight += total_where(slice(start, word_end), cursor.unacked_bits(start));
+        start = word_end;
+    }
+    if start < end { weight + total_of(slice(start, end)) } else { weight }
+}
+
+/// It is empty, and may end before it starts, if the two lie apart.
+pub fn overlap(first: &Range<Offset>, second: &Range<Offset>) -> Range<Offset> {
+    first.start.max(second.start)..first.end.min(second.end)
+}

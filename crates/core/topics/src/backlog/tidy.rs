@@ -1,0 +1,198 @@
+//! Summing the sizes that no longer matter one by one, so that they take no more room as a backlog grows.
+
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::sizes::{Sizes, Standing};
+use super::span::{Detail, Size, Span, Sum, WORD, overlap, total_of, total_where};
+use crate::api::Weight;
+use crate::entries::{Entries, Offset};
+use crate::subscription::{Cursor, Subscription};
+
+/// A span may misjudge this part of the bytes that follow it, which a cursor inside it has yet to ack.
+const ERROR_DIVISOR: u64 = 16;
+/// Or this much, so that a topic of small messages needs only one span.
+const ERROR_BYTES_MIN: u64 = 16 << 10;
+/// So many entries beyond a subscription's last ack keep their sizes, if they are on their way to its consumers.
+const IN_FLIGHT_ENTRIES_MAX: u64 = 1 << 15;
+/// So many words with gaps keep theirs. Of later ones, unless a consumer holds an entry there, the gaps are summed apart.
+const GAPPED_WORDS_MAX: usize = 256;
+
+/// Which sizes a topic's subscriptions need.
+struct Needs<'a> {
+    /// Where each one's acks end, in order. No span reaches across that.
+    frontiers: Vec<Offset>,
+    /// The entries that may be acked without another read, ordered by their starts.
+    in_flight: Vec<Range<Offset>>,
+    /// Those that have acked beyond their floors, each with the offsets between.
+    gapped: Vec<(&'a Cursor, Range<Offset>)>,
+}
+
+impl Sizes {
+    /// Returns whether it has something new for the state ledger.
+    pub fn tidy(&mut self, entries: &Entries, subscriptions: &[Box<Subscription>]) -> bool {
+        let start = entries.chain.start().offset;
+        let is_loose =
+            |span: &Span| span.end <= start || !matches!(span.detail, Detail::Summed(Sum { gaps: None, .. }));
+        if self.fresh.is_empty() && !self.spans.iter().any(is_loose) {
+            self.fresh.shrink_to_fit();
+            return self.standing == Standing::Unsaved;
+        }
+        let durable = || subscriptions.iter().filter(|subscription| subscription.durable);
+        let needs = Needs::of(durable().map(AsRef::as_ref), entries);
+        let held =
+            LazyCell::new(|| durable().flat_map(|each| each.held()).map(|offset| offset / WORD).collect());
+        let old = std::mem::take(&mut self.spans);
+        let left = old.iter().map(Span::total).sum::<Weight>() + total_of(&self.fresh);
+        let mut tidier = Tidier { spans: Vec::new(), needs, held, left: left.bytes, gapped_words: 0 };
+        for span in old {
+            let offsets = span.offsets();
+            match span.detail {
+                _ if offsets.end <= start => tidier.left = tidier.left.saturating_sub(span.total().bytes),
+                Detail::Each(sizes) => tidier.take_each(offsets.start, &sizes),
+                Detail::Summed(sum) => tidier.take_sum(&offsets, sum),
+            }
+        }
+        // The others stay until the next commit has taken them.
+        let saved = std::mem::take(&mut self.fresh_saved);
+        tidier.take_each(self.fresh_from, &self.fresh[..saved]);
+        self.fresh.drain(..saved);
+        self.fresh_from += saved as u64;
+        self.spans = tidier.spans;
+        self.spans.shrink_to_fit();
+        if self.fresh.capacity() > 4 * saved {
+            self.fresh.shrink_to_fit();
+        }
+        if self.standing == Standing::Refined {
+            let is_behind = durable().any(|each| each.cursor.floor() < self.fresh_from);
+            self.standing = if is_behind { Standing::Unsaved } else { Standing::Saved };
+        }
+        self.standing == Standing::Unsaved
+    }
+}
+
+impl<'a> Needs<'a> {
+    fn of(subscriptions: impl Iterator<Item = &'a Subscription>, entries: &Entries) -> Self {
+        let mut needs = Self { frontiers: Vec::new(), in_flight: Vec::new(), gapped: Vec::new() };
+        needs.in_flight.extend(entries.tail.first().map(|first| first..Offset::MAX));
+        for subscription in subscriptions {
+            let (cursor, frontier) = (&subscription.cursor, subscription.cursor.acked_end());
+            needs.frontiers.push(frontier);
+            let in_flight = frontier..subscription.read_end().min(frontier + IN_FLIGHT_ENTRIES_MAX);
+            if !in_flight.is_empty() {
+                needs.in_flight.push(in_flight);
+            }
+            if cursor.floor() < frontier {
+                needs.gapped.push((cursor, cursor.floor()..frontier));
+            }
+        }
+        needs.frontiers.sort_unstable();
+        needs.in_flight.sort_unstable_by_key(|offsets| offsets.start);
+        needs.in_flight.dedup_by(|later, earlier| {
+            let touches = later.start <= earlier.end;
+            if touches {
+                earlier.end = earlier.end.max(later.end);
+            }
+            touches
+        });
+        needs
+    }
+
+    fn is_in_flight(&self, offsets: &Range<Offset>) -> bool {
+        let index = self.in_flight.partition_point(|each| each.end <= offsets.start);
+        self.in_flight.get(index).is_some_and(|each| each.start < offsets.end)
+    }
+
+    /// Which entries of one word, from the first of `offsets` on, some subscription's acks have passed by.
+    fn gaps_in(&self, offsets: &Range<Offset>) -> u64 {
+        let gapped = self.gapped.iter().filter(|(_, between)| !overlap(between, offsets).is_empty());
+        let bits = gapped.fold(0, |bits, (cursor, _)| bits | cursor.unacked_bits(offsets.start));
+        bits & u64::MAX >> (WORD - (offsets.end - offsets.start))
+    }
+}
+
+/// Makes the new spans, from the oldest on.
+struct Tidier<'a, F> {
+    spans: Vec<Span>,
+    needs: Needs<'a>,
+    /// The words in which consumers hold entries. Those are about to be acked, and the other gaps may not be.
+    held: LazyCell<BTreeSet<u64>, F>,
+    /// The bytes that follow the spans so far.
+    left: u64,
+    gapped_words: usize,
+}
+
+impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
+    fn take_each(&mut self, mut start: Offset, mut sizes: &[Size]) {
+        while !sizes.is_empty() {
+            let frontiers = &self.needs.frontiers;
+            let frontier = frontiers.get(frontiers.partition_point(|&frontier| frontier <= start));
+            let end = (start + 1).next_multiple_of(WORD).min(start + sizes.len() as u64);
+            let offsets = start..frontier.map_or(end, |&frontier| frontier.min(end));
+            let (word, rest) = sizes.split_at((offsets.end - start) as usize);
+            let gaps = self.needs.gaps_in(&offsets);
+            self.gapped_words += usize::from(gaps != 0);
+            let keeps_gaps =
+                gaps != 0 && (self.gapped_words <= GAPPED_WORDS_MAX || self.held.contains(&(start / WORD)));
+            if keeps_gaps || self.needs.is_in_flight(&offsets) {
+                self.left = self.left.saturating_sub(total_of(word).bytes);
+                self.spans.push(Span { end: offsets.end, detail: Detail::Each(word.into()) });
+            } else {
+                self.sum_up(start, word, gaps);
+            }
+            (start, sizes) = (offsets.end, rest);
+        }
+    }
+
+    /// Halves the entries until each part is even enough.
+    fn sum_up(&mut self, start: Offset, sizes: &[Size], gaps: u64) {
+        let total = total_of(sizes);
+        let (mut surplus, mut worst) = (0, 0);
+        for size in sizes {
+            surplus += (u64::from(size.bytes) * total.entries).cast_signed() - total.bytes.cast_signed();
+            worst = worst.max(surplus.unsigned_abs());
+        }
+        let error = worst / total.entries;
+        if error > tolerance(self.left.saturating_sub(total.bytes)) {
+            let half = sizes.len() / 2;
+            self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
+            self.sum_up(start + half as u64, &sizes[half..], gaps >> half);
+        } else {
+            let gaps = (gaps != 0).then(|| total_where(sizes, gaps).into());
+            self.append(start, Sum { total, error, gaps });
+        }
+    }
+
+    fn take_sum(&mut self, offsets: &Range<Offset>, sum: Sum) {
+        let gapped = self.needs.gapped.iter();
+        let counts = gapped.map(|(cursor, between)| cursor.unacked_in(&overlap(between, offsets)));
+        let gaps = counts.max().filter(|&count| count > 0).map(|count| sum.gaps_like().share(count).into());
+        self.append(offsets.start, Sum { gaps, ..sum });
+    }
+
+    /// Joins it to the last span, if the two are alike enough.
+    fn append(&mut self, start: Offset, later: Sum) {
+        let end = start + later.total.entries;
+        self.left = self.left.saturating_sub(later.total.bytes);
+        if let Some(Span { end: last_end, detail: Detail::Summed(earlier) }) = self.spans.last_mut()
+            && self.needs.frontiers.binary_search(&start).is_err()
+        {
+            let total = earlier.total + later.total;
+            let at_joint = total.share(earlier.total.entries).bytes.abs_diff(earlier.total.bytes);
+            let error = earlier.error.max(later.error).saturating_add(at_joint).min(total.bytes);
+            if error <= tolerance(self.left) {
+                (*last_end, earlier.total, earlier.error) = (end, total, error);
+                if let Some(gaps) = later.gaps {
+                    **earlier.gaps.get_or_insert_default() += *gaps;
+                }
+                return;
+            }
+        }
+        self.spans.push(Span { end, detail: Detail::Summed(later) });
+    }
+}
+
+fn tolerance(bytes_after: u64) -> u64 {
+    ERROR_BYTES_MIN.max(bytes_after / ERROR_DIVISOR)
+}
