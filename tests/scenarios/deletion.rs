@@ -69,7 +69,7 @@ fn begin_deletion(cluster: &Cluster, topic: &str) -> IntentId {
 /// Asks each broker as the author of a deletion does, until one is the owner.
 fn hold(cluster: &Cluster, topic: &str, IntentId(id): IntentId) {
     let verb = json!({ "Hold": { "deletion": id, "force": false, "subscription": null } });
-    let body = json!({ "format": 2, "body": verb }).to_string();
+    let body = json!({ "format": 3, "body": verb }).to_string();
     let line = format!("POST /admin/v2/persistent/public/default/{topic}/owner");
     let holds =
         |broker| http(cluster.http_port(broker), &line, &["Host: 127.0.0.1"], &body).body.contains("Done");

@@ -56,7 +56,8 @@ fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn assert_refuses(cluster: &Cluster, node: &str, format: &str, found: u8) {
     let before = files(&cluster.data_dir(node));
     let refusal = cluster.refusal_of(node, &[]);
-    let versions = format!("{format} format {found}, and this build reads format 2");
+    let ours = formats::ALL.iter().find(|ours| ours.name == format).unwrap().version;
+    let versions = format!("{format} format {found}, and this build reads format {ours}");
     assert_mentions(
         &refusal,
         &[&versions, &format!("Run a build of Ledgerline that reads {format} format {found}")],
@@ -116,7 +117,7 @@ fn records_of_format_1_in_etcd_stop_a_broker_and_every_command() {
     ];
     cluster.launch("meta-0");
 
-    let versions = "metadata format 1, and this build reads format 2";
+    let versions = "metadata format 1, and this build reads format 3";
     assert_mentions(&cluster.refusal_of("broker-0", &[]), &[versions]);
     for command in ["cluster verify", "cluster accept-loss --yes"] {
         let (succeeded, printed) = cluster.operate(command);
@@ -130,9 +131,9 @@ fn a_members_directory_of_a_newer_format_is_not_set_aside() {
     let mut cluster = Cluster::init(FIXTURE_SHAPE);
     cluster.start("meta");
     cluster.kill("meta");
-    let newer = formats::Format { version: 3, ..formats::MEMBER_DIRECTORY };
+    let newer = formats::Format { version: 4, ..formats::MEMBER_DIRECTORY };
     fs::write(cluster.data_dir("meta-0").join("format"), newer.stamp()).unwrap();
-    assert_refuses(&cluster, "meta-0", "member-directory", 3);
+    assert_refuses(&cluster, "meta-0", "member-directory", 4);
 }
 
 #[test]
@@ -146,6 +147,12 @@ fn a_standalone_directory_of_format_2_opens_with_its_messages_and_acks() {
 fn a_clusters_directories_of_format_2_open_with_their_messages_and_acks() {
     let mut cluster = Cluster::init(FIXTURE_SHAPE);
     unpack("format-2/cluster", &cluster);
+    let before = files(&cluster.data_dir("meta-0"));
+    let versions = "member-directory format 2, and this build reads format 3";
+    assert_mentions(&cluster.refusal_of("meta-0", &[]), &[versions, "ledgerline cluster upgrade --dir"]);
+    assert!(files(&cluster.data_dir("meta-0")) == before);
+    let (succeeded, printed) = cluster.operate("cluster upgrade");
+    assert!(succeeded, "{printed}");
     cluster.start_all();
     assert_has_the_fixtures_messages_and_acks(&cluster);
 }
@@ -217,7 +224,7 @@ fn the_version_and_the_metrics_name_the_commit_and_every_format() {
     for node in ["meta-0", "storage-0", "broker-0"] {
         let metrics = metrics_of(&cluster.node(node));
         assert_mentions(&metrics, &[&format!("commit=\"{commit}\"")]);
-        for formats::Format { name, version: number } in formats::ALL {
+        for formats::Format { name, version: number, .. } in formats::ALL {
             assert_mentions(&version, &[&format!("{name} format {number}")]);
             assert_mentions(&metrics, &[&format!("ledgerline_format_version{{format=\"{name}\"}} {number}")]);
         }

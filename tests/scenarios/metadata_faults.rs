@@ -157,31 +157,3 @@ fn a_member_votes_again_only_after_the_others_have_committed_a_write_without_it(
     cluster.start("meta-0");
     assert!(revision(&cluster) > before, "nothing was written");
 }
-
-#[test]
-fn a_broker_that_starts_adds_the_checksums_that_an_earlier_build_did_not_write() {
-    use metadata::kv::{Op, Store, Txn};
-
-    let mut cluster = Cluster::up("--meta 1 --storage 3 --brokers 1 --shards 1");
-    assert!(cluster.operate("retention set public/default --ttl 1h").0);
-    cluster.produce("topic", &["closed"]);
-    cluster.restart("broker");
-    cluster.produce("topic", &["open"]);
-    cluster.kill("broker");
-    let checksums = ["/ledgerline/checksum/closed/", "/ledgerline/live/retention-checksum/"];
-    cluster.with_etcd(async |etcd| {
-        for item in
-            etcd.transact(Txn::of(checksums.map(|it| Op::List(it.into())))).await.unwrap().reads.concat()
-        {
-            etcd.transact(Txn::of([Op::Delete(item.key)])).await.unwrap();
-        }
-    });
-    cluster.start("broker");
-    eventually("every record has one again", || {
-        let prefixes = checksums.into_iter().chain(["/ledgerline/closed/", "/ledgerline/live/retention/"]);
-        let lists = Txn::of(prefixes.map(|it| Op::List(it.into())));
-        let read = cluster.with_etcd(async |etcd| etcd.transact(lists).await);
-        read.is_ok_and(|it| (0..2).all(|kind| it.reads[kind].len() == it.reads[kind + 2].len()))
-    });
-    assert_eq!(cluster.consume("topic -s audit -n 2"), ["closed", "open"]);
-}

@@ -23,7 +23,7 @@ pub fn reconcile(path: &Path, format: Format, actual: &str, mode: Mode) -> Resul
     if recorded == actual {
         return Ok(None);
     }
-    let Format { name, version } = format;
+    let Format { name, version, .. } = format;
     let diff = TextDiff::from_lines(recorded, actual);
     let changed = format!("The {name} format differs from {}:\n\n{}", path.display(), diff.unified_diff());
     if file.starts_with(FROZEN) {

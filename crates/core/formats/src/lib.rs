@@ -21,43 +21,45 @@ pub use unreadable::Unreadable;
 pub struct Format {
     /// Names the format in errors, in metrics and in its golden files.
     pub name: &'static str,
-    /// The version that this build writes, and the only one that it reads.
+    /// The version that this build writes.
     pub version: u8,
+    /// The oldest that it reads. Bytes that lie among messages are never converted, so their decoders choose by version.
+    pub oldest: u8,
 }
 
 /// The entries of a shard's state ledger: topic names, cursors and deduplication state.
-pub const STATE_LEDGER: Format = Format { name: "state-ledger", version: 2 };
+pub const STATE_LEDGER: Format = Format { name: "state-ledger", version: 3, oldest: 2 };
 
 /// The keys and records in etcd. It also covers the functions on which all of a cluster's nodes must agree:
 /// the topic hash, the key hash, write sets and the layout of message IDs.
-pub const METADATA: Format = Format { name: "metadata", version: 2 };
+pub const METADATA: Format = Format { name: "metadata", version: 3, oldest: 3 };
 
 /// The file in which `ledgerline standalone` keeps the metadata.
-pub const METADATA_FILE: Format = Format { name: "metadata-file", version: 2 };
+pub const METADATA_FILE: Format = Format { name: "metadata-file", version: 2, oldest: 2 };
 
 /// The data directory of a member of the metadata store.
-pub const MEMBER_DIRECTORY: Format = Format { name: "member-directory", version: 2 };
+pub const MEMBER_DIRECTORY: Format = Format { name: "member-directory", version: 3, oldest: 3 };
 
 /// The frames that brokers and storage nodes exchange.
-pub const STORAGE_PROTOCOL: Format = Format { name: "storage-protocol", version: 2 };
+pub const STORAGE_PROTOCOL: Format = Format { name: "storage-protocol", version: 3, oldest: 3 };
 
 /// A storage node's identity file, its watermarks, and the names of its other files.
-pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 2 };
+pub const DATA_DIRECTORY: Format = Format { name: "data-directory", version: 2, oldest: 2 };
 
 /// The batches in a storage node's journal.
-pub const JOURNAL: Format = Format { name: "journal", version: 2 };
+pub const JOURNAL: Format = Format { name: "journal", version: 3, oldest: 2 };
 
 /// The chunks in a generation's file, and the copies of their headers in its index file.
-pub const CHUNK: Format = Format { name: "chunk", version: 2 };
+pub const CHUNK: Format = Format { name: "chunk", version: 3, oldest: 2 };
 
 /// The JSON that nodes and operators' commands exchange over HTTP.
-pub const NODE_API: Format = Format { name: "node-api", version: 2 };
+pub const NODE_API: Format = Format { name: "node-api", version: 3, oldest: 3 };
 
 /// `cluster.json`.
-pub const MANIFEST: Format = Format { name: "manifest", version: 2 };
+pub const MANIFEST: Format = Format { name: "manifest", version: 2, oldest: 2 };
 
 /// The claims in a client's token.
-pub const TOKEN: Format = Format { name: "token", version: 2 };
+pub const TOKEN: Format = Format { name: "token", version: 2, oldest: 2 };
 
 /// Every format, as `--version` and the metrics list them.
 pub const ALL: [Format; 11] = [
@@ -78,11 +80,14 @@ pub const ALL: [Format; 11] = [
 /// own versions differ does not join the cluster.
 pub const SHARED: [Format; 4] = [STATE_LEDGER, METADATA, STORAGE_PROTOCOL, NODE_API];
 
+/// The version that `ledgerline cluster upgrade` converts.
+pub const UPGRADED_FROM: u8 = 2;
+
 impl Format {
     /// Fails unless this build reads the version that was `found`.
     pub fn check(self, found: impl Into<u64>) -> Result<(), Unreadable> {
         let found = found.into();
-        if found == u64::from(self.version) {
+        if (u64::from(self.oldest)..=u64::from(self.version)).contains(&found) {
             Ok(())
         } else {
             Err(Unreadable::Version { format: self, found })

@@ -1,6 +1,6 @@
 //! The error for intact bytes that another build wrote.
 
-use crate::Format;
+use crate::{Format, UPGRADED_FROM};
 
 /// Bytes that passed their checksum, and that this build cannot decode. Whoever gets this error must leave
 /// the bytes as they are, and must not go on as if they were not there.
@@ -9,10 +9,10 @@ pub enum Unreadable {
     /// They name a version that this build does not read.
     #[error(
         "it is in {name} format {found}, and this build reads format {ours}. It is not damaged, and has been left \
-         as it is. Run a build of Ledgerline that reads {name} format {found}; `ledgerline --version` lists a \
-         build's formats",
+         as it is. {remedy}",
         name = format.name,
-        ours = format.version
+        ours = format.version,
+        remedy = remedy(format, *found)
     )]
     Version {
         /// What this build reads.
@@ -33,4 +33,17 @@ pub enum Unreadable {
         /// What the decoder said.
         reason: String,
     },
+}
+
+fn remedy(format: &Format, found: u64) -> String {
+    if found == u64::from(UPGRADED_FROM) {
+        "Stop every node, and run `ledgerline cluster upgrade --dir DIR`. On separate machines, stop every node, and \
+         start each member with `ledgerline meta --upgrade` before the other nodes"
+            .into()
+    } else {
+        format!(
+            "Run a build of Ledgerline that reads {} format {found}; `ledgerline --version` lists a build's formats",
+            format.name
+        )
+    }
 }

@@ -32,8 +32,8 @@ pub use id::{
 };
 pub use key::Key;
 pub use record::{
-    BrokerRecord, ClosedGeneration, ClusterSettings, Holder, OpenGeneration, Owner, Presence, Repair, Seat,
-    ShardRecord, Standing, StorageRecord, StorageState, Versioned,
+    BrokerRecord, ClosedGeneration, ClusterSettings, GenerationFormat, Holder, OpenGeneration, Owner,
+    Presence, Repair, Seat, ShardRecord, Standing, StorageRecord, StorageState, Versioned,
 };
 pub use replication::{InvalidReplication, Replication, SeatSet};
 pub use tenure::Tenure;

@@ -69,6 +69,17 @@ pub struct Fork {
     pub is_importing: bool,
 }
 
+/// The version of the formats under which a generation was opened. It says what its entries' bytes and IDs mean, and
+/// never changes, wherever they are copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GenerationFormat {
+    /// It is from before the upgrade to version 3.
+    V2,
+    /// What this build opens.
+    #[default]
+    V3,
+}
+
 /// The generation that a shard writes to. Its seats never change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenGeneration {
@@ -79,6 +90,8 @@ pub struct OpenGeneration {
     /// What BookKeeper calls the ensemble. `None` is an empty seat: too few nodes were alive, and repair fills it
     /// after the close.
     pub seats: Vec<Option<Seat>>,
+    /// What its entries mean.
+    pub format: GenerationFormat,
 }
 
 /// One member of an open generation's ensemble: a storage node, with the disk and the run that it had when the
@@ -128,6 +141,8 @@ pub struct ClosedGeneration {
     /// The former holders that may delete their copies, each with the revision that this record had just before its
     /// release.
     pub released: BTreeMap<NodeName, Revision>,
+    /// What its entries mean.
+    pub format: GenerationFormat,
 }
 
 /// The move of one seat's share to another node.
@@ -275,6 +290,7 @@ impl OpenGeneration {
             vouched: SeatSet::EMPTY,
             lost: Ranges::new(),
             released: BTreeMap::new(),
+            format: self.format,
         })
     }
 }

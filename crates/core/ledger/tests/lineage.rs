@@ -21,7 +21,7 @@ fn key(generation: u64, tenure: Tenure) -> Key {
 fn record() -> ShardRecord {
     ShardRecord {
         epoch: Epoch(7),
-        open: Some(OpenGeneration { id: GenerationId(5), tenure: OURS, seats: Vec::new() }),
+        open: Some(OpenGeneration { id: GenerationId(5), tenure: OURS, ..Default::default() }),
         written_by: SwapId(9),
         ..ShardRecord::unused(Owner { name: "broker".into(), incarnation: Incarnation(1) })
     }

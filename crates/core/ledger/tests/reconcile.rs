@@ -24,8 +24,12 @@ fn seats(numbers: &[usize]) -> SeatSet {
 fn closed(nodes: &[&str], entries: u64) -> ClosedGeneration {
     let seat =
         |node: &&str| Some(Seat { node: (*node).into(), disk: DiskId(1), incarnation: Incarnation(1) });
-    let open =
-        OpenGeneration { id: GenerationId(5), tenure: Tenure(1), seats: nodes.iter().map(seat).collect() };
+    let open = OpenGeneration {
+        id: GenerationId(5),
+        tenure: Tenure(1),
+        seats: nodes.iter().map(seat).collect(),
+        ..Default::default()
+    };
     open.close([(LedgerId(0), Extent { entries, bytes: entries })].into(), Vec::new(), WallTime(0)).unwrap()
 }
 

@@ -89,7 +89,12 @@ impl Broker {
         let value = ShardRecord {
             epoch: Epoch(1),
             owner: Owner { name: owner.into(), incarnation: RUN },
-            open: Some(OpenGeneration { id: GenerationId(1), tenure: Tenure(1), seats: [None].into() }),
+            open: Some(OpenGeneration {
+                id: GenerationId(1),
+                tenure: Tenure(1),
+                seats: [None].into(),
+                ..Default::default()
+            }),
             written_by: SwapId::default(),
             fork: None,
             given_up_below: GenerationId::default(),

@@ -97,7 +97,7 @@ fn records() -> Vec<Change> {
     let value = ShardRecord {
         epoch: Epoch(1),
         owner: Owner { name: "me".into(), incarnation: Incarnation(0) },
-        open: Some(OpenGeneration { id: GenerationId(1), tenure: Tenure(1), seats }),
+        open: Some(OpenGeneration { id: GenerationId(1), tenure: Tenure(1), seats, ..Default::default() }),
         written_by: SwapId::default(),
         fork: None,
         given_up_below: GenerationId::default(),

@@ -33,6 +33,16 @@ impl Retention {
     /// record it defers to the namespace.
     pub const LIFTED: Option<u64> = Some(u64::MAX);
 
+    /// It keeps everything, whatever its namespace has.
+    pub const ALL_LIFTED: Self = Self {
+        age_seconds: Self::LIFTED,
+        bytes: Self::LIFTED,
+        backlog_bytes: Self::LIFTED,
+        backlog_policy: BacklogPolicy::Skip,
+        ttl_seconds: Self::LIFTED,
+        deduplication: None,
+    };
+
     /// What is in force for a topic that has this record. No limit of the result is [`Self::LIFTED`].
     pub fn over(self, namespace: Self) -> Self {
         let limit = |own: Option<u64>, inherited| own.or(inherited).filter(|&set| Some(set) != Self::LIFTED);

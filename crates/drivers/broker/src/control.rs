@@ -135,7 +135,6 @@ async fn start(
     }
     desk.open(catalogue.clone(), handles.clone());
     console.start(client.clone())?;
-    tokio::spawn(metadata::checksum::add_missing(client.clone(), client.settings().shards));
     overview.started(me.incarnation, client.settings(), handles.clone());
 
     let overview = Arc::clone(overview);

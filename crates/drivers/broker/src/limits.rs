@@ -190,7 +190,7 @@ mod tests {
             ShardRecord {
                 epoch: Default::default(),
                 owner: me.clone(),
-                open: Some(OpenGeneration { id: Default::default(), tenure: Default::default(), seats }),
+                open: Some(OpenGeneration { seats, ..Default::default() }),
                 written_by: Default::default(),
                 fork: None,
                 given_up_below: Default::default(),

@@ -22,12 +22,14 @@ mod wal;
 
 pub use config::Config;
 pub use error::Error;
+pub use process::die_with_parent;
 pub use recover::Recover;
 pub use state::Report;
+pub use supervisor::Upgrade;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs a member until SIGTERM or SIGINT.
-pub fn run(config: Config) -> Result<(), Error> {
+pub fn run(config: Config, upgrade: Option<Upgrade>) -> Result<(), Error> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -37,15 +39,19 @@ pub fn run(config: Config) -> Result<(), Error> {
                 _ = interrupt.recv() => {}
             }
         };
-        serve(config, stop).await
+        serve(config, upgrade, stop).await
     })
 }
 
 /// Runs a member until `stop`. Dropping the future kills etcd, and so does the end of the thread.
-pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
+pub async fn serve(
+    config: Config,
+    upgrade: Option<Upgrade>,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let listener = transport::bind(config.http).map_err(|error| Error::Listen(config.http, error))?;
     let hosts = config.hosts();
-    let mut supervisor = supervisor::Supervisor::new(config)?;
+    let mut supervisor = supervisor::Supervisor::new(config, upgrade)?;
     let router = supervisor.router();
     let outcome = tokio::select! {
         // A signal reaches etcd too, and its exit must not be taken for a failure.

@@ -215,13 +215,13 @@ fn reach_no_member(command: &mut Command, config: &Config) {
 /// Makes etcd die with this process. Otherwise it would go on voting after a new supervisor had taken it for stopped.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn die_with_parent(command: &mut Command) {
+pub fn die_with_parent(command: &mut Command) {
     // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
 }
 
 #[cfg(not(target_os = "linux"))]
-fn die_with_parent(_: &mut Command) {}
+pub fn die_with_parent(_: &mut Command) {}
 
 impl Etcd {
     pub fn pid(&self) -> Option<u32> {

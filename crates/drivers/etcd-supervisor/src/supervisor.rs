@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::net::Ipv4Addr;
 use std::path::Path;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,16 +41,24 @@ enum Term {
     Leap,
 }
 
+/// Converts the records that an earlier build has written, and tells how many it has read so far. It runs once etcd has
+/// a quorum, before the member itself reads any.
+pub type Upgrade = for<'a> fn(
+    &'a Endpoints,
+    &'a (dyn Fn(u64) + Sync),
+) -> Pin<Box<dyn Future<Output = Result<(), metadata::Fatal>> + Send + 'a>>;
+
 pub struct Supervisor {
     state: Arc<State>,
     others: BTreeMap<String, String>,
     new_cluster: ClusterSettings,
+    upgrade: Option<Upgrade>,
     etcd: Option<Etcd>,
     _lock: File,
 }
 
 impl Supervisor {
-    pub fn new(config: Config) -> Result<Self, Error> {
+    pub fn new(config: Config, upgrade: Option<Upgrade>) -> Result<Self, Error> {
         let (others, new_cluster) = (config.others()?, config.new_cluster()?);
         for name in process::ignored_variables() {
             tracing::warn!("{} is not passed on to etcd, whose settings are this member's", name.display());
@@ -57,7 +66,7 @@ impl Supervisor {
         let _lock = lock(&config.data_dir).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         crate::stamp::establish(&config)?;
         origin::establish(&config, !others.is_empty())?;
-        Ok(Self { state: State::new(config), others, new_cluster, etcd: None, _lock })
+        Ok(Self { state: State::new(config), others, new_cluster, upgrade, etcd: None, _lock })
     }
 
     pub fn router(&self) -> transport::status::Router {
@@ -83,7 +92,7 @@ impl Supervisor {
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
         tokio::select! {
             exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
-            Err(error) = monitor(state, local, self.new_cluster, may_share) => Err(error),
+            Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
             () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(()),
         }
     }
@@ -342,9 +351,15 @@ async fn monitor(
     local: &Endpoints,
     wanted: ClusterSettings,
     may_share: bool,
+    upgrade: Option<Upgrade>,
 ) -> Result<Infallible, Error> {
     while local.lift_space_alarms().await.is_err() {
         sleep(POLL).await;
+    }
+    if let Some(upgrade) = upgrade {
+        let progress =
+            |read| state.facts().waiting_for = Some(format!("the upgrade, which has read {read} records"));
+        upgrade(&Endpoints::new(&[local_url(&state.config)]).await?.patient(), &progress).await?;
     }
     let settings = Client::create(&[local_url(&state.config)], wanted).await?.settings();
     if (ClusterSettings { id: wanted.id, ..settings }) != wanted {

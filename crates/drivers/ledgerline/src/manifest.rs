@@ -40,8 +40,12 @@ impl Manifest {
         Self::decode(&text).with_context(|| format!("cannot read the manifest {}", path.display()))
     }
 
+    /// Replaces the file whole or not at all.
     pub fn write(&self, dir: &Path) -> Result<()> {
-        Ok(std::fs::write(Self::path(dir), serde_json::to_string_pretty(&self.versioned())? + "\n")?)
+        let draft = Self::path(dir).with_added_extension("new");
+        std::fs::write(&draft, serde_json::to_string_pretty(&self.versioned())? + "\n")?;
+        std::fs::File::open(&draft)?.sync_all()?;
+        Ok(std::fs::rename(draft, Self::path(dir))?)
     }
 
     fn versioned(&self) -> Versioned<'_> {

@@ -34,10 +34,21 @@ pub struct Args {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     copy: bool,
+    /// Convert what an earlier build has stored, and then serve as usual. Stop every node first, and give it to each member.
+    ///
+    /// It is off by default because the earlier build cannot run afterwards; see journal/upgrade-to-format-3.md.
+    #[arg(long)]
+    #[serde(skip)]
+    upgrade: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    Ok(etcd_supervisor::run(args.sources.load(defaults(), args)?)?)
+    let config: etcd_supervisor::Config = args.sources.load(defaults(), args)?;
+    if args.upgrade {
+        upgrade::member_directory(&config.data_dir)?;
+    }
+    let convert: etcd_supervisor::Upgrade = |store, progress| Box::pin(upgrade::records(store, progress));
+    Ok(etcd_supervisor::run(config, args.upgrade.then_some(convert))?)
 }
 
 pub fn defaults() -> toml::Table {

@@ -62,7 +62,9 @@ pub fn run(args: &Args) -> Result<()> {
     for file in Embedded::files(&metadata_file) {
         storage_node::drop_cached_pages(&file).with_context(|| format!("cannot sync {}", file.display()))?;
     }
-    let metadata = Location::Embedded(Embedded::open(&metadata_file, settings)?);
+    let embedded = Embedded::open_as_it_is(&metadata_file)?;
+    upgrade::standalone(&embedded)?;
+    let metadata = Location::Embedded(embedded.start(settings)?);
     storage_node::sync_names(&args.dir).with_context(|| format!("cannot sync {}", args.dir.display()))?;
     if let Err(error) = accept_loss::serve_standalone(&args.dir, metadata.clone()) {
         tracing::warn!("`ledgerline cluster accept-loss` cannot reach this process: {error:#}");

@@ -5,19 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::{BrokerRecord, ClusterSettings, DiskId, NodeName, Revision, StorageRecord, StorageState};
 use records::Retention;
 
-use crate::in_force::FormatsInForce;
 use crate::kv::{Op, Store, Txn, revision_of};
-use crate::{Error, key, limits, roll_call};
+use crate::{Error, checksum, in_force, key, limits, roll_call};
 
 /// Writes a new cluster's settings, unless it has some. Returns those in force.
 pub async fn create(store: &impl Store, settings: ClusterSettings) -> Result<ClusterSettings, Error> {
-    let formats = Op::put(key::FORMATS.into(), &FormatsInForce::of_this_build());
+    let formats = in_force::raise();
     let own = [formats, Op::put(key::CLUSTER.into(), &settings), Op::Get(key::CLUSTER.into())];
     let txn = Txn::of(roll_call::first_records().into_iter().chain(own))
         .guarded(key::CLUSTER.into(), Revision::ABSENT)
         .or_else(Op::Get(key::CLUSTER.into()));
     let outcome = store.transact(txn).await?;
     let found = outcome.record(outcome.reads.len() - 1)?;
+    in_force::check(store).await?;
     Ok(found.expect("written now or before").value)
 }
 
@@ -101,11 +101,13 @@ pub async fn set_retention(
     namespace: &str,
     retention: Option<Retention>,
 ) -> Result<(), Error> {
-    let key = key::retention(namespace);
-    let op = match retention {
-        Some(retention) => Op::put(key, &retention),
-        None => Op::Delete(key),
+    let (key, announcement) = (key::retention(namespace), crate::starts::limits_changed());
+    let txn = match retention {
+        Some(retention) => {
+            let rest = [Op::Delete(key::unconfirmed(namespace)), announcement];
+            Txn::of(checksum::put(key, &retention).into_iter().chain(rest))
+        }
+        None => Txn::of([Op::Delete(key)].into_iter().chain(limits::forgetting(namespace, announcement))),
     };
-    let rest = limits::forgetting(namespace, crate::starts::limits_changed());
-    store.transact(Txn::of([op].into_iter().chain(rest))).await.map(drop)
+    store.transact(txn).await.map(drop)
 }

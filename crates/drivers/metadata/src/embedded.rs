@@ -10,7 +10,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ledger::{ClusterSettings, Revision};
+use ledger::{ClusterId, ClusterSettings, Revision};
 use redb::{Database, ReadableTable, StorageBackend, TableDefinition};
 use tokio::sync::broadcast;
 
@@ -60,19 +60,34 @@ impl Embedded {
 
     /// Opens the store in this file. A new one gets `settings`.
     pub fn open(path: &Path, settings: ClusterSettings) -> Result<Self, Fatal> {
+        Self::open_as_it_is(path)?.start(settings)
+    }
+
+    /// Readies the store for nodes. A new one gets `settings`.
+    pub fn start(self, settings: ClusterSettings) -> Result<Self, Fatal> {
+        // The file may be an old copy, and every start of this store is a cold one.
+        let start = async {
+            cluster::create(&self, settings).await?;
+            roll_call::begin(&self, rand::random(), 0, false, transport::Clock::start().now().wall).await
+        };
+        match crate::memory::without_waiting(start) {
+            Ok(()) => Ok(self),
+            Err(Error::Fatal(fatal)) => Err(fatal),
+            Err(Error::Unknown(damage)) => Err(failure(&self.path(), damage)),
+        }
+    }
+
+    /// Opens the file without reading or writing a record, so they may be of any version. It must then be [started](Self::start).
+    pub fn open_as_it_is(path: &Path) -> Result<Self, Fatal> {
         let (files, Contents { revision, items }) = open_both(path)?;
         let memory = MemoryStore::restore(revision, items);
         let state = State { files, memory, commits: broadcast::Sender::new(COMMITS_KEPT), failure: None };
-        let store = Self(Arc::new(Mutex::new(state)));
-        // The file may be an old copy, and every start of this store is a cold one.
-        let start = async {
-            cluster::create(&store, settings).await?;
-            roll_call::begin(&store, rand::random(), 0, false, transport::Clock::start().now().wall).await
-        };
-        match crate::memory::without_waiting(start) {
-            Err(Error::Fatal(fatal)) => Err(fatal),
-            _ => Ok(store),
-        }
+        Ok(Self(Arc::new(Mutex::new(state))))
+    }
+
+    /// The first of its two files.
+    pub fn path(&self) -> PathBuf {
+        self.state().files[0].path.clone()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -130,8 +145,13 @@ impl State {
 impl Contents {
     /// Whether these are a later state of the same store.
     fn follow(&self, other: &Self) -> bool {
-        let cluster = other.items.iter().find(|item| item.key == key::CLUSTER);
-        self.revision > other.revision && cluster.is_none_or(|cluster| self.items.contains(cluster))
+        self.revision > other.revision && other.cluster().is_none_or(|id| self.cluster() == Some(id))
+    }
+
+    /// In every version, the ID is what follows the first byte of the cluster's record.
+    fn cluster(&self) -> Option<ClusterId> {
+        let record = self.items.iter().find(|item| item.key == key::CLUSTER)?;
+        postcard::from_bytes(record.value.get(1..)?).ok()
     }
 }
 
@@ -173,7 +193,7 @@ fn read(path: &Path) -> Result<Result<(File, Contents), Failure>, Fatal> {
     }))
 }
 
-/// The copy that replaces this file may be the wrong one, after a run of an earlier build or half a restore.
+/// The copy that replaces this file may be the wrong one, after half a restore.
 fn keep(path: &Path) {
     let kept = path.with_added_extension("replaced");
     let _ = std::fs::remove_file(&kept);
@@ -256,7 +276,6 @@ fn failure(path: &Path, error: impl fmt::Display) -> Fatal {
 #[cfg(test)]
 mod tests {
     use formats::{Format, METADATA_FILE};
-    use ledger::ClusterId;
     use redb::TableHandle;
 
     use super::*;

@@ -12,6 +12,15 @@ pub enum Error {
     Fatal(#[from] Fatal),
 }
 
+impl Error {
+    /// Damage counts as no answer. So only what needs that record waits, until a sound member answers.
+    pub(crate) fn damaged(key: &str) -> Self {
+        let reason = format!("its record {key} is damaged");
+        tracing::error!("waiting for the metadata store: {reason}");
+        Self::Unknown(reason)
+    }
+}
+
 /// The metadata cannot be trusted. A node that went on might delete or overwrite data, so it stops.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fatal {

@@ -7,7 +7,7 @@ use ledger::reconcile::News;
 use records::{Change, Retention};
 
 use crate::kv::Item;
-use crate::{Fatal, checksum, key, starts};
+use crate::{Error, checksum, key, starts};
 
 /// One write to the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ impl Event {
     }
 
     /// `None` for a key that does not concern this storage node.
-    pub fn news(&self, node: &str) -> Result<Option<News>, Fatal> {
+    pub fn news(&self, node: &str) -> Result<Option<News>, Error> {
         let item = self.item();
         Ok(if let Some(name) = self.key().strip_prefix(key::STORAGE) {
             item.map(Item::decode).transpose()?.map(|record| News::Node(name.into(), record))
@@ -45,10 +45,13 @@ impl Event {
     }
 
     /// `None` for a key that does not concern a broker.
-    pub fn change(&self) -> Result<Option<Change>, Fatal> {
+    pub fn change(&self) -> Result<Option<Change>, Error> {
         let item = self.item();
         let under = |prefix| self.key().strip_prefix(prefix);
-        Ok(if let Some(shard) = key::parse_shard(self.key()) {
+        Ok(if under(key::SHARDS).is_some() && item.is_some_and(Item::is_damaged) {
+            // Only this shard waits, since its claim will fail.
+            None
+        } else if let Some(shard) = key::parse_shard(self.key()) {
             item.map(Item::versioned).transpose()?.map(|record| Change::Shard(shard, record))
         } else if let Some(name) = under(key::BROKERS) {
             Some(Change::Broker(name.into(), item.map(Item::decode).transpose()?))
@@ -78,37 +81,34 @@ impl Event {
     }
 }
 
-/// `is_snapshot` says that the events name all that there is.
-pub fn changes<'a>(
-    events: impl IntoIterator<Item = &'a Event>,
-    is_snapshot: bool,
-) -> Result<Vec<Change>, Fatal> {
+/// It fails if a record is damaged that no broker can do without.
+pub fn changes<'a>(events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<Change>, Error> {
     let events: Vec<_> = events.into_iter().collect();
     let mut changes: Vec<_> =
         events.iter().filter_map(|it| it.change().transpose()).collect::<Result<_, _>>()?;
-    changes.extend(lift_damaged_limits(&events, is_snapshot));
+    changes.extend(lift_damaged_limits(&events));
     Ok(changes)
 }
 
-/// A retention comes together with its checksum, in one write or one snapshot; only a late checksum is written alone.
-/// If it is damaged or missing, it is replaced by one without limits: a topic that had none at all would be given its
-/// namespace's.
-fn lift_damaged_limits(events: &[&Event], is_snapshot: bool) -> Vec<Change> {
+/// A retention comes together with its checksum, in one write or one snapshot. If it is damaged or missing, it is replaced
+/// by one without limits: a topic that had none at all would be given its namespace's.
+fn lift_damaged_limits(events: &[&Event]) -> Vec<Change> {
     let limits = events.iter().filter(|event| event.key().starts_with(key::RETENTION.trim_end_matches('/')));
     let latest: BTreeMap<_, _> = limits.map(|event| (event.key(), event.item())).collect();
-    let lift = |sum: &Item| {
-        let scope = sum.key.strip_prefix(key::RETENTION_CHECKSUMS)?;
-        let record = latest.get(key::retention(scope).as_str()).copied().flatten();
-        let is_missed = || is_snapshot || sum.decode::<checksum::LateChecksum>().is_err();
-        record.map_or_else(is_missed, |record| checksum::is_damaged(record, sum)).then_some(())?;
+    let lift = |item: &Item| {
+        let scope =
+            item.key.strip_prefix(key::RETENTION_CHECKSUMS).or(item.key.strip_prefix(key::RETENTION))?;
+        let own = key::retention(scope);
+        let [record, sum] =
+            [&own, &key::checksum(&own)].map(|key| latest.get(key.as_str()).copied().flatten());
+        record.zip(sum).is_none_or(|(record, sum)| checksum::is_damaged(record, sum)).then_some(())?;
         tracing::error!("etcd's record of the limits of {scope} is damaged, so none holds; set them again");
-        let [age_seconds, bytes, backlog_bytes, ttl_seconds] = [Retention::LIFTED; 4];
-        let value = Retention { age_seconds, bytes, backlog_bytes, ttl_seconds, ..Retention::default() };
-        Some(Change::Retention(scope.into(), Some(Versioned { revision: sum.revision, value })))
+        let value = Retention::ALL_LIFTED;
+        Some(Change::Retention(scope.into(), Some(Versioned { revision: item.revision, value })))
     };
     latest.values().flatten().copied().filter_map(lift).collect()
 }
 
-pub fn news<'a>(node: &str, events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<News>, Fatal> {
+pub fn news<'a>(node: &str, events: impl IntoIterator<Item = &'a Event>) -> Result<Vec<News>, Error> {
     events.into_iter().filter_map(|event| event.news(node).transpose()).collect()
 }

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use formats::{METADATA, Unreadable};
 use serde::{Deserialize, Serialize};
 
-use crate::kv::Store;
+use crate::kv::{Op, Store};
 use crate::{Error, Fatal, key};
 
-/// Each shared format's version, by its name. It is written when the cluster is created.
+/// Each shared format's version, by its name. It is written when the cluster is created, and last in an upgrade.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FormatsInForce(BTreeMap<String, u8>);
 
@@ -32,6 +32,11 @@ impl FormatsInForce {
     }
 }
 
+/// Puts this build's versions in force.
+pub fn raise() -> Op {
+    Op::put(key::FORMATS.into(), &FormatsInForce::of_this_build())
+}
+
 /// Fails unless this build can work with the cluster's other nodes, and with what they have written.
 pub(crate) async fn check(store: &impl Store) -> Result<(), Error> {
     let outcome = match store.get::<FormatsInForce>(key::FORMATS.into()).await? {
@@ -46,7 +51,7 @@ mod tests {
     use ledger::{ClusterId, ClusterSettings};
 
     use super::*;
-    use crate::kv::{Op, Txn};
+    use crate::kv::Txn;
     use crate::{Client, Embedded};
 
     #[tokio::test]
@@ -59,7 +64,7 @@ mod tests {
         let newer = Op::Put { key: key::retention("a/b"), value: vec![METADATA.version + 1], lease: None };
         store.transact(Txn::of([newer])).await.unwrap();
         let refusal = client.fatal().await.to_string();
-        assert!(refusal.contains("metadata format 3, and this build reads format 2"), "{refusal}");
+        assert!(refusal.contains("metadata format 4, and this build reads format 3"), "{refusal}");
     }
 
     #[tokio::test]
@@ -69,10 +74,10 @@ mod tests {
         let store = Embedded::open(&dir.path().join("metadata"), settings).unwrap();
         assert!(Client::embedded(store.clone(), None).await.is_ok());
 
-        let newer = formats::SHARED.map(|format| (format.name, format!("{} format 3", format.name)));
+        let newer = formats::SHARED.map(|format| (format.name, format!("{} format 4", format.name)));
         for (name, expected) in newer.into_iter().chain([("novel", "a format called novel".into())]) {
             let mut in_force = FormatsInForce::of_this_build();
-            in_force.0.insert(name.into(), 3);
+            in_force.0.insert(name.into(), 4);
             store.transact(Txn::of([Op::put(key::FORMATS.into(), &in_force)])).await.unwrap();
             let Err(refusal) = Client::embedded(store.clone(), None).await else { panic!("it joined") };
             assert!(refusal.to_string().contains(&expected), "{refusal}");

@@ -29,7 +29,8 @@ pub const RETENTION: &str = "/ledgerline/live/retention/";
 pub const UNCONFIRMED: &str = "/ledgerline/live/unconfirmed/";
 /// The checksums of the retentions, which lie here so that a broker's watch brings them along.
 pub const RETENTION_CHECKSUMS: &str = "/ledgerline/live/retention-checksum/";
-/// Rewritten with every limit, so that its revision tells how recent they all are.
+/// Rewritten with every limit, so that its revision tells how recent they all are. Storage nodes remember that, so an
+/// upgrade leaves the record as it is, and its value must never be read.
 pub const LIMITS_CHANGED: &str = "/ledgerline/live/limits-changed";
 /// Says which retentions are from before a restore.
 pub const RESTORED: &str = "/ledgerline/live/restored";
@@ -60,7 +61,7 @@ pub const IMPASSES: &str = "/ledgerline/impasse/";
 const MARKS: &str = "/ledgerline/mark/";
 /// For each storage node, the revision of [`LIMITS_CHANGED`] that it has saved on its disk.
 pub const LIMITS_SAVED: &str = "/ledgerline/limits-saved/";
-const CLOSED: &str = "/ledgerline/closed/";
+pub const CLOSED: &str = "/ledgerline/closed/";
 const LINEAGE: &str = "/ledgerline/lineage/";
 const SEATS: &str = "/ledgerline/seat/";
 /// The closed generations that have an empty seat, each with the nodes in its other seats.
@@ -219,11 +220,6 @@ pub fn seat(node: &str, key: Key) -> String {
 
 pub fn vacancy(shard: ShardId, generation: GenerationId) -> String {
     format!("{VACANCIES}{:010}/{:020}", shard.0, generation.0)
-}
-
-/// The record of the generation that has this [`vacancy`].
-pub fn closed_with(vacancy: &str) -> String {
-    vacancy.replacen(VACANCIES, CLOSED, 1)
 }
 
 /// The inverse of [`seat`], for this node's keys alone.

@@ -2,7 +2,7 @@
 
 use ledger::{Revision, Versioned};
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{self, Flaw, encode};
 use crate::{Error, Fatal, Record};
 
 /// The most records that one transaction reads one by one, since etcd limits a transaction's operations.
@@ -13,7 +13,7 @@ pub trait Store {
 
     /// Reads one record.
     fn get<T: Record>(&self, key: String) -> impl Future<Output = Result<Option<Versioned<T>>, Error>> {
-        async { Ok(self.transact(Txn::of([Op::Get(key)])).await?.record(0)?) }
+        async { self.transact(Txn::of([Op::Get(key)])).await?.record(0) }
     }
 
     /// Reads every record under a prefix, in the order of their keys.
@@ -92,7 +92,8 @@ impl Txn {
 
     /// A guard on a record at any revision. It adds to a transaction that has some guard by revision.
     pub(crate) fn holding(mut self, key: String, record: &impl Record) -> Self {
-        self.contents.push((key, encode(record)));
+        let value = encode(&key, record);
+        self.contents.push((key, value));
         self
     }
 
@@ -117,7 +118,7 @@ impl Txn {
     }
 
     /// About how large a request it makes.
-    pub(crate) fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         let guards: usize = self.guards.iter().map(|(key, _)| key.len()).sum();
         let contents: usize = self.contents.iter().map(|(key, value)| key.len() + value.len()).sum();
         guards + contents + self.ops().map(Op::bytes).sum::<usize>()
@@ -138,28 +139,51 @@ impl Op {
         }
     }
 
-    pub(crate) fn put(key: String, record: &impl Record) -> Self {
+    pub fn put(key: String, record: &impl Record) -> Self {
         Self::put_leased(key, record, None)
     }
 
     pub(crate) fn put_leased(key: String, record: &impl Record, lease: Option<Lease>) -> Self {
-        Self::Put { key, value: encode(record), lease }
+        Self::Put { value: encode(&key, record), key, lease }
     }
 }
 
 impl Item {
-    pub(crate) fn decode<T: Record>(&self) -> Result<T, Fatal> {
-        decode(&self.value).map_err(|cause| Fatal::Unreadable { key: self.key.clone(), cause })
+    pub fn decode<T: Record>(&self) -> Result<T, Error> {
+        match encoding::decode(&self.key, &self.value) {
+            Err(Flaw::Damaged) => T::IF_DAMAGED.ok_or_else(|| self.error(Flaw::Damaged)),
+            decoded => decoded.map_err(|flaw| self.error(flaw)),
+        }
     }
 
-    pub(crate) fn versioned<T: Record>(&self) -> Result<Versioned<T>, Fatal> {
+    pub(crate) fn fields(&self) -> Result<&[u8], Error> {
+        encoding::unseal(&self.key, &self.value).map_err(|flaw| self.error(flaw))
+    }
+
+    pub(crate) fn is_damaged(&self) -> bool {
+        encoding::unseal(&self.key, &self.value) == Err(Flaw::Damaged)
+    }
+
+    fn error(&self, flaw: Flaw) -> Error {
+        match flaw {
+            Flaw::Damaged => Error::damaged(&self.key),
+            Flaw::Unreadable(cause) => Fatal::Unreadable { key: self.key.clone(), cause }.into(),
+        }
+    }
+
+    pub(crate) fn versioned<T: Record>(&self) -> Result<Versioned<T>, Error> {
         Ok(Versioned { revision: self.revision, value: self.decode()? })
     }
 }
 
 impl Outcome {
+    /// When the record that the `Get` at this place found was written.
+    pub(crate) fn revision_at(&self, op: usize) -> Revision {
+        self.reads[op].first().map_or(Revision::ABSENT, |item| item.revision)
+    }
+
     /// What the `Get` at this place in the transaction found.
-    pub(crate) fn record<T: Record>(&self, op: usize) -> Result<Option<Versioned<T>>, Fatal> {
+    pub(crate) fn record<T: Record>(&self, op: usize) -> Result<Option<Versioned<T>>, Error> {
         self.reads[op].first().map(Item::versioned).transpose()
     }
 }

@@ -124,7 +124,7 @@ pub async fn confirm(store: &impl Store, scope: &str, record: &Versioned<Retenti
 
 /// When a limit was last written.
 pub async fn changed(store: &impl Store) -> Result<Revision, Error> {
-    Ok(revision_of(&store.get::<()>(key::LIMITS_CHANGED.into()).await?))
+    Ok(store.transact(Txn::of([Op::Get(key::LIMITS_CHANGED.into())])).await?.revision_at(0))
 }
 
 /// What to tell the caller if [`await_saved`] takes too long.
@@ -156,7 +156,7 @@ pub async fn await_in_force(
     let read =
         store.transact(Txn::of([key::retention(scope), key::LIMITS_CHANGED.into()].map(Op::Get))).await?;
     if let Some((record, changed)) = read.reads[0].first().zip(read.reads[1].first()) {
-        // An earlier build writes the record alone.
+        // An upgrade writes the record alone.
         let wanted = record.revision.min(changed.revision).0;
         let brokers = async {
             if wanted > aged {
@@ -297,10 +297,7 @@ pub(crate) async fn check(store: &impl Store, seen: &[LimitsVersion]) -> Result<
     let reads = Txn::of(roll_call::reads().into_iter().chain(gets));
     loop {
         let read = store.transact(reads.clone()).await?;
-        let now = LimitsVersion {
-            roll_call: roll_call::latest(&read)?.id,
-            changed: revision_of(&read.record::<()>(2)?),
-        };
+        let now = LimitsVersion { roll_call: roll_call::latest(&read)?.id, changed: read.revision_at(2) };
         if seen.is_empty() {
             return Ok(now);
         }

@@ -10,7 +10,7 @@ use ledger::meta::Swap;
 use ledger::{Key, NodeName, ShardId, ShardRecord, Versioned};
 
 use crate::kv::{GETS_MAX, Op, Outcome, Store, Txn, revision_of};
-use crate::{Error, Fatal, checksum, key, starts};
+use crate::{Error, checksum, key, starts};
 
 /// The write that must go with a swap, if it ends a tenure.
 pub(crate) fn end_tenure(swap: &Swap) -> Option<Op> {
@@ -30,7 +30,7 @@ pub(crate) fn reads(generation: Key) -> [Op; 2] {
 pub(crate) fn judge(
     generation: Key,
     read: &Outcome,
-) -> Result<(Option<Versioned<ShardRecord>>, Provenance), Fatal> {
+) -> Result<(Option<Versioned<ShardRecord>>, Provenance), Error> {
     let shard = read.record::<ShardRecord>(0)?;
     let ended = read.record::<TenureEnd>(1)?.map(|end| end.value);
     let provenance = Provenance::of(generation, shard.as_ref().map(|shard| &shard.value), ended);

@@ -94,14 +94,14 @@ impl MemoryStore {
     /// What a broker's watch hears first.
     pub fn snapshot(&self) -> Vec<Change> {
         let events: Vec<_> = at_once(self.list(key::LIVE.into())).into_iter().map(Event::Put).collect();
-        let mut changes = feed::changes(&events, true).expect("this program wrote the records");
+        let mut changes = feed::changes(&events).expect("this program wrote the records");
         changes.push(Change::Following(true));
         changes
     }
 
     /// What a broker's watch hears after `revision`, up to the present.
     pub fn changes_after(&self, revision: Revision) -> Vec<Change> {
-        feed::changes(self.0.borrow().events_after(revision), false).expect("this program wrote the records")
+        feed::changes(self.0.borrow().events_after(revision)).expect("this program wrote the records")
     }
 
     pub fn answer(&self, question: &Question) -> Answer {

@@ -12,15 +12,20 @@ use crate::{Record, impasse, roll_call};
 
 /// Makes each type a [`Record`] and gives it golden bytes, so that it cannot have one without the other.
 macro_rules! records {
-    ($($key:literal => $record:ty,)*) => {
-        $(impl Record for $record {})*
+    ($($key:literal => $record:ty $(| $if_damaged:expr)?,)*) => {
+        $(impl Record for $record {
+            $(const IF_DAMAGED: Option<Self> = Some($if_damaged);)?
+        })*
 
         #[test]
         fn golden_records() {
             let mut golden = golden::Golden::new(formats::METADATA, "records");
             $(
                 golden.heading($key);
-                golden.binary::<$record>(crate::encoding::encode, |bytes| crate::encoding::decode(bytes).unwrap());
+                golden.binary::<$record>(
+                    |record| crate::encoding::encode("key", record),
+                    |value| crate::encoding::decode("key", value).unwrap(),
+                );
             )*
             golden.check();
         }
@@ -38,7 +43,7 @@ records! {
     "live/storage-presence" => Presence,
     "live/storage-roll-call" => ledger::roll_call::RollCall,
     "term" => roll_call::Term,
-    "live/retention" => Retention,
+    "live/retention" => Retention | Retention::ALL_LIFTED,
     "live/unconfirmed" => records::LimitKinds,
     "live/restored" => Option<ledger::Revision>,
     "starts" => crate::starts::Starts,
@@ -59,5 +64,4 @@ records! {
     "growth" => records::intents::Growth,
     "vacant" => Vec<ledger::NodeName>,
     "checksum" => crate::checksum::Checksum,
-    "checksum, of an earlier build's record" => crate::checksum::LateChecksum,
 }

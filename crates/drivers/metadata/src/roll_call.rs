@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::kv::{Op, Outcome, Store, Txn};
 use crate::starts::{self, Starts};
-use crate::{Error, Fatal, key, lineage};
+use crate::{Error, key, lineage};
 
 /// Why neither a loss can be accepted any more, nor a roll call ended without its nodes.
 pub const NO_ROOM_TO_SKIP: &str = "message IDs have no room for another skip; bring back what is missing";
@@ -55,7 +55,7 @@ pub(crate) fn latest(outcome: &Outcome) -> Result<RollCall, Error> {
     Ok(outcome.record(1)?.map(|call| call.value).unwrap_or_default())
 }
 
-fn is_vouched(outcome: &Outcome) -> Result<bool, Fatal> {
+fn is_vouched(outcome: &Outcome) -> Result<bool, Error> {
     let is_vouched = outcome.record::<Term>(0)?.is_some_and(|term| term.value.vouched == outcome.term);
     Ok(is_vouched || probe::planted(probe::Bug::TrustAnyTerm))
 }

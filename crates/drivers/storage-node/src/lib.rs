@@ -126,7 +126,7 @@ async fn serve(
     };
     let record = etcd.register_storage(&config.name, record).await.map_err(metadata_failed)?;
     server.start(listener)?;
-    let reconciling = reconcile::start(&server, &etcd, config, marker.is_first_run())?;
+    let reconciling = reconcile::start(&server, &etcd, config)?;
     let first = reconciling.presence();
     let current = reconciling.clone();
     let current = move || current.is_healthy().then(|| current.presence());

@@ -51,11 +51,6 @@ impl Marker {
         Ok(marker)
     }
 
-    /// Whether the disk is empty, or has so far been used by a build that kept no mark. Ask before [`Self::run`].
-    pub fn is_first_run(&self) -> bool {
-        self.mark <= 1
-    }
-
     /// Raises the mark whenever the node has taken entries, once it lacks none. When told to `stop`, it does so once more.
     pub async fn run(mut self, reconciling: &Reconciling, stop: &Notify) -> Result<(), Error> {
         if self.is_old {

@@ -44,7 +44,7 @@ mod tests {
     fn another_version_is_refused_whatever_its_body() {
         assert_eq!(decode(encode(&7)), Ok(7));
         for (json, found) in
-            [(r#"{"body": 7, "format": 3}"#, 3), (r#"{"format": 3}"#, 3), ("7", 1), ("{}", 1)]
+            [(r#"{"body": 7, "format": 4}"#, 4), (r#"{"format": 2}"#, 2), ("7", 1), ("{}", 1)]
         {
             assert_eq!(decode::<u8>(json), Err(Unreadable::Version { format: NODE_API, found }));
         }

@@ -87,7 +87,7 @@ impl PendingSwap {
         let seats = env.choose_seats()?;
         let is_extra = |run: &&Seat| closed.iter().any(|closed| closed.extra_holders.contains(&run.holder()));
         let runs: Vec<_> = seats.iter().flatten().chain(copied_to.iter().filter(is_extra)).cloned().collect();
-        record.open = Some(OpenGeneration { id, tenure, seats });
+        record.open = Some(OpenGeneration { id, tenure, seats, format: Default::default() });
         Some(Self::start(shard, Some(current), record, closed, &runs, env))
     }
 

@@ -72,6 +72,7 @@ impl MemoryLog {
         let ledgers: BTreeMap<_, _> = open.map(|(&(_, ledger), entries)| (ledger, extent(entries))).collect();
         if !ledgers.is_empty() {
             self.closed.push(ClosedGeneration {
+                format: Default::default(),
                 released: Default::default(),
                 tenure: ledger::Tenure(1),
                 id,

@@ -240,8 +240,8 @@ fn ids_rise_although_a_topics_deletion_and_its_successor_are_lost_and_the_older_
 fn unreadable_entries(distance: u8) -> [(Vec<u8>, &'static str); 5] {
     let commit = |records: &[u8]| [&[STATE_LEDGER.version, 1, distance, 1, 1], records].concat();
     [
-        (vec![STATE_LEDGER.version - 1, 0, 0], "state-ledger format 1, and this build reads format 2"),
-        (vec![STATE_LEDGER.version + 1, 0, 0], "state-ledger format 3, and this build reads format 2"),
+        (vec![STATE_LEDGER.oldest - 1, 0, 0], "state-ledger format 1, and this build reads format 3"),
+        (vec![STATE_LEDGER.version + 1, 0, 0], "state-ledger format 4, and this build reads format 3"),
         (vec![STATE_LEDGER.version, 9], "cannot decode it"),
         // A kind of record that does not exist, and one that ends too soon.
         (commit(&[1, 99]), "cannot decode it"),

@@ -911,21 +911,8 @@ fn known_issue_pulsar_rs_keeps_its_place_although_its_names_look_chosen() {
     assert_eq!(read(&mut rig, B, request), [2, 3], "it reads its topic again");
 }
 
-/// An earlier build leaves only the messages behind, whatever it has sent to a reader.
 #[test]
-#[should_panic(expected = "it misses what came while it was away")]
-fn known_issue_a_reader_keeps_its_place_when_it_leaves_a_broker_of_an_earlier_build() {
-    let mut rig = rig_for(JAVA);
-    // The reader attaches at the latest message, and is sent away, between these two.
-    rig.fill(1);
-    rig.fill(1);
-    rig.crash();
-    assert_eq!(read(&mut rig, B, nth(2, MessageId::LATEST)), [1], "it misses what came while it was away");
-}
-
-/// The broker sees exactly what it sees in the test above, so none can pass both.
-#[test]
-fn a_new_reader_of_the_latest_gets_nothing_from_before_the_upgrade() {
+fn a_new_reader_of_the_latest_gets_nothing_from_before_a_takeover() {
     let mut rig = rig_for(JAVA);
     rig.fill(1);
     rig.fill(1);

@@ -89,7 +89,7 @@ fn an_identity_of_another_version_or_layout_is_not_replaced() {
 
 #[test]
 fn a_journal_of_another_version_is_not_recycled_even_without_an_identity() {
-    for version in [JOURNAL.version - 1, JOURNAL.version + 1] {
+    for version in [JOURNAL.oldest - 1, JOURNAL.version + 1] {
         let disk = three_batches();
         (0..3).for_each(|nth| rewrite_batch(&disk, nth, version, |_| {}));
         let expected = Unreadable::Version { format: JOURNAL, found: version.into() };
@@ -147,7 +147,7 @@ fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
                     break failure;
                 }
             };
-            assert!(failure.to_string().contains("this build reads format 2"), "{failure}");
+            assert!(failure.to_string().contains("this build reads format 3"), "{failure}");
             let name = format!("{KEY}.data");
             assert_eq!(rig.disk.contents(&name), disk.contents(&name));
         }
@@ -158,7 +158,7 @@ fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
 fn a_directory_without_an_identity_is_not_adopted_over_another_versions_files() {
     let disk = with_first_chunk(CHUNK.version + 1, |_| {});
     disk.remove("identity").unwrap();
-    assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: CHUNK, found: 3 });
+    assert_eq!(refusal_without_change(&disk), Unreadable::Version { format: CHUNK, found: 4 });
 
     let disk = FaultyDisk::default();
     disk.write("shard-1-generation-1.data", 0, b"LLC1", Access::Prompt).unwrap();

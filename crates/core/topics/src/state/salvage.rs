@@ -405,6 +405,7 @@ mod tests {
             gathering.take(GenerationId(*generation), Tenure(*tenure), entry).unwrap();
         }
         let closed = messages_in.map(|(generation, tenure)| ClosedGeneration {
+            format: Default::default(),
             id: GenerationId(generation),
             tenure: Tenure(tenure),
             ledgers: [(LedgerId(1), ledger::Extent { entries: 1, bytes: 1 })].into(),

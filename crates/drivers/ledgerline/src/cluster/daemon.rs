@@ -27,6 +27,10 @@ impl<'a> Daemon<'a> {
         self.home.join("log")
     }
 
+    pub fn open_log(&self) -> std::io::Result<File> {
+        File::options().create(true).append(true).open(self.log_file())
+    }
+
     fn pid_file(&self) -> PathBuf {
         self.home.join("pid")
     }
@@ -34,7 +38,7 @@ impl<'a> Daemon<'a> {
     /// Starts the node in a process group of its own, so that it outlives this command.
     pub fn start(&self) -> Result<Child> {
         let (program, arguments) = self.node.command.split_first().context("the command is empty")?;
-        let log = File::options().create(true).append(true).open(self.log_file())?;
+        let log = self.open_log()?;
         let mut command = Command::new(program);
         command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("cannot run {program}"))?;

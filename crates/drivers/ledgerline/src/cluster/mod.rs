@@ -7,6 +7,7 @@ mod layout;
 mod selection;
 mod status;
 mod up;
+mod upgrade;
 
 use anyhow::Result;
 pub use init::RoleSetting;
@@ -24,6 +25,8 @@ pub enum Command {
     Status(Selection),
     /// Stop the nodes. Their data stays.
     Down(Selection),
+    /// Convert a stopped cluster's data to this build's formats. It can be interrupted and run again.
+    Upgrade(upgrade::Args),
     /// Read every generation on every holder, and count the intact copies of each entry.
     Verify(maintenance::Access),
     /// After etcd has restarted: go on without the storage nodes that its roll call waits for.
@@ -40,6 +43,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Up(args) => up::run(&args),
         Command::Status(selection) => status::run(&selection),
         Command::Down(selection) => down::run(&selection),
+        Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(access) => maintenance::verify::run(&access),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),
         Command::ImportShards(args) => maintenance::import_shards::run(&args),

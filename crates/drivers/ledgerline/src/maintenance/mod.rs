@@ -19,7 +19,7 @@ use ledger::StorageRecord;
 use metadata::Client;
 use transport::call;
 
-pub use self::embedded::METADATA_FILE;
+pub use self::embedded::{METADATA_FILE, is_in as is_standalone};
 use crate::manifest::{Manifest, Role};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);

@@ -11,7 +11,7 @@ use ledger::{ClusterSettings, Revision};
 use super::wire;
 use crate::encoding::encode;
 use crate::kv::{Op, Outcome, Txn};
-use crate::{Fatal, key};
+use crate::{Error, Fatal, key};
 
 /// etcd's default limit, which counts a transaction's operations plus those of its largest child.
 const OPS_MAX: usize = 128;
@@ -83,7 +83,7 @@ impl Batch {
         }
         etcd_client::Txn::new()
             .when([
-                Compare::value(key::CLUSTER, CompareOp::Equal, encode(settings)),
+                Compare::value(key::CLUSTER, CompareOp::Equal, encode(key::CLUSTER, settings)),
                 Compare::mod_revision(key::CLOCK, CompareOp::Greater, seen.0 as i64 - 1),
             ])
             .and_then(ops)
@@ -96,7 +96,7 @@ impl Batch {
         response: &TxnResponse,
         settings: &ClusterSettings,
         seen: Revision,
-    ) -> Result<(Revision, Vec<Outcome>), Fatal> {
+    ) -> Result<(Revision, Vec<Outcome>), Error> {
         let revision = wire::revision(response);
         let mut responses = response.op_responses().into_iter();
         let clock = wire::outcome(true, responses.next(), response);
@@ -107,7 +107,8 @@ impl Batch {
                 None => Fatal::Empty { ours },
                 Some(found) if found.value != *settings => Fatal::Foreign { ours, theirs: found.value.id },
                 Some(_) => Fatal::Backwards { seen, found: clock },
-            });
+            }
+            .into());
         }
         let outcome = |txn: &Txn| {
             if txn.guards.is_empty() {

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::batch::Batch;
 use super::endpoints::{Endpoints, Size};
-use crate::kv::{Op, Outcome, Store, Txn};
+use crate::kv::{Item, Op, Outcome, Store, Txn};
 use crate::{Embedded, Error, Fatal, cluster, key, roll_call};
 
 /// The length of each queue: for reads, for long lists and for writes. When one is full, its callers wait.
@@ -226,14 +226,25 @@ impl Shared {
             let seen = Revision(self.seen.load(Ordering::Relaxed));
             self.transactions.fetch_add(1, Ordering::Relaxed);
             tries -= 1;
-            match endpoints.send(size, batch.request(&self.settings, seen)).await {
-                Ok(response) => {
-                    let (clock, outcomes) = batch.outcomes(&response, &self.settings, seen)?;
-                    self.seen.fetch_max(clock.0, Ordering::Relaxed);
-                    return Ok(outcomes);
-                }
+            let attempt = endpoints.attempt();
+            let answer = match endpoints.send(size, batch.request(&self.settings, seen)).await {
+                Ok(response) => batch.outcomes(&response, &self.settings, seen),
                 Err(error) if tries == 0 => return Err(error),
-                Err(_) => {}
+                Err(_) => continue,
+            };
+            let is_damaged = match &answer {
+                Ok((clock, outcomes)) => {
+                    self.seen.fetch_max(clock.0, Ordering::Relaxed);
+                    outcomes.iter().flat_map(|outcome| &outcome.reads).flatten().any(Item::is_damaged)
+                }
+                Err(error) => matches!(error, Error::Unknown(_)),
+            };
+            // Each member answers from its own copy of the records.
+            if is_damaged && endpoints.len() > 1 {
+                endpoints.give_up(attempt);
+            }
+            if !is_damaged || tries == 0 {
+                return answer.map(|(_, outcomes)| outcomes);
             }
         }
     }

@@ -79,7 +79,7 @@ impl Endpoints {
         })
     }
 
-    /// Gives every call the time of a long list. No node does that, since it would be slow to leave a dead member. Tests of a lone member do.
+    /// Gives every call the time of a long list. No node does that, since it would be slow to leave a dead member. The upgrade does.
     pub fn patient(self) -> Self {
         Self { timeout: BULKY_TIMEOUT, ..self }
     }

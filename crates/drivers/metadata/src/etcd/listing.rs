@@ -131,7 +131,7 @@ impl Keeper {
                 tracing::warn!("another process has registered as {}; give each its own name", self.key);
                 return Ok(());
             }
-            Some(found) if found.value == crate::encoding::encode(record) => {
+            Some(found) if found.value == crate::encoding::encode(&self.key, record) => {
                 *trust = Some(Trust { put, renewals: 1..READ_BACK_EVERY });
                 return Ok(());
             }

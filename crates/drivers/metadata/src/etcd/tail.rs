@@ -6,10 +6,10 @@ use ledger::Revision;
 
 use super::client::Backend;
 use super::{Client, Endpoints, watch};
+use crate::Error;
 use crate::embedded::Commits;
 use crate::feed::Event;
 use crate::kv::{Store, Txn};
-use crate::{Error, Fatal};
 
 /// A place in the store's history, from which the later writes can be read until they are compacted.
 pub(crate) struct Tail {
@@ -43,7 +43,7 @@ impl Tail {
     pub async fn follow(
         mut self,
         prefix: &str,
-        mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Fatal>,
+        mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
     ) -> Result<Infallible, Error> {
         let Backend::Etcd(endpoints) = &self.client.shared.backend else {
             return relay_commits(self.commits.expect("an embedded store's tail has them"), prefix, deliver)
@@ -66,7 +66,7 @@ async fn relay(
     endpoints: &Endpoints,
     prefix: &str,
     position: &mut Revision,
-    deliver: &mut impl FnMut(Revision, Vec<Event>) -> Result<(), Fatal>,
+    deliver: &mut impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let Ok(mut stream) = endpoints.watch(prefix.to_owned(), *position).await else { return Ok(()) };
     while let Ok(Some(response)) = stream.message().await {
@@ -88,7 +88,7 @@ async fn relay(
 async fn relay_commits(
     mut commits: Commits,
     prefix: &str,
-    mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Fatal>,
+    mut deliver: impl FnMut(Revision, Vec<Event>) -> Result<(), Error>,
 ) -> Result<Infallible, Error> {
     loop {
         let (revision, commit) = commits.recv().await.map_err(|error| Error::Unknown(error.to_string()))?;

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use ledger::meta::{MetaReply, MetaRequest, Swap, Trim};
 use ledger::*;
 use metadata::kv::{Item, Op, Outcome, Store, Txn};
-use metadata::{Error, MemoryStore, at_once, broker, checksum, if_known, seats};
+use metadata::{Error, MemoryStore, at_once, broker, if_known, key, seats};
 use records::{Change, Retention};
 
 use crate::records::*;
@@ -90,16 +90,13 @@ fn a_damaged_record_of_a_closed_generation_is_neither_told_nor_rewritten() {
 /// With a higher number for the open generation, the real one looks closed and trimmed.
 #[test]
 fn a_damaged_record_of_a_shard_is_neither_told_nor_claimed() {
-    let mut claims = 0;
+    let sound = with_flip(None).shard(SHARD).unwrap();
     for store in with_each_flip(SHARD_KEY) {
         assert_eq!(status(&store, 11), None);
-        let read = async { Ok(store.get::<ShardRecord>(SHARD_KEY.into()).await.ok().flatten()) };
-        if let Some(found) = at_once(read) {
-            assert_eq!(claim(&store, found), MetaReply::Unknown);
-            claims += 1;
-        }
+        assert_eq!(store.request("broker", MetaRequest::ReadShard(SHARD)), MetaReply::Unknown);
+        assert!(!store.snapshot().iter().any(|change| matches!(change, Change::Shard(..))));
+        assert_eq!(claim(&store, sound.clone()), MetaReply::Unknown);
     }
-    assert_ne!(claims, 0);
 }
 
 #[test]
@@ -111,28 +108,16 @@ fn a_record_under_a_damaged_key_is_missed_and_passes_for_no_other() {
     assert_eq!(status(&store, 0), None);
 }
 
+/// A flipped bit in a key hides the latest revision of a record, and so uncovers the one before or none.
 #[test]
-fn what_an_earlier_build_writes_or_trims_is_no_damage() {
-    for has_checksums in [false, true] {
+fn an_earlier_revision_or_a_missing_record_is_damage() {
+    for key in [SHARD_KEY, CLOSED_KEY] {
         let store = with_flip(None);
-        // That build's other records, as far as the checksums can tell.
-        let other = empty();
-        let lesser = ClosedGeneration { ledgers: closed(10).ledgers.split_off(&LedgerId(2)), ..closed(10) };
-        other.request("broker", swap(SHARD.0, Revision::ABSENT, 5, Some(lesser.clone())));
-        let put = |key: &str| Op::Put { key: key.into(), value: item(&other, key).value, lease: None };
-        write(&store, [SHARD_KEY, CLOSED_KEY].map(put));
-        let delete_all = |prefix: &str| {
-            write(&store, at_once(store.list(prefix.into())).into_iter().map(|item| Op::Delete(item.key)))
-        };
-        if !has_checksums {
-            delete_all("/ledgerline/checksum/");
-        }
-        assert_eq!(status(&store, 10).unwrap().closed.unwrap().value, lesser);
-        assert_eq!(at_once(seats::closed_generations(&store, SHARD)), [lesser]);
-        assert!(matches!(claim(&store, store.shard(SHARD).unwrap()), MetaReply::Swapped(_)));
-
-        ["/ledgerline/closed/", "/ledgerline/seat/"].into_iter().for_each(delete_all);
-        assert_eq!(at_once(seats::closed_generations(&store, SHARD)), []);
+        let checksum = item(&store, &key::checksum(key));
+        write(&store, [Op::Put { key: checksum.key, value: checksum.value, lease: None }]);
+        assert_eq!(status(&store, 10), None);
+        write(&store, [Op::Delete(key.into())]);
+        assert_eq!(status(&store, 10), None);
     }
 }
 
@@ -157,12 +142,12 @@ fn a_damaged_retention_drops_nothing_until_it_is_set_again() {
     change_retention(&store, set);
     assert_eq!(time_to_live(&store), Some(86_400));
     // The last byte of the time to live.
-    let at = item(&store, RETENTION_KEY).value.len() - 2;
+    let at = item(&store, RETENTION_KEY).value.len() - 5;
     change_retention(&Flipping(&store, Some((RETENTION_KEY, at)).into()), set);
     assert_eq!(time_to_live(&store), Retention::LIFTED);
 
     change_retention(&store, |it| it.bytes = Some(1 << 30));
-    assert!(at_once(metadata::limits::unconfirmed(&store)).contains_key("fleet/eu"));
+    assert_eq!(time_to_live(&store), Retention::LIFTED);
     change_retention(&store, set);
     assert!(at_once(metadata::limits::unconfirmed(&store)).is_empty());
     assert_eq!(time_to_live(&store), Some(86_400));
@@ -184,54 +169,30 @@ impl Store for Flipped<'_> {
     }
 }
 
-/// As an earlier build would, which leaves the old checksum behind.
-fn write_again(store: &MemoryStore, key: &str) {
-    write(store, [Op::Put { key: key.into(), value: item(store, key).value, lease: None }]);
-}
-
-#[test]
-fn an_earlier_builds_record_is_given_a_checksum_that_shows_later_damage() {
-    for (key, generation) in [(CLOSED_KEY, 10), (SHARD_KEY, 11)] {
-        let store = with_flip(None);
-        write_again(&store, key);
-        let before = item(&store, key);
-        assert!(!at_once(checksum::add_missing_under(&Flipped(&store, key, 1), key)));
-        assert!(at_once(checksum::add_missing_under(&store, key)));
-        assert_eq!(item(&store, key), before);
-        for at in 0..before.value.len() {
-            assert_eq!(
-                if_known(seats::status(&Flipped(&store, key, at), closed(generation).key(SHARD))),
-                None
-            );
-        }
-        assert!(status(&store, generation).is_some());
-        assert_eq!(trim(&store), MetaReply::Done);
-        assert!(matches!(claim(&store, store.shard(SHARD).unwrap()), MetaReply::Swapped(_)));
-    }
-}
-
-#[test]
-fn a_late_checksum_lifts_no_limit_unless_its_record_is_missing() {
-    let store = empty();
+/// A store with a record of most kinds.
+fn with_a_catalogue() -> MemoryStore {
+    let store = with_flip(None);
     change_retention(&store, |it| it.ttl_seconds = Some(86_400));
-    write_again(&store, RETENTION_KEY);
-    let watched = store.revision();
-    assert!(at_once(checksum::add_missing_under(&store, RETENTION_KEY)));
-    assert!(store.revision() > watched && store.changes_after(watched).is_empty());
-    assert_eq!(time_to_live(&store), Some(86_400));
-    write(&store, [Op::Delete(RETENTION_KEY.into())]);
-    assert_eq!(time_to_live(&store), Retention::LIFTED);
+    write(
+        &store,
+        [
+            Op::put(key::namespace("fleet/eu"), &records::Policies::default()),
+            Op::put(key::partitioned("fleet/eu/trucks"), &4u32),
+            Op::put(key::unconfirmed("fleet/eu"), &records::LimitKinds::ALL),
+        ],
+    );
+    store
 }
 
-/// The damage is older than the record's first checksum, so nothing in a store of one member can show it.
 #[test]
-#[should_panic(expected = "a node is told of a damaged record")]
-fn known_issue_a_damaged_record_from_an_earlier_build_is_not_believed() {
-    let mut stores = with_each_flip(CLOSED_KEY);
-    let is_believed = |store: MemoryStore| {
-        write(&store, [Op::Delete(CLOSED_KEY.replace("/closed/", "/checksum/closed/"))]);
-        at_once(checksum::add_missing_under(&store, CLOSED_KEY));
-        at_once(async { Ok(seats::status(&store, closed(10).key(SHARD)).await.is_ok()) })
-    };
-    assert!(!stores.any(is_believed), "a node is told of a damaged record");
+fn a_damaged_record_of_any_kind_is_no_answer() {
+    let store = with_a_catalogue();
+    let items = at_once(store.list("/ledgerline/".into()));
+    assert!(items.len() > 15);
+    for Item { key, value, .. } in items {
+        for at in 0..value.len() {
+            let read = if_known(Flipped(&store, &key, at).get::<()>(key.clone()));
+            assert_eq!(read, None, "byte {at} of {key}");
+        }
+    }
 }

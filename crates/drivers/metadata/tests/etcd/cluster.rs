@@ -80,7 +80,7 @@ impl Members {
     /// Why a member does not start.
     pub async fn refusal(&self, member: usize) -> String {
         self.await_release(member).await;
-        etcd_supervisor::serve(self.config(member, None), std::future::pending())
+        etcd_supervisor::serve(self.config(member, None), None, std::future::pending())
             .await
             .unwrap_err()
             .to_string()
@@ -89,7 +89,7 @@ impl Members {
     /// Starts a member without waiting for it.
     pub fn launch(&mut self, member: usize, recover: Option<Recover>) {
         let config = self.config(member, recover);
-        let serve = async { etcd_supervisor::serve(config, std::future::pending()).await.unwrap() };
+        let serve = async { etcd_supervisor::serve(config, None, std::future::pending()).await.unwrap() };
         self.supervisors[member] = Some(tokio::spawn(serve));
     }
 

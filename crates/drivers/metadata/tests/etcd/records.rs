@@ -6,13 +6,14 @@ use ledger::*;
 
 pub fn shard_record(epoch: u64) -> ShardRecord {
     let owner = Owner { name: "broker".into(), incarnation: Incarnation(1) };
-    let open = Some(OpenGeneration { id: GenerationId(11), tenure: Tenure(1), seats: Vec::new() });
+    let open = Some(OpenGeneration { id: GenerationId(11), tenure: Tenure(1), ..Default::default() });
     ShardRecord { epoch: Epoch(epoch), open, written_by: SwapId(epoch), ..ShardRecord::unused(owner) }
 }
 
 pub fn closed(generation: u64) -> ClosedGeneration {
     let seat = |node: &str| Some(Seat { node: node.into(), disk: DiskId(1), incarnation: Incarnation(1) });
     let open = OpenGeneration {
+        format: Default::default(),
         id: GenerationId(generation),
         tenure: Tenure(1),
         seats: ["a", "b", "c"].map(seat).into(),

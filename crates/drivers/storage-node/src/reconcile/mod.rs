@@ -31,8 +31,6 @@ const NEWS_DELAY: Duration = Duration::from_millis(400);
 /// A disk has hung if it finishes no task for this long, beyond the time between two sweeps. A sweep is a task, so an
 /// idle node has some too.
 const HUNG_AFTER: Duration = Duration::from_secs(120);
-/// An old shard's closed generations take megabytes.
-const SHARDS_PER_SEARCH: u32 = 4;
 
 /// What the node's other threads see of the reconciler: its progress, and whether the disk still answers.
 pub struct Reconciling {
@@ -62,12 +60,7 @@ struct Driver {
     inputs: mpsc::UnboundedSender<Input>,
 }
 
-pub fn start(
-    server: &Server,
-    etcd: &metadata::Client,
-    config: &Config,
-    is_first_run: bool,
-) -> Result<Arc<Reconciling>, Error> {
+pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Result<Arc<Reconciling>, Error> {
     let seat = server.seat();
     let shared = Arc::new(Reconciling {
         hub: server.hub.clone(),
@@ -100,12 +93,7 @@ pub fn start(
     server.spawn("reconcile", move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(gather(news, NEWS_DELAY, driver.inputs.clone()));
-        runtime.spawn(await_vacancies(
-            driver.shared.clone(),
-            driver.etcd.clone(),
-            driver.name.clone(),
-            is_first_run,
-        ));
+        runtime.spawn(await_vacancies(driver.shared.clone(), driver.etcd.clone(), driver.name.clone()));
         let Err(error) = runtime.block_on(driver.run(inbox));
         runtime.shutdown_background();
         Err(error)
@@ -115,32 +103,15 @@ pub fn start(
 
 /// Waits until the generations that were opened without this node have their copies. It comes after the reconciler's
 /// own catching up, so that a seat which cannot be filled holds up no scrub.
-async fn await_vacancies(
-    shared: Arc<Reconciling>,
-    etcd: metadata::Client,
-    name: NodeName,
-    is_first_run: bool,
-) {
+async fn await_vacancies(shared: Arc<Reconciling>, etcd: metadata::Client, name: NodeName) {
     shared.await_reconciled().await;
     let retry = shared.tuning.retry();
-    await_none(retry, || seats::has_vacancy_for(&etcd, &name)).await;
-    // The brokers are upgraded last, so generations may have been closed without a word to the index.
-    let shards = if is_first_run { etcd.settings().shards } else { 0 };
-    for first in (0..shards).step_by(SHARDS_PER_SEARCH as usize) {
-        await_none(retry, || seats::has_vacancy_in(&etcd, &name, first..first + SHARDS_PER_SEARCH)).await;
-    }
-    shared.has_filled_vacancies.store(true, Relaxed);
-}
-
-async fn await_none<F: Future<Output = Result<bool, metadata::Error>>>(
-    retry: Duration,
-    is_any: impl Fn() -> F,
-) {
     let mut pause = retry;
-    while is_any().await.unwrap_or(true) {
+    while seats::has_vacancy_for(&etcd, &name).await.unwrap_or(true) {
         tokio::time::sleep(pause).await;
         pause = (2 * pause).min(16 * retry);
     }
+    shared.has_filled_vacancies.store(true, Relaxed);
 }
 
 /// Passes news on to the reconciler. News of a generation waits for `delay`, and takes along all that has come

@@ -22,7 +22,7 @@ use super::resources::Resources;
 use crate::catalogue::Failure;
 use crate::catalogue::listing::Pages;
 use crate::feed::Event;
-use crate::{Client, Error, Fatal, key};
+use crate::{Client, Error, key};
 
 /// The most namespaces in which clients may watch topics. A watcher of one more is refused, and its client polls.
 const NAMESPACES_MAX: usize = 512;
@@ -199,7 +199,7 @@ impl PartitionCounts {
     }
 
     /// A topic that has grown is announced whole, which clients take as well as its new partitions alone.
-    fn apply(&mut self, event: &Event) -> Result<TopicEvent, Fatal> {
+    fn apply(&mut self, event: &Event) -> Result<TopicEvent, Error> {
         let path = TopicPath::from(&event.key()[key::TOPICS.len()..]);
         let before = self.0.remove(&path).unwrap_or(0);
         match event {
