@@ -19,6 +19,9 @@ tests:
       - {series: ledgerline_storage_stored_bytes, values: 50x70}
       - {series: ledgerline_storage_generations_stuck, values: 0x70}
       - {series: ledgerline_storage_generations_behind, values: 0x40 9x29}
+      - {series: ledgerline_storage_generations_badly_spread, values: 0x60 9x9}
+      - {series: ledgerline_storage_racks, values: 2x70}
+      - {series: ledgerline_storage_lacks_rack, values: 0x70}
       - {series: ledgerline_storage_damaged_runs_total, values: 0x70}
       - {series: ledgerline_storage_journal_gaps_total, values: 0x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.002"}', values: 0+100x70}
@@ -42,10 +45,12 @@ tests:
       - {series: ledgerline_storage_stored_bytes, values: 99x70}
       - {series: ledgerline_storage_generations_stuck, values: 1x70}
       - {series: ledgerline_storage_generations_behind, values: 9x70}
+      - {series: ledgerline_storage_generations_badly_spread, values: 9x70}
+      - {series: ledgerline_storage_racks, values: 3x40 2x29}
       - {series: ledgerline_storage_damaged_runs_total, values: 0x40 1x29}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 15}]
+        exp_samples: [{value: 17}]

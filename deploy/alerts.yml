@@ -78,6 +78,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been missing copies for an hour"
 
+      - alert: CopiesInTooFewRacks
+        expr: sum(ledgerline_storage_generations_badly_spread) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} generations are in fewer racks than they could be"
+
+      - alert: RacksMissing
+        expr: ledgerline_storage_lacks_rack == 1 or (ledgerline_storage_racks < 3 and max_over_time(ledgerline_storage_racks[7d]) >= 3)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} names no rack, or the cluster no longer has three"
+
       - alert: DiskDamaged
         expr: increase(ledgerline_storage_damaged_runs_total[1h]) > 0 or ledgerline_storage_journal_gaps_total > 0
         labels: {severity: ticket}

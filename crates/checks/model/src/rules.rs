@@ -125,7 +125,9 @@ impl Rules {
             let recovered: Vec<_> = verdict.lacking_copies().iter().map(unpack).collect();
             let orders = done_by.iter().map(|disk| self.holder(disk)).permutations(done_by.len());
             orders
-                .filter_map(|order| extra_holders(self.shape.generation(), &seats, &recovered, &order))
+                .filter_map(|order| {
+                    extra_holders(self.shape.generation(), &seats, &recovered, &order, |_, _| true)
+                })
                 .map(|extra| extra.iter().map(|holder| holder.disk.0 as usize).collect())
                 .unique()
                 .collect()

@@ -158,9 +158,12 @@ impl World {
         }
         let disks: Vec<_> =
             running.iter().filter_map(|&node| Some(self.storage[node].seat()?.holder())).collect();
+        // Beside three racks, a node that names none gets no seats.
+        let is_idle = |&&node: &&usize| self.storage[node].rack.is_none() && self.has_enough_racks();
+        let takers = disks.len() - running.iter().filter(is_idle).count();
         for (key, closed) in self.closed_generations() {
             let held = closed.seats.iter().flatten().filter(|holder| disks.contains(holder)).count();
-            if held < closed.seats.len().min(disks.len())
+            if held < closed.seats.len().min(takers)
                 || (held == closed.seats.len() && !closed.extra_holders.is_empty())
             {
                 return Some(format!("{key} is not repaired: {closed:?}"));

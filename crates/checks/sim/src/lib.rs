@@ -18,6 +18,7 @@ mod env;
 mod fault;
 mod growth;
 mod host;
+mod layout;
 mod lease;
 mod metadata;
 mod network;

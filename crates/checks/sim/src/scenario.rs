@@ -18,6 +18,7 @@ use crate::dice::Dice;
 use crate::drill::{DRILLS, Drill};
 use crate::fault::{Fault, Script};
 use crate::growth::STEADY_PRODUCERS;
+use crate::layout::Layout;
 use crate::network::Weather;
 
 pub const NAMESPACE: &str = "public/default";
@@ -30,9 +31,9 @@ pub struct Scenario {
     pub settings: ClusterSettings,
     pub brokers: usize,
     pub lanes_max: u16,
+    /// Without the layout's stray.
     pub storage_nodes: usize,
-    /// Zero if the nodes name no rack.
-    pub racks: usize,
+    pub layout: Layout,
     pub topics: Vec<String>,
     pub retention: Option<Retention>,
     /// The topics ask for Pulsar's rule by sequence number, so their producers' numbers rise.
@@ -108,6 +109,10 @@ impl Scenario {
         scenario
     }
 
+    pub fn all_storage_nodes(&self) -> usize {
+        self.storage_nodes + usize::from(self.layout.has_stray)
+    }
+
     pub fn has_true_clocks(&self) -> bool {
         !self.has_skew && !self.faults.contains(&Fault::JumpClock)
     }
@@ -137,7 +142,9 @@ impl Scenario {
         Self {
             settings: ClusterSettings { replication, ..self.settings },
             brokers: dice.within(2..=4),
-            storage_nodes: replication.seats() + 1,
+            // Any seat can be replaced, which takes a spare node in every rack.
+            storage_nodes: (replication.seats() + 1).max(2 * self.layout.racks),
+            layout: Layout { is_uneven: false, ..self.layout },
             retention: None,
             tuning: Tuning { balance: drill == Drill::Growth, ..Tuning::default() },
             weather: Weather::FAIR,
@@ -203,6 +210,7 @@ impl Scenario {
             _ => dice.pick(&[(2, 2, 2), (3, 2, 2), (3, 3, 3), (4, 4, 2), (5, 5, 3)]),
         };
         let replication = Replication::new(seats, write_quorum, ack_quorum).expect("these are in order");
+        let layout = Layout::draw(dice);
         let is_long = dice.chance(0.05);
         let share_of_faults = dice.pick(&[0.15, 0.4, 1.0]);
         Self {
@@ -214,8 +222,8 @@ impl Scenario {
             brokers: dice.pick(&[1, 2, 2, 2, 3, 3]),
             lanes_max: dice.pick(&[1, 1, 1, 2]),
             // One node may be lost for good, and an ack quorum must remain.
-            storage_nodes: usize::from(seats.max(ack_quorum + 1)) + dice.pick(&[0, 0, 1, 2]),
-            racks: dice.pick(&[0, 0, 2, 3]),
+            storage_nodes: usize::from(seats.max(ack_quorum + 1)) + dice.pick(&[0, 0, 1, 2, layout.racks]),
+            layout,
             topics: topics(dice.pick(&[1, 1, 2, 3])),
             retention: dice.chance(0.25).then(|| draw_retention(dice)),
             is_by_number: dice.chance(0.1),

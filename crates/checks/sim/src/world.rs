@@ -8,7 +8,7 @@ use ledger::{ShardId, StorageState};
 use records::Retention;
 
 use crate::broker::Broker;
-use crate::check::{Checker, ensure, violated};
+use crate::check::{Checker, Promise, Violation, ensure};
 use crate::client::Client;
 use crate::clock::START;
 use crate::dice::Dice;
@@ -63,7 +63,7 @@ impl World {
             brokers: (0..scenario.brokers)
                 .map(|number| Broker::new(number, dice.fork(), &scenario))
                 .collect(),
-            storage: (0..scenario.storage_nodes)
+            storage: (0..scenario.all_storage_nodes())
                 .map(|number| Storage::new(number, dice.fork(), &scenario))
                 .collect(),
             nemesis: Nemesis::new(dice.fork()),
@@ -95,6 +95,7 @@ impl World {
                 self.start(host);
             }
         }
+        self.begin_rack_promise();
         self.renew_leases();
         if let Some(drill) = self.scenario.drill {
             self.drill(drill);
@@ -116,7 +117,8 @@ impl World {
         }
         self.restore_metadata();
         self.heal();
-        self.clients.iter_mut().for_each(Client::wind_down);
+        self.outlive_a_rack();
+        self.wind_down();
         self.demand("after healing", Self::unserved);
 
         note!(self.env, "READ-BACK");
@@ -126,23 +128,33 @@ impl World {
         }
         self.clients.iter_mut().for_each(|client| client.hang_up(&mut self.env));
         self.clients.push(self.workload.auditor(self.clients.len(), &mut self.env, &self.scenario));
-        self.clients.iter_mut().for_each(Client::wind_down);
+        self.wind_down();
         self.demand("after the last power cut", Self::unserved);
         self.demand("with all acked", Self::untrimmed);
         self.demand("while draining", Self::undrained);
         self.demand("at the end", Self::unrepaired);
+        self.demand_as(Promise::Racks, "at the end", Self::unspread);
         self.demand("at the end", |world| {
             Some(format!("accept-loss waits for shard {}", world.env.checker.unheeded.first()?))
         });
     }
 
+    pub fn wind_down(&mut self) {
+        self.clients.iter_mut().for_each(Client::wind_down);
+    }
+
     pub fn demand(&mut self, when: &str, lack: fn(&mut Self) -> Option<String>) {
+        self.demand_as(Promise::Progress, when, lack);
+    }
+
+    /// Runs on until nothing lacks. If that takes too long, `promise` is broken.
+    pub fn demand_as(&mut self, promise: Promise, when: &str, lack: fn(&mut Self) -> Option<String>) {
         let deadline = self.env.now() + PATIENCE;
         let mut pause = Duration::from_millis(50);
         while let Some(lack) = lack(self) {
             if self.env.now() > deadline {
                 let alerts: Vec<_> = self.brokers.iter().flat_map(Broker::alerts).collect();
-                violated!(Progress, "{when}, {lack}; alerts: {alerts:?}");
+                Violation { promise, evidence: format!("{when}, {lack}; alerts: {alerts:?}") }.raise();
             }
             self.run_for(pause);
             self.attend_to_alerts();
@@ -150,7 +162,7 @@ impl World {
         }
     }
 
-    fn unserved(&mut self) -> Option<String> {
+    pub fn unserved(&mut self) -> Option<String> {
         self.clients
             .iter()
             .find_map(|client| client.unfinished(&self.env))

@@ -15,6 +15,7 @@ pub mod log;
 pub mod meta;
 pub mod owner;
 pub mod protocol;
+pub mod racks;
 pub mod reconcile;
 mod record;
 pub mod replica;

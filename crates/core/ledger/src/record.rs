@@ -184,7 +184,7 @@ pub struct StorageRecord {
     pub disk: DiskId,
     /// Its latest run.
     pub incarnation: Incarnation,
-    /// Copies are spread over racks where they can be.
+    /// Nodes that may fail together name the same one. See [`crate::racks`].
     pub rack: Option<SmolStr>,
     /// What an operator has decided about it.
     pub state: StorageState,
@@ -210,7 +210,8 @@ pub struct Standing {
 pub struct Presence {
     /// The run that holds the lease.
     pub incarnation: Incarnation,
-    /// Rounded, since every other node hears of each change. Zero if the disk is full.
+    /// Rounded, since every other node hears of each change. Zero if the disk is full, and one if it has no
+    /// [spare room](Self::has_spare_room).
     pub free_bytes: u64,
 }
 
@@ -321,6 +322,13 @@ impl BrokerRecord {
     /// The `host:port` at which clients reach the lane that serves `shard`.
     pub fn address_for(&self, shard: ShardId) -> String {
         format!("{}:{}", self.host, self.port + shard.lane(self.lanes))
+    }
+}
+
+impl Presence {
+    /// Whether the node has room beyond what it keeps for publishes, and so can take other nodes' seats.
+    pub fn has_spare_room(self) -> bool {
+        self.free_bytes > 1
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ledger::Tenure;
 use ledger::lineage::Provenance;
-use ledger::reconcile::{Action, Gap, GenerationStatus, Roster, gaps, plan, resign, settle};
+use ledger::reconcile::{Action, Gap, GenerationStatus, Roster, gaps, plan, resign};
 use ledger::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -64,6 +64,15 @@ fn silence(roster: &mut Roster, node: &str) {
 
 fn plan_by(me: &str, closed: &ClosedGeneration, roster: &Roster, seed: u64) -> Option<ClosedGeneration> {
     plan(closed, me, roster, Replication::default(), &mut SmallRng::seed_from_u64(seed))
+}
+
+fn settle(
+    closed: &ClosedGeneration,
+    revision: Revision,
+    me: &Holder,
+    complete: SeatSet,
+) -> Option<ClosedGeneration> {
+    reconcile::settle(closed, revision, me, complete, &roster(&[]), Replication::default())
 }
 
 #[test]
@@ -313,5 +322,132 @@ fn a_seat_that_moves_releases_its_holder_unless_it_moves_onto_an_extra_holder() 
         };
         let settled = settle(&closed, Revision(7), &holder("d"), seats(&[2])).unwrap();
         assert_eq!(settled.released.get("c"), is_released.then_some(&Revision(7)), "beside {extra}");
+    }
+}
+
+/// Plans and carries out repairs until there are no more. Returns the first letter of each seat, and how many moved.
+fn repaired(mut closed: ClosedGeneration, roster: &Roster, replication: Replication) -> (String, usize) {
+    let mut moves = 0;
+    loop {
+        let me = roster.planner_of(&closed).unwrap().node.clone();
+        let Some(planned) = plan(&closed, &me, roster, replication, &mut SmallRng::seed_from_u64(0)) else {
+            let racks = closed.seats.iter().map(|seat| seat.as_ref().map_or("-", |holder| &holder.node[..1]));
+            return (racks.collect(), moves);
+        };
+        closed = planned;
+        for Repair { seat, target } in closed.repairs.clone() {
+            closed = reconcile::settle(&closed, Revision(1), &target, seats(&[seat]), roster, replication)
+                .unwrap();
+            moves += 1;
+        }
+        assert!(moves < 20, "repair goes round in circles");
+    }
+}
+
+fn sorted_racks(closed: ClosedGeneration, roster: &Roster) -> (String, usize) {
+    let (racks, moves) = repaired(closed, roster, Replication::default());
+    let mut racks: Vec<_> = racks.chars().collect();
+    racks.sort_unstable();
+    (racks.into_iter().collect(), moves)
+}
+
+fn with_an_empty_seat(nodes: &[&str]) -> ClosedGeneration {
+    let mut closed = closed(nodes, 1);
+    closed.seats.push(None);
+    closed
+}
+
+fn set_free_bytes(roster: &mut Roster, node: &str, free_bytes: u64) {
+    roster.set_presence(START, node.into(), Some(Presence { incarnation: Incarnation(1), free_bytes }));
+}
+
+const NINE: [&str; 9] = ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"];
+
+#[test]
+fn a_generation_in_too_few_racks_is_spread_with_the_fewest_moves() {
+    for (nodes, before, after, moves) in [
+        (&NINE[..], ["a1", "a2", "b1"], "abc", 1),
+        (&NINE[..], ["a1", "a2", "a3"], "abc", 2),
+        (&NINE[..], ["a1", "b1", "c1"], "abc", 0),
+        (&NINE[..6], ["a1", "a2", "a3"], "aab", 1),
+        (&NINE[..6], ["a1", "a2", "b1"], "aab", 0),
+    ] {
+        let (closed, roster) = (closed(&before, 1), roster(nodes));
+        assert_eq!(roster.is_badly_spread(&closed, Replication::default()), moves > 0);
+        assert_eq!(sorted_racks(closed, &roster), (after.into(), moves), "{before:?}");
+    }
+}
+
+#[test]
+fn five_seats_that_three_racks_cannot_keep_apart_are_spread_as_far_as_they_can_be() {
+    let (replication, roster) = (Replication::new(5, 3, 2).unwrap(), roster(&NINE));
+    let (racks, _) = repaired(closed(&["a1", "a2", "a3", "b1", "b2"], 1), &roster, replication);
+    let ring = racks.repeat(2);
+    assert!(["aaa", "bbb", "ccc"].iter().all(|alone| !ring.contains(alone)) && ring.contains('c'), "{racks}");
+    assert!(!roster.is_badly_spread(&closed(&["a1", "b1", "c1", "a2", "b2"], 1), replication));
+}
+
+#[test]
+fn repair_waits_thirty_times_as_long_for_a_rack_and_then_keeps_the_old_copy() {
+    let (closed, mut roster) = (closed(&["a1", "b1", "c1"], 1), roster(&NINE));
+    NINE[6..].iter().for_each(|node| roster.set_presence(START, (*node).into(), None));
+    roster.tick(START + 29 * PATIENCE);
+    assert_eq!(plan_by("a1", &closed, &roster, 0), None);
+    assert_eq!(plan_by("a1", &with_an_empty_seat(&["a1", "b1"]), &roster, 0), None);
+
+    assert_eq!(roster.deadline(), START + 30 * PATIENCE);
+    assert!(roster.tick(roster.deadline()));
+    let planned = plan_by("a1", &closed, &roster, 0).unwrap();
+    let target = &planned.repairs[0].target;
+    let settled =
+        reconcile::settle(&planned, Revision(1), target, seats(&[2]), &roster, Replication::default());
+    assert_eq!(settled.unwrap().released, BTreeMap::new());
+
+    set_free_bytes(&mut roster, "c2", 1 << 40);
+    assert_eq!(
+        plan_by("a1", &planned, &roster, 0).unwrap().repairs,
+        [Repair { seat: 2, target: holder("c2") }]
+    );
+}
+
+#[test]
+fn repair_never_brings_all_seats_into_one_rack() {
+    let mut roster = roster(&NINE);
+    NINE[3..].iter().for_each(|node| roster.set_presence(START, (*node).into(), None));
+    roster.tick(START + 30 * PATIENCE);
+    assert_eq!(sorted_racks(closed(&["a1", "b1", "c1"], 1), &roster), ("aac".into(), 1));
+}
+
+#[test]
+fn a_node_without_spare_room_takes_only_the_seats_that_were_due_to_it() {
+    let mut roster = roster(&["a1", "a2", "b1", "c1", "c2"]);
+    ["a2", "c1", "c2"].iter().for_each(|node| set_free_bytes(&mut roster, node, 1));
+    assert_eq!(sorted_racks(with_an_empty_seat(&["a1", "b1"]), &roster), ("abc".into(), 1));
+    assert_eq!(sorted_racks(closed(&["a1", "a2", "b1"], 1), &roster).1, 0);
+
+    let mut emptied = closed(&["a1", "b1", "c1"], 1);
+    emptied.seats[2].as_mut().unwrap().disk = DiskId(0);
+    assert_eq!(
+        plan_by("a1", &emptied, &roster, 0).unwrap().repairs,
+        [Repair { seat: 2, target: holder("c1") }]
+    );
+
+    silence(&mut roster, "c1");
+    roster.tick(START + 30 * PATIENCE);
+    assert_eq!(plan_by("a1", &closed(&["a1", "b1", "c1"], 1), &roster, 0), None);
+}
+
+#[test]
+fn a_node_that_names_no_rack_is_no_target_and_one_that_is_relabelled_hands_a_seat_on() {
+    let mut roster = roster(&["a1", "b1", "b2", "c1", "c2", "u1"]);
+    let relabel = |roster: &mut Roster, node: &str, rack: Option<&str>| {
+        let record = StorageRecord { rack: rack.map(Into::into), ..roster.record(node).unwrap().clone() };
+        roster.set_record(START, node.into(), record);
+    };
+    relabel(&mut roster, "u1", None);
+    relabel(&mut roster, "c1", Some("b"));
+    for seed in 0..20 {
+        let planned = plan_by("a1", &closed(&["a1", "b1", "c1"], 1), &roster, seed).unwrap();
+        assert!(matches!(&planned.repairs[..], [Repair { seat: 1 | 2, target }] if target.node == "c2"));
     }
 }

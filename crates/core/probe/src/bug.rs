@@ -174,6 +174,13 @@ pub enum Bug {
     DropCutShortGeneration,
     /// A node drops a generation whose record has never released it.
     DropUnreleased,
+    /// While a rack is away, its seat goes to a second node of another rack.
+    HealthBeforeRacks,
+    /// A recovery counts a copy in the rack that has the other.
+    #[strum(props(caught_by = "a_recovered_entry_is_copied_to_a_second_rack"))]
+    CopyWithinRack,
+    /// Repair leaves a generation that has all its copies in too few racks.
+    NoRespread,
 }
 
 impl Bug {

@@ -3,6 +3,8 @@
 //! It reports itself full while a reserve is still free. Half of that is for appends, which by then are mostly
 //! acks, and half for flushes and copies. If a write fails for lack of room all the same, the node refuses appends
 //! at once, and tries the write again later.
+//!
+//! Long before that it stops taking over other nodes' seats, so that repair never fills it for publishes.
 
 use std::time::Duration;
 
@@ -17,6 +19,9 @@ const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// This many inodes stand for the whole reserve, unless they are over a quarter of all. That is two rolls of 2,048 shards.
 const RESERVE_FILES: u64 = 8192;
+
+/// Beyond its reserve, a node keeps this part of all its room from the seats of other nodes.
+const PUBLISHES_PART: u64 = 10;
 
 /// What the file system has left.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +57,8 @@ pub(crate) struct Space {
     /// The configured capacity, less what the journal may grow to.
     capacity: u64,
     reserve: u64,
+    /// What is kept for publishes, as of the last measurement.
+    headroom: u64,
     status: Status,
     /// `None` while a measurement is under way.
     next_measurement: Option<Time>,
@@ -85,6 +92,21 @@ impl Space {
         let free_bytes = free.as_bytes(self.reserve).min(self.capacity.saturating_sub(used));
         let room = if self.is_exhausted() { Room::None } else { self.room_in(free_bytes) };
         self.status = Status { free_bytes, room };
+        self.headroom = free_bytes.saturating_add(used) / PUBLISHES_PART;
+    }
+
+    /// Whether repair may move other nodes' seats here.
+    pub fn has_spare_room(&self) -> bool {
+        self.status.room == Room::Ample
+            && self.status.free_bytes >= self.reserve.saturating_add(self.headroom)
+    }
+
+    /// The free bytes as a [`Presence`](ledger::Presence) gives them.
+    pub fn offered_bytes(&self) -> u64 {
+        match self.status.free_bytes.checked_ilog2() {
+            Some(bits) if self.has_spare_room() => 1 << bits,
+            _ => u64::from(self.status.room == Room::Ample),
+        }
     }
 
     fn room_in(&self, free_bytes: u64) -> Room {

@@ -36,7 +36,8 @@ pub struct Config {
     pub etcd: metadata::Location,
     /// The directory in which the node keeps all its data. It is created if need be, and locked while the node runs.
     pub data_dir: PathBuf,
-    /// Give nodes that may fail together the same rack, and copies are spread over different racks.
+    /// Give nodes that may fail together, such as those of one zone, the same rack. With three or more, the cluster
+    /// outlives any one, and a node that names none gets no seats.
     pub rack: Option<String>,
 
     /// The memory that the node is sized for. An eighth holds entries on their way to their files, and an eighth

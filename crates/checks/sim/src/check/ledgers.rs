@@ -53,6 +53,8 @@ pub struct Ledgers {
     pub wall_millis: u64,
     /// The shards for which an operator has accepted a loss.
     pub have_accepted_loss: BTreeSet<ShardId>,
+    /// Each storage node's rack, while no receipt may rest on one. A node that names none could be in any.
+    pub racks: Option<Vec<Option<usize>>>,
     replication: Replication,
     written: BTreeMap<(Chain, Position), Written>,
     reigns: Reigns,
@@ -65,6 +67,7 @@ impl Ledgers {
         Self {
             wall_millis: 0,
             have_accepted_loss: BTreeSet::new(),
+            racks: None,
             replication,
             written: BTreeMap::new(),
             reigns: BTreeMap::new(),
@@ -184,7 +187,7 @@ impl Ledgers {
         ensure!(actual == extent, RightAnswer, "{chain:?} closes {generation} at {extent:?}, not {actual:?}");
     }
 
-    /// An entry that is about to be treated as confirmed. Its bytes must have reached enough disks.
+    /// An entry that is about to be treated as confirmed. Its bytes must have reached enough disks, and racks.
     pub fn durable(&mut self, chain: Chain, position: Position) -> &Written {
         let Some(written) = self.written.get_mut(&(chain, position)) else {
             violated!(Durable, "{chain:?} {position:?} is treated as confirmed, but was never written")
@@ -192,23 +195,36 @@ impl Ledgers {
         if !written.known_durable {
             let finder = Finder::new(&written.payload.bytes);
             let needed = self.replication.ack_quorum();
-            let copies_within = |syncs: usize| {
-                let has_synced = |writes: &&Vec<(Step, Bytes)>| {
+            let racks_of = |nodes: &[usize]| {
+                let racks = self.racks.as_ref()?;
+                Some(nodes.iter().filter_map(|&node| racks[node]).collect::<BTreeSet<_>>().len())
+            };
+            let is_enough =
+                |nodes: &[usize]| nodes.len() >= needed && racks_of(nodes).is_none_or(|it| it > 1);
+            let holders_within = |syncs: usize| {
+                let mut nodes = Vec::new();
+                for (&node, writes) in &self.synced {
                     let since = writes.partition_point(|(at, _)| *at < written.at);
-                    writes[since..].iter().take(syncs).any(|(_, bytes)| finder.find(bytes).is_some())
-                };
-                self.synced.values().filter(has_synced).take(needed).count()
+                    let mut writes = writes[since..].iter().take(syncs);
+                    if !is_enough(&nodes) && writes.any(|(_, bytes)| finder.find(bytes).is_some()) {
+                        nodes.push(node);
+                    }
+                }
+                nodes
             };
             // The short search spares a long run from reading all that the disks without a copy have synced since.
-            let copies = if copies_within(SYNCS_SEARCHED_FIRST) == needed {
-                needed
-            } else {
-                copies_within(usize::MAX)
-            };
+            let nodes = Some(holders_within(SYNCS_SEARCHED_FIRST)).filter(|nodes| is_enough(nodes));
+            let nodes = nodes.unwrap_or_else(|| holders_within(usize::MAX));
+            let copies = nodes.len();
             ensure!(
-                copies == needed,
+                copies >= needed,
                 Durable,
                 "{chain:?} {position:?} is treated as confirmed, but only {copies} disks have synced it"
+            );
+            ensure!(
+                is_enough(&nodes),
+                Racks,
+                "{chain:?} {position:?} is treated as confirmed, but only one rack has it, on the nodes {nodes:?}"
             );
             written.known_durable = true;
         }

@@ -190,6 +190,15 @@ impl Checker {
         self.limits_hold_from = self.limits_hold_from.min(self.wall_millis + 3_000);
     }
 
+    /// Gives each storage node's rack while the cluster is promised to outlive one.
+    pub fn promise_racks(&mut self, racks: Option<Vec<Option<usize>>>) {
+        self.ledgers.racks = racks;
+    }
+
+    pub fn are_racks_promised(&self) -> bool {
+        self.ledgers.racks.is_some()
+    }
+
     pub fn on_synced(&mut self, node: usize, bytes: Bytes) {
         let now = self.step();
         self.ledgers.note_synced(now, node, bytes);

@@ -21,6 +21,8 @@ pub enum Promise {
     StoredOnce,
     #[strum(to_string = "promise 7, a fault never costs a right answer")]
     RightAnswer,
+    #[strum(to_string = "promise 8, the cluster outlives any one rack")]
+    Racks,
     #[strum(to_string = "progress after healing")]
     Progress,
     #[strum(to_string = "no node panics or stops unasked")]
@@ -35,6 +37,13 @@ pub struct Violation {
     pub evidence: String,
 }
 
+impl Violation {
+    /// Ends the run.
+    pub(crate) fn raise(self) -> ! {
+        std::panic::resume_unwind(Box::new(self))
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "[{}] {}", self.promise, self.evidence)
@@ -44,10 +53,11 @@ impl fmt::Display for Violation {
 /// Ends the run with a [`Violation`].
 macro_rules! violated {
     ($promise:ident, $($evidence:tt)*) => {
-        std::panic::resume_unwind(Box::new($crate::check::Violation {
+        $crate::check::Violation {
             promise: $crate::check::Promise::$promise,
             evidence: format!($($evidence)*),
-        }))
+        }
+        .raise()
     };
 }
 

@@ -17,10 +17,10 @@ impl World {
         }
     }
 
-    /// The command refuses a drain that leaves fewer nodes than a generation has seats.
+    /// The command refuses a drain that leaves fewer nodes than a generation has seats, or too few racks for them.
     pub(super) fn cancel_hopeless_drain(&mut self) {
         let (lost, seats) = (self.nemesis.lost, self.scenario.settings.replication.seats());
-        let others = self.storage.len() - 1 - usize::from(lost.is_some());
+        let others = self.scenario.storage_nodes - 1 - usize::from(lost.is_some());
         self.nemesis.drained.take_if(|node| others < seats || lost == Some(*node));
     }
 
@@ -30,6 +30,11 @@ impl World {
         // A node that has come back on a new disk is in service again.
         if self.metadata.storage(&name).is_none_or(|record| record.state != StorageState::Draining) {
             self.apply(Act::SetState(node, StorageState::Draining));
+        }
+        if self.seats_without(node) < self.scenario.settings.replication.write_quorum() {
+            self.nemesis.drained = None;
+            self.apply(Act::SetState(node, StorageState::Active));
+            return None;
         }
         let (open, closed) = at_once(seats::count(&self.metadata.store, &name));
         if open + closed > 0 {

@@ -8,6 +8,7 @@ mod admin;
 mod bad_disk;
 mod drain;
 mod plot;
+mod racks;
 mod restore;
 mod supervisor;
 
@@ -52,6 +53,10 @@ pub enum Fault {
     /// An operator declares a node lost that is only out of reach.
     MisjudgeStorage,
     PowerOffEverything,
+    PowerOffRack,
+    IsolateRack,
+    /// A storage node restarts in another rack.
+    RelabelStorage,
     Isolate,
     IsolateOneWay,
     /// Two nodes lose each other, one way or both.
@@ -260,6 +265,9 @@ impl World {
                 self.nodes().into_iter().for_each(|host| self.crash(host, true));
                 self.start_metadata_cold(self.metadata.store.clone());
             }
+            Fault::PowerOffRack => self.power_off_rack(node, broker)?,
+            Fault::IsolateRack => self.isolate_rack(node, broker)?,
+            Fault::RelabelStorage => self.relabel(node)?,
             Fault::Isolate => self.cut(vec![on_either], self.all_but(on_either), true),
             Fault::IsolateOneWay => self.cut(vec![on_either], self.all_but(on_either), false),
             Fault::CutLink => {
@@ -337,6 +345,9 @@ impl World {
             Act::SetState(node, state) => {
                 self.metadata.store.set_storage_state(&Host::Storage(node).name(), state);
                 self.metadata.notify(&mut self.env);
+                if !self.has_enough_racks() {
+                    self.env.checker.promise_racks(None);
+                }
             }
         }
     }

@@ -7,7 +7,7 @@ mod reconciling;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledger::protocol::{Reply, Request, Room};
+use ledger::protocol::{Reply, Request};
 use ledger::reconcile::Answer;
 use ledger::{ClusterId, DiskId, Incarnation, Key, Presence, Ranges, Seat, StorageRecord, StorageState};
 use storage_engine::reconciler::{Input, Progress};
@@ -24,6 +24,7 @@ use crate::dice::Dice;
 use crate::disk::{Disk, Platter};
 use crate::env::{Env, Event, Moment};
 use crate::host::{Address, Host};
+use crate::layout::rack_name;
 use crate::network::{Packet, Socket};
 use crate::scenario::{Scenario, draw_store_settings};
 use crate::trace::note;
@@ -48,6 +49,7 @@ pub struct DiskFailed;
 
 pub struct Storage {
     pub number: usize,
+    pub rack: Option<usize>,
     pub clock: Clock,
     pub disk: Disk,
     /// An old copy of the disk, which a careless operator may restore.
@@ -75,7 +77,8 @@ struct Process {
 impl Storage {
     pub fn new(number: usize, mut dice: Dice, scenario: &Scenario) -> Self {
         let (clock, job_micros_max) = (Clock::new(&mut dice, scenario.has_skew), scenario.job_micros_max);
-        Self { number, clock, disk: Disk::default(), backup: None, job_micros_max, dice, process: None }
+        let rack = scenario.layout.rack_of(number, scenario.all_storage_nodes());
+        Self { number, rack, clock, disk: Disk::default(), backup: None, job_micros_max, dice, process: None }
     }
 
     pub fn host(&self) -> Host {
@@ -96,14 +99,7 @@ impl Storage {
     }
 
     pub fn presence(&self) -> Option<Presence> {
-        let node = &self.process.as_ref()?.node;
-        let free_bytes = node
-            .status()
-            .free_bytes
-            .checked_ilog2()
-            .filter(|_| node.status().room == Room::Ample)
-            .map_or(0, |bits| 1 << bits);
-        Some(Presence { incarnation: node.seat().incarnation, free_bytes })
+        Some(self.process.as_ref()?.node.presence())
     }
 
     pub fn is_running(&self) -> bool {
@@ -142,7 +138,7 @@ impl Storage {
             http_port: 0,
             disk: seat.disk,
             incarnation: seat.incarnation,
-            rack: (scenario.racks > 0).then(|| format!("rack-{}", self.number % scenario.racks).into()),
+            rack: self.rack.map(rack_name),
             state: StorageState::Active,
             standing: Default::default(),
         })

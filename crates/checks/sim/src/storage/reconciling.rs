@@ -154,7 +154,9 @@ impl Reconciling {
                     env.checker.on_task(node.seat(), &task);
                     if matches!(
                         task,
-                        storage_engine::Maintenance::Store(..) | storage_engine::Maintenance::Drop { .. }
+                        storage_engine::Maintenance::Store(..)
+                            | storage_engine::Maintenance::Adopt(..)
+                            | storage_engine::Maintenance::Drop { .. }
                     ) {
                         env.pass(Moment::Reconciling, self.host);
                     }

@@ -10,6 +10,7 @@ use probe::Bug;
 
 use super::{Decision, Env, unconfirmed_weight};
 use crate::protocol::{Copy, Fence};
+use crate::racks::Rack;
 use crate::{Holder, Seat, Time};
 
 /// How many full parts a lane's recoveries together may have on their way to one node.
@@ -97,28 +98,42 @@ impl Copying {
         }
     }
 
-    /// The seats take the copy, and one more substitute whenever it has made no progress for a while.
+    /// The seats take the copy, and one more substitute whenever it has made no progress for a while. That one is
+    /// from the rack that has the fewest copies so far.
     fn choose_takers(&mut self, seats: &[Option<Seat>], env: &Env) {
         if std::mem::take(&mut self.has_advanced) {
             self.substitute_at = env.now.time + env.timeouts.slow();
         }
-        let mut wants_substitute = self.substitute_at <= env.now.time;
+        let wants_substitute = self.substitute_at <= env.now.time;
         if wants_substitute {
             self.substitute_at = env.now.time + env.timeouts.hedge();
         }
+        let mut substitutes = Vec::new();
         for (_, node) in env.nodes.iter() {
             let Some(run) = node.occupant() else { continue };
             let holder = run.holder();
             if self.is_done_by(&holder) || self.takers.iter().any(|taker| taker.run == *run) {
                 continue;
             }
-            let is_seat = seats.iter().flatten().any(|seat| seat.holder() == holder);
-            if is_seat || (wants_substitute && !node.record.has_lost(holder.disk)) {
-                wants_substitute &= is_seat;
-                self.takers.retain(|taker| taker.run.node != run.node);
-                self.takers.push(Taker { run: run.clone(), next: 0, sent: None });
+            if seats.iter().flatten().any(|seat| seat.holder() == holder) {
+                self.add_taker(run);
+            } else if wants_substitute && !node.record.has_lost(holder.disk) {
+                substitutes.push((run, node.record.rack.as_ref()));
             }
         }
+        let copies_in = |rack: Rack| {
+            let runs = self.done_by.iter().chain(self.takers.iter().map(|taker| &taker.run));
+            runs.filter(|run| rack.is_some() && env.nodes.rack_of(&run.node) == rack).count()
+        };
+        substitutes.retain(|&(_, rack)| env.nodes.racks().admits(env.replication, rack, []));
+        if let Some((run, _)) = substitutes.into_iter().min_by_key(|&(_, rack)| copies_in(rack)) {
+            self.add_taker(run);
+        }
+    }
+
+    fn add_taker(&mut self, run: &Seat) {
+        self.takers.retain(|taker| taker.run.node != run.node);
+        self.takers.push(Taker { run: run.clone(), next: 0, sent: None });
     }
 
     pub fn on_copied(&mut self, run: &Seat, part: u64) {

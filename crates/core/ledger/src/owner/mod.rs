@@ -18,6 +18,7 @@ mod reader;
 mod recovery;
 mod report;
 mod roll;
+mod seating;
 mod shard_log;
 mod swap;
 mod takeover;

@@ -10,6 +10,7 @@ use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
 use crate::protocol::{Append, Class, Copy, Read, Room, Status, TailRead, Welcome};
+use crate::racks::{Rack, Racks};
 use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts};
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
@@ -74,6 +75,7 @@ pub struct Nodes {
     by_name: IndexMap<NodeName, Node, FxBuildHasher>,
     /// Those that may have outgoing requests. A flush visits these few, however many nodes there are.
     addressed: Vec<NodeName>,
+    racks: Racks,
     connected: usize,
     changed: bool,
 }
@@ -229,6 +231,15 @@ impl Nodes {
         self.by_name.iter_mut()
     }
 
+    /// The racks that their records name.
+    pub fn racks(&self) -> &Racks {
+        &self.racks
+    }
+
+    pub(super) fn rack_of(&self, name: &str) -> Rack<'_> {
+        self.get(name)?.record.rack.as_ref()
+    }
+
     /// How many have a write connection that has been welcomed.
     pub fn connected(&self) -> usize {
         self.connected
@@ -266,6 +277,7 @@ impl Nodes {
                 self.by_name.shift_remove(&name);
             }
         }
+        self.racks = Racks::of(self.by_name.values().map(|node| &node.record));
     }
 
     /// The node has accepted a new write connection.

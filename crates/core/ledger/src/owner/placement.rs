@@ -1,15 +1,16 @@
-//! Choosing the seats of a new generation: healthy nodes first, then across racks, then those of the
-//! lane's [copyset], then the least used.
+//! Choosing the seats of a new generation. Within [what the racks allow](crate::racks), healthy nodes come first, then
+//! those in further racks, then those of the lane's [copyset], then the least used.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::RngExt;
+use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use super::copyset::{self, Member};
-use super::{Env, Health, Node};
+use super::{Env, Health, Node, seating};
 use crate::protocol::Room;
+use crate::racks::{self, Rack};
 use crate::{NodeName, Seat, Standing, StorageState};
 
 /// All lanes together may have unconfirmed at most the cluster's free space divided by this. It is large because a
@@ -28,15 +29,54 @@ struct Candidate {
 impl Env {
     /// The health of the best write set to be had, or `None` if it would make no ack quorum.
     pub(super) fn best_health(&self) -> Option<usize> {
-        let mut seats = 0;
-        let mut sum = 0;
+        let best = self.best_seats(self.replication.write_quorum(), |node| self.health_for_seats(node));
+        (best.len() >= self.replication.ack_quorum()).then(|| best.iter().map(|&it| it as usize).sum())
+    }
+
+    /// The healths of the best nodes that may share a write set, best first. Every shard asks at every tick, so it stops
+    /// once it has `enough`.
+    fn best_seats(&self, enough: usize, health_of: impl Fn(&Node) -> Health) -> SmallVec<[Health; 8]> {
+        let mut best = SmallVec::new();
+        let mut racks = SmallVec::<[Rack; 8]>::new();
+        let share_max = self.nodes.racks().share_max(self.replication, self.replication.write_quorum());
         for health in [Health::Good, Health::Poor, Health::Full] {
-            let alike = |(_, node): &(_, &Node)| self.health_for_seats(node) == health;
-            let count = self.nodes.iter().filter(alike).take(self.replication.write_quorum() - seats).count();
-            seats += count;
-            sum += count * health as usize;
+            for (_, node) in self.nodes.iter().filter(|(_, node)| health_of(node) == health) {
+                let rack = node.record.rack.as_ref();
+                let taken = || racks.iter().filter(|&&other| other == rack).count();
+                if share_max.is_none_or(|share_max| rack.is_some() && taken() < share_max) {
+                    best.push(health);
+                    racks.push(rack);
+                }
+                if best.len() == enough {
+                    return best;
+                }
+            }
         }
-        (seats >= self.replication.ack_quorum()).then_some(sum)
+        best
+    }
+
+    /// Whether a new generation would be better spread than one with these seats. That happens when a rack returns to a
+    /// cluster that has too few for a limit, or is added to it.
+    pub(super) fn could_spread(&self, seats: &[Option<Seat>]) -> bool {
+        let racks = self.nodes.racks();
+        if racks.count() < 2 {
+            return false;
+        }
+        let seats: SmallVec<[_; 8]> =
+            seats.iter().map(|seat| Some(self.nodes.rack_of(&seat.as_ref()?.node))).collect();
+        let enough = self.replication.write_quorum();
+        let reached = racks::distinct(seats.iter().flatten().copied(), enough);
+        let good = self.nodes.iter().filter(|(_, node)| self.is_good_for_seats(node));
+        let within_reach = || racks::distinct(good.map(|(_, node)| node.record.rack.as_ref()), reached + 1);
+        racks.is_crowded(self.replication, &seats) || (reached < enough && within_reach() > reached)
+    }
+
+    fn is_good_for_seats(&self, node: &Node) -> bool {
+        self.health_for_seats(node) == Health::Good && self.may_have_seats(node)
+    }
+
+    fn may_have_seats(&self, node: &Node) -> bool {
+        self.nodes.racks().admits(self.replication, node.record.rack.as_ref(), [])
     }
 
     /// How well a node would take a new generation. Only a member takes one, and only under the roll call it signed.
@@ -50,55 +90,45 @@ impl Env {
     /// use up that node's reserve, and the first that no seat took would hold up every ack and barrier behind it.
     pub fn is_out_of_room(&self) -> bool {
         let quorum = self.replication.ack_quorum();
-        let with_room = self.count(Health::Good, quorum) + self.count(Health::Poor, quorum);
-        with_room < quorum && self.count(Health::Full, 1) > 0
+        let best = self.best_seats(quorum, |node| node.health(self.now.time));
+        let is_full = |(_, node): (_, &Node)| node.health(self.now.time) == Health::Full;
+        best.contains(&Health::Full) || (best.len() < quorum && self.nodes.iter().any(is_full))
     }
 
     /// How much this lane may have unconfirmed without risk to the reserves. When the last nodes fill, what
     /// is on its way must still fit, or it would stop the acks and trims that make room.
     pub fn room_for_unconfirmed(&self) -> usize {
-        let has_room =
-            |node: &&Node| node.record.state == StorageState::Active && node.status().room == Room::Ample;
+        let has_room = |node: &&Node| {
+            node.record.state == StorageState::Active
+                && node.status().room == Room::Ample
+                && self.may_have_seats(node)
+        };
         let nodes = self.nodes.iter().map(|(_, node)| node).filter(has_room);
         let free = nodes.map(|node| node.status().free_bytes).fold(0, u64::saturating_add);
         let share = free as usize / self.replication.write_quorum() / self.rank.lanes / UNCONFIRMED_PART;
         share.max(UNCONFIRMED_BYTES_MIN)
     }
 
-    /// Counts the nodes of this health, up to `enough`. Every shard asks at every tick, so it stops early.
-    fn count(&self, health: Health, enough: usize) -> usize {
-        self.nodes.iter().filter(|(_, node)| node.health(self.now.time) == health).take(enough).count()
-    }
-
-    /// Up to E good seats. Poor, full and then empty ones serve only to make up a write set.
+    /// Up to E good seats, as many as the racks allow. Poor, full and then empty ones serve only to make up a write set.
     pub(super) fn choose_seats(&mut self) -> Option<Vec<Option<Seat>>> {
         self.best_health()?;
-        let mut candidates = self.candidates();
+        let candidates = self.candidates();
+        let traits: Vec<_> = candidates.iter().map(|it| (it.health, it.rack.as_ref())).collect();
+        let seat = |count| seating::seat(&traits, count, self.nodes.racks(), self.replication);
         let write_quorum = self.replication.write_quorum();
-        let good = candidates.iter().filter(|candidate| candidate.health == Health::Good).count();
-        let count = good.clamp(write_quorum, self.replication.seats());
+        let striped = (write_quorum + 1..=self.replication.seats()).rev().find_map(|count| {
+            let chosen = seat(count);
+            let good = chosen.iter().filter(|&&index| candidates[index].health == Health::Good);
+            (good.count() == count).then_some(chosen)
+        });
+        let chosen = striped.unwrap_or_else(|| seat(write_quorum));
 
-        let mut chosen: Vec<Candidate> = Vec::with_capacity(count);
-        while chosen.len() < count && !candidates.is_empty() {
-            let place = chosen.len();
-            let rack_clashes = |candidate: &Candidate| {
-                let shares_write_set =
-                    |other: usize| (place - other).min(count - (place - other)) < write_quorum;
-                let same_rack =
-                    |other: usize| candidate.rack.is_some() && chosen[other].rack == candidate.rack;
-                (0..place).filter(|&other| shares_write_set(other) && same_rack(other)).count()
-            };
-            let best = (0..candidates.len())
-                .min_by_key(|&index| (Reverse(candidates[index].health), rack_clashes(&candidates[index])))
-                .expect("candidates remain");
-            chosen.push(candidates.remove(best));
+        let mut seats: Vec<_> =
+            chosen.into_iter().map(|index| Some(candidates[index].seat.clone())).collect();
+        for seat in seats.iter().flatten() {
+            self.nodes.get_mut(&seat.node).expect("a candidate is a known node").seats += 1;
         }
-
-        for candidate in &chosen {
-            self.nodes.get_mut(&candidate.seat.node).expect("a candidate is a known node").seats += 1;
-        }
-        let mut seats: Vec<_> = chosen.into_iter().map(|candidate| Some(candidate.seat)).collect();
-        seats.resize(count, None);
+        seats.resize(seats.len().max(write_quorum), None);
         Some(seats)
     }
 
@@ -158,7 +188,8 @@ impl Env {
     /// the ring would put it all on its neighbours.
     fn shares(&self) -> BTreeMap<NodeName, f64> {
         let roomiest = self.roomiest();
-        let active = self.nodes.iter().filter(|(_, node)| node.record.state == StorageState::Active);
+        let is_active = |node: &Node| node.record.state == StorageState::Active && self.may_have_seats(node);
+        let active = self.nodes.iter().filter(|(_, node)| is_active(node));
         let members = active.map(|(name, node)| Member {
             name,
             rack: node.record.rack.as_ref(),
@@ -251,12 +282,12 @@ mod tests {
 
     /// Three racks must repeat, and the order of the nodes' crowding tempts it to repeat them too soon.
     #[test]
-    fn a_rack_is_used_again_as_soon_as_no_write_set_would_have_it_twice_and_no_sooner() {
+    fn a_rack_is_used_again_only_where_no_write_set_would_have_it_twice() {
         let names = ["a1", "a2", "b1", "b2", "c1", "c2", "d1", "e1"];
         let mut env = env(7, &names);
         (0..).zip(names).for_each(|(rank, name)| env.nodes.get_mut(name).unwrap().seats = 2 * rank);
         let seats = env.choose_seats().unwrap().into_iter().flatten().map(|seat| seat.node);
-        assert_eq!(Vec::from_iter(seats), ["a1", "b1", "c1", "a2", "b2", "c2", "d1"]);
+        assert_eq!(Vec::from_iter(seats), ["a1", "b1", "c1", "d1", "a2", "b2", "c2"]);
     }
 
     #[test]

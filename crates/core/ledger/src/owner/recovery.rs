@@ -228,7 +228,12 @@ impl Recovery {
     pub fn outcome(&self, env: &Env) -> Option<Option<ClosedGeneration>> {
         let Copying { decision, done_by, .. } = self.copying.as_ref()?;
         let done_by: Vec<_> = done_by.iter().map(Seat::holder).collect();
-        let extra = extra_holders(self.replication, &self.generation.seats, &decision.recovered, &done_by)?;
+        let admit = |node: &NodeName, beside: &[&NodeName]| {
+            let beside = beside.iter().map(|other| env.nodes.rack_of(other));
+            env.nodes.racks().admits(self.replication, env.nodes.rack_of(node), beside)
+        };
+        let extra =
+            extra_holders(self.replication, &self.generation.seats, &decision.recovered, &done_by, admit)?;
         Some(self.generation.close(decision.ends.clone(), extra, env.now.wall))
     }
 }

@@ -47,7 +47,7 @@ pub(super) struct Roller {
     last_attempt: Time,
     next_attempt: Time,
     too_old_at: Time,
-    /// Since when a seat's node has been out of reach.
+    /// Since when a seat's node has been out of reach, or has restarted.
     absent_since: Option<Time>,
 }
 
@@ -114,14 +114,15 @@ impl Roller {
         self.next_attempt = Time::NEVER;
         let Some(best) = env.best_health() else { return };
         let is_old = writer.confirmed().entries > 0 && self.too_old_at <= env.now.time;
-        // An empty seat is sure that it holds nothing, but a recovery may have to wait for a silent one for ever.
+        // An empty seat is sure that it holds nothing. A recovery may have to wait for a silent one for ever, and for
+        // any other beside one that has restarted.
         let since = self.absent_since.unwrap_or(env.now.time);
         self.absent_since = writer.has_absent_seat(env).then_some(since);
         let is_deserted = self.absent_since.is_some_and(|since| env.now.time - since >= env.timeouts.dead());
         if best > writer.health(env) {
             let stuck = !writer.has_quorums_of(Health::Good, env);
             self.next_attempt = self.last_attempt + if stuck { RETRY_SWAP } else { env.timeouts.slow() };
-        } else if is_old || is_deserted || self.requested {
+        } else if is_old || is_deserted || self.requested || env.could_spread(&writer.generation().seats) {
             self.next_attempt = self.last_attempt + env.timeouts.slow();
         }
     }

@@ -329,9 +329,9 @@ impl Writer {
         self.replication.write_sets().map(|set| set.iter().map(of).sum()).min().unwrap_or(0)
     }
 
-    /// Whether some seat's node is out of reach, so that a recovery might have to wait for it.
+    /// Whether the process that got some seat is out of reach or gone, so that a recovery might have to wait.
     pub fn has_absent_seat(&self, env: &Env) -> bool {
-        let is_absent = |seat: &Seat| env.nodes.get(&seat.node).and_then(Node::occupant).is_none();
+        let is_absent = |seat: &Seat| !env.nodes.get(&seat.node).is_some_and(|node| node.occupies(seat));
         self.generation.seats.iter().flatten().any(is_absent)
     }
 

@@ -9,12 +9,14 @@
 mod plan;
 mod roster;
 mod share;
+mod target;
 
 use probe::Bug;
 
 pub use plan::{offer, plan, resign, settle};
 pub use roster::Roster;
 pub use share::{Gap, gaps};
+pub use target::Outlook;
 
 use crate::lineage::Provenance;
 use crate::roll_call::{Roll, RollCall, Signature};

@@ -4,14 +4,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use smol_str::SmolStr;
+use smallvec::SmallVec;
 
-use crate::{Holder, NodeName, Presence, StorageRecord, StorageState, Time};
+use crate::racks::{Rack, Racks};
+use crate::{ClosedGeneration, Holder, NodeName, Presence, Replication, StorageRecord, StorageState, Time};
+
+/// Repair waits this many times as long for a rack as for a node.
+const RACK_PATIENCE: u32 = 30;
 
 /// Every storage node's record, and whether its lease is alive.
 #[derive(Debug)]
 pub struct Roster {
     nodes: BTreeMap<NodeName, Node>,
+    racks: Racks,
     /// How long a node may be absent before its seats are repaired.
     patience: Duration,
 }
@@ -27,18 +32,22 @@ enum Life {
     Present(Presence),
     /// Its lease has ended, and its seats are repaired if it is not back by this time.
     AbsentUntil(Time),
-    Overdue,
+    /// Its seats are repaired, but until this time only by nodes that leave their generations as well spread.
+    OverdueUntil(Time),
+    GivenUp,
 }
 
 impl Roster {
-    /// An empty roster. A node's seats are repaired once it has been absent for `patience`.
+    /// An empty roster. A node's seats are repaired once it has been absent for `patience`, or for thirty times as
+    /// long if they would then be in fewer racks.
     pub fn new(patience: Duration) -> Self {
-        Self { nodes: BTreeMap::new(), patience }
+        Self { nodes: BTreeMap::new(), racks: Racks::default(), patience }
     }
 
     /// Takes a node's record from the watch. A node not seen before counts as absent from `now`.
     pub fn set_record(&mut self, now: Time, name: NodeName, record: StorageRecord) {
         self.node(now, name).record = Some(record);
+        self.racks = Racks::of(self.nodes.values().flat_map(|node| &node.record));
     }
 
     /// Takes the news that a node's lease has begun or, with `None`, ended.
@@ -54,12 +63,18 @@ impl Roster {
     pub fn tick(&mut self, now: Time) -> bool {
         let mut changed = false;
         for (name, node) in &mut self.nodes {
-            if matches!(node.life, Life::AbsentUntil(until) if until <= now) {
+            if let Life::AbsentUntil(until) = node.life
+                && until <= now
+            {
                 tracing::info!(
                     "{name} has been absent for {:?}; any seats it has will be repaired",
                     self.patience
                 );
-                node.life = Life::Overdue;
+                node.life = Life::OverdueUntil(until + self.patience.saturating_mul(RACK_PATIENCE - 1));
+                changed = true;
+            }
+            if matches!(node.life, Life::OverdueUntil(until) if until <= now) {
+                node.life = Life::GivenUp;
                 changed = true;
             }
         }
@@ -68,7 +83,10 @@ impl Roster {
 
     /// When [`Roster::tick`] next has something to do.
     pub fn deadline(&self) -> Time {
-        let until = |node: &Node| if let Life::AbsentUntil(until) = node.life { until } else { Time::NEVER };
+        let until = |node: &Node| match node.life {
+            Life::AbsentUntil(until) | Life::OverdueUntil(until) => until,
+            Life::Present(_) | Life::GivenUp => Time::NEVER,
+        };
         self.nodes.values().map(until).min().unwrap_or(Time::NEVER)
     }
 
@@ -96,20 +114,59 @@ impl Roster {
     /// Whether its seats should go to other nodes.
     pub(super) fn is_leaving(&self, holder: &Holder) -> bool {
         let Some(Node { record: Some(record), life }) = self.nodes.get(&holder.node) else { return false };
-        matches!(life, Life::Overdue) || record.disk != holder.disk || record.state != StorageState::Active
+        matches!(life, Life::OverdueUntil(_) | Life::GivenUp)
+            || record.disk != holder.disk
+            || record.state != StorageState::Active
     }
 
-    /// The disks that can take a seat, with their free bytes.
-    pub(super) fn targets(&self) -> impl Iterator<Item = (Holder, u64)> {
-        self.nodes.iter().filter_map(|(name, node)| {
-            let record = node.record.as_ref().filter(|record| record.state == StorageState::Active)?;
-            let Life::Present(Presence { free_bytes: free_bytes @ 1.., .. }) = node.life else { return None };
-            Some((Holder { node: name.clone(), disk: record.disk }, free_bytes))
+    /// The disks that can take a seat, with the room that they have.
+    pub(super) fn targets(&self) -> impl Iterator<Item = (Holder, Presence)> {
+        self.active().filter_map(|(name, record, life)| {
+            let Life::Present(presence @ Presence { free_bytes: 1.., .. }) = life else { return None };
+            Some((Holder { node: name.clone(), disk: record.disk }, presence))
         })
     }
 
-    pub(super) fn rack(&self, name: &str) -> Option<&SmolStr> {
+    /// The absent nodes that may well return, and could then take a seat.
+    pub(super) fn awaited(&self) -> impl Iterator<Item = &NodeName> {
+        let is_awaited = |life| matches!(life, Life::AbsentUntil(_) | Life::OverdueUntil(_));
+        self.active().filter_map(move |(name, _, life)| is_awaited(life).then_some(name))
+    }
+
+    fn active(&self) -> impl Iterator<Item = (&NodeName, &StorageRecord, Life)> {
+        self.nodes.iter().filter_map(|(name, node)| {
+            Some((
+                name,
+                node.record.as_ref().filter(|record| record.state == StorageState::Active)?,
+                node.life,
+            ))
+        })
+    }
+
+    /// The holder that plans a generation's repairs.
+    pub fn planner_of<'a>(&self, closed: &'a ClosedGeneration) -> Option<&'a Holder> {
+        // A node that an operator has just declared lost is still present, until its lease ends.
+        let present = closed.holders().filter(|holder| self.is_present(&holder.node));
+        present.min_by_key(|holder| !self.is_readable(holder))
+    }
+
+    /// The racks that the nodes' records name.
+    pub fn racks(&self) -> &Racks {
+        &self.racks
+    }
+
+    /// The rack that the node's record names.
+    pub fn rack(&self, name: &str) -> Rack<'_> {
         self.record(name)?.rack.as_ref()
+    }
+
+    /// Whether the generation's seats are in fewer racks than they could be, if every node ran and had room.
+    pub fn is_badly_spread(&self, closed: &ClosedGeneration, replication: Replication) -> bool {
+        let rack_of = |seat: &Option<Holder>| Some(self.rack(&seat.as_ref()?.node));
+        self.racks.count() > 1
+            && self
+                .racks
+                .could_spread(replication, &closed.seats.iter().map(rack_of).collect::<SmallVec<[_; 8]>>())
     }
 
     /// The node's record as the watch last showed it.

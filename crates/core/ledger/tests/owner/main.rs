@@ -14,6 +14,7 @@ mod large_tails;
 mod nodes;
 mod pacing;
 mod placement;
+mod racks;
 mod reading;
 mod recovery;
 mod roll_call;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use ledger::protocol::{Class, EntryKey, Reply, Room, Status};
 use ledger::replica::Replica;
 use ledger::witness::Witness;
-use ledger::{ClusterId, Seat, Time, Timeouts};
+use ledger::{ClusterId, Presence, Seat, Time, Timeouts};
 
 pub use self::open::Setup;
 use crate::job::{Outcome, Work};
@@ -95,6 +95,11 @@ impl Node {
         self.space.status()
     }
 
+    /// What the other nodes are told of it, to plan repairs by.
+    pub fn presence(&self) -> Presence {
+        Presence { incarnation: self.seat().incarnation, free_bytes: self.space.offered_bytes() }
+    }
+
     /// While this is false, leave the requests of [`Class::Write`] connections unread: the disk is
     /// behind. A node with no room reads on, since it refuses appends and must still answer fences.
     pub fn accepts_appends(&self) -> bool {
@@ -151,7 +156,11 @@ impl Node {
             Maintenance::Store(..) if self.status().room < Room::Ample => {
                 result = Some(MaintenanceResult::Full)
             }
-            Maintenance::Store(key, _) => self.replica.observe(*key),
+            Maintenance::Adopt(..) if !self.space.has_spare_room() => result = Some(MaintenanceResult::Full),
+            Maintenance::Store(key, entries) | Maintenance::Adopt(key, entries) => {
+                self.space.consume(ledger::payload_bytes(entries));
+                self.replica.observe(*key);
+            }
             Maintenance::Drop { key, .. } => self.store.discard(*key),
             Maintenance::Note(_) => {
                 result = Some(MaintenanceResult::Noted {

@@ -49,6 +49,12 @@ pub struct Progress {
     pub behind: u64,
     /// How many of them have entries that no holder could supply at the last try.
     pub stuck: u64,
+    /// How many of those whose repairs this node plans are in fewer racks than they could be.
+    pub badly_spread: u64,
+    /// How many racks the active nodes name.
+    pub racks: u64,
+    /// This node names no rack, and so gets no seats, because the others' racks limit them.
+    pub lacks_rack: bool,
     /// Generations on this disk that belong to a history which the metadata store does not have.
     pub foreign: u64,
     /// Payload bytes fetched from other nodes since the process started.

@@ -131,6 +131,7 @@ impl Reconciler {
         let named = || self.cx.generations.values().filter(|state| state.record.is_some());
         let behind = || named().filter(|state| !state.is_complete(&self.cx.me.holder()));
         let own = self.cx.roster.record(&self.cx.me.node);
+        let racks = self.cx.roster.racks();
         Progress {
             caught_up: self.cx.counts.caught_up && self.attendance.signed > Some(RollCallId::NONE),
             is_empty: self.attendance.signed == Some(RollCallId::NONE),
@@ -138,6 +139,9 @@ impl Reconciler {
             generations: named().count() as u64,
             behind: behind().count() as u64,
             stuck: behind().filter(|state| state.failures > 0).count() as u64,
+            badly_spread: named().filter(|state| state.is_badly_spread).count() as u64,
+            racks: racks.count() as u64,
+            lacks_rack: own.is_some_and(|own| !racks.admits(self.cx.replication, own.rack.as_ref(), [])),
             foreign: self.cx.generations.values().filter(|state| state.is_foreign).count() as u64,
             ..self.cx.counts
         }

@@ -54,10 +54,14 @@ impl Questions {
             return Some(Question::Rewrite { shard: key.shard, before: before.into(), after });
         }
         let before = state.record.as_ref()?;
+        state.is_badly_spread = cx.roster.is_badly_spread(&before.value, cx.replication)
+            && cx.roster.planner_of(&before.value).is_some_and(|planner| planner.node == me.node);
         let plan = || reconcile::plan(&before.value, &me.node, &cx.roster, cx.replication, &mut cx.rng);
-        let after = reconcile::settle(&before.value, before.revision, &me, state.complete_seats())
-            .or_else(|| resigns.then(|| reconcile::resign(&before.value, &me))?)
-            .or_else(|| self.is_following.then(plan)?)?;
+        let complete = state.complete_seats();
+        let after =
+            reconcile::settle(&before.value, before.revision, &me, complete, &cx.roster, cx.replication)
+                .or_else(|| resigns.then(|| reconcile::resign(&before.value, &me))?)
+                .or_else(|| self.is_following.then(plan)?)?;
         Some(Question::Rewrite { shard: key.shard, before: before.clone().into(), after: after.into() })
     }
 

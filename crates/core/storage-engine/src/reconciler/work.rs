@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ledger::protocol::{ReadId, ReadResult};
-use ledger::reconcile::gaps;
+use ledger::reconcile::{Outlook, gaps};
 use ledger::{Key, NodeName, Time};
 
 use super::Output;
@@ -132,6 +132,8 @@ impl Scheduler {
             probe::reached("reconcile: no room for a pull");
             self.end_pull(key, cx);
             cx.state(key).resigns = true;
+            // It cannot resign a seat of its own, and each try fetches entries only to throw them away.
+            cx.state(key).retry_at = cx.now + cx.tuning.pull_backoff(RESIGN_AFTER);
         } else {
             pull.on_stored();
         }
@@ -176,7 +178,9 @@ impl Scheduler {
                 Step::Wait(until) => return until,
                 Step::Store(entries) => {
                     cx.counts.pulled_bytes += ledger::payload_bytes(&entries);
-                    cx.start(Maintenance::Store(key, entries));
+                    let task =
+                        if takes_spare_room(key, cx) { Maintenance::Adopt } else { Maintenance::Store };
+                    cx.start(task(key, entries));
                 }
                 Step::Ask(_) if !may_ask => return Time::NEVER,
                 Step::Ask(_) if cx.now < self.pull_at => return self.pull_at,
@@ -224,6 +228,13 @@ fn copies_missing(key: Key, cx: &Context) -> usize {
     let seats = cx.generations[&key].closed().map_or(&[][..], |closed| &closed.seats);
     let others = seats.iter().flatten().filter(|holder| holder.node != cx.me.node);
     seats.len() - others.filter(|holder| cx.roster.is_readable(holder)).count()
+}
+
+fn takes_spare_room(key: Key, cx: &Context) -> bool {
+    cx.generations[&key].closed().is_some_and(|closed| {
+        let mut mine = closed.repairs.iter().filter(|repair| repair.target.node == cx.me.node);
+        mine.any(|repair| Outlook::new(closed, &cx.roster, cx.replication).takes_spare_room(repair))
+    })
 }
 
 fn begin(key: Key, work: Work, cx: &mut Context) {

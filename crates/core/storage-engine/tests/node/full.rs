@@ -161,3 +161,23 @@ fn a_journal_without_room_answers_a_fence_and_never_acknowledges_what_it_left_ou
         |reply: &Reply| if let Reply::Appended(answers) = reply { Some(answers[0].outcome) } else { None };
     assert_eq!(Vec::from_iter(rig.replies.iter().filter_map(outcome)), [Ok(()), Err(Refusal::Fenced)]);
 }
+
+#[test]
+fn other_nodes_seats_leave_a_tenth_of_the_room_to_publishes() {
+    let settings = Settings { capacity_bytes: Some(400 << 10), ..Settings::tiny() };
+    let mut rig = Rig::open(FaultyDisk::default(), Setup { settings, ..setup(1) }).unwrap();
+    assert!(rig.node.presence().has_spare_room());
+    let adopt = |&id: &u64| {
+        rig.pass_seconds(1);
+        rig.task(Maintenance::Adopt(KEY, entries(KEY, 1, 10 * id..10 * id + 10))) == MaintenanceResult::Full
+    };
+    (0..10_000).find(adopt).expect("it never stopped");
+    let status = rig.node.status();
+    assert!(
+        status.room == Room::Ample && status.free_bytes > settings.reserve_bytes + (30 << 10),
+        "{status:?}"
+    );
+    assert_eq!(rig.node.presence().free_bytes, 1);
+    assert_eq!(rig.task(Maintenance::Store(KEY, entries(KEY, 2, 0..1))), MaintenanceResult::Done);
+    rig.fill(key(2, 1), 1, 0..100);
+}

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use ledger::Replication;
+use ledger::racks::{RACKS_MIN, Racks};
 use toml::{Table, Value};
 
 use super::layout::{Layout, MOST_BROKER_THREADS, Place};
@@ -54,7 +56,7 @@ pub struct Args {
     /// How many of those must have synced it before it is acknowledged (Qa).
     #[arg(long, value_name = "N", default_value_t = 2)]
     ack_quorum: u8,
-    /// Spreads the storage nodes over this many racks.
+    /// Spreads the storage nodes over this many racks. With three or more, the cluster outlives any one.
     #[arg(long, value_name = "N")]
     racks: Option<std::num::NonZeroUsize>,
     /// Separate machines, as JSON: {"meta": ["a"], "storage": ["b", "c", "d"], "broker": ["e"]}
@@ -90,6 +92,7 @@ fn write(args: &Args) -> Result<Manifest> {
     }
     check_same_cluster(&dir, &layout, &configs)?;
     check_none_dropped(&dir, &layout)?;
+    args.check_racks(&layout, &configs, config_file(&dir, &layout.places[0]).exists())?;
 
     let mut nodes = Vec::new();
     for (place, config) in layout.places.iter().zip(configs) {
@@ -175,6 +178,36 @@ impl Args {
         );
         let storage = layout.places.iter().filter(|place| place.role == Role::Storage).count();
         ensure!(storage >= self.seats.into(), "{0} seats need --storage {0} or more", self.seats);
+        Ok(())
+    }
+
+    /// A cluster that exists is only told, since it runs all the same and may need these settings to grow.
+    fn check_racks(&self, layout: &Layout, configs: &[Table], exists: bool) -> Result<()> {
+        let replication = Replication::new(self.seats, self.write_quorum, self.ack_quorum)?;
+        let storage = layout.places.iter().zip(configs).filter(|(place, _)| place.role == Role::Storage);
+        let names: Vec<_> = storage.map(|(_, config)| Some(config.get("rack")?.as_str()?.into())).collect();
+        let racks: Racks = names.iter().map(Option::as_ref).collect();
+        let seats = replication.seats();
+        let problem = match racks.shortfall(replication) {
+            Some(shortfall) if racks.count() >= RACKS_MIN => {
+                format!("{shortfall}; choose --ack-quorum 2 or more")
+            }
+            Some(shortfall) => {
+                if racks.count() > 0 || self.hosts.is_some() {
+                    println!("{shortfall}. Three racks prevent that.");
+                }
+                return Ok(());
+            }
+            None if racks.room_for(replication, seats) == seats => return Ok(()),
+            None => format!(
+                "{seats} seats cannot be spread over these {} racks without {} seats of one write set in one of \
+                 them, which could then confirm a message alone; choose fewer --seats, or more --racks",
+                racks.count(),
+                self.ack_quorum
+            ),
+        };
+        ensure!(exists, problem);
+        println!("Note: {problem}.");
         Ok(())
     }
 
@@ -343,6 +376,26 @@ mod tests {
         init(dir.path(), "--brokers 2").unwrap();
         let refusal = init(dir.path(), "--shards 8").err().unwrap();
         assert!(refusal.to_string().contains("different shards"));
+    }
+
+    #[test]
+    fn a_layout_that_cannot_be_spread_is_refused_unless_its_cluster_exists() {
+        for (flags, is_accepted) in [
+            ("--racks 3 --storage 5", true),
+            ("--racks 3 --storage 6 --seats 6", true),
+            ("--racks 4 --storage 4 --seats 4", true),
+            ("--racks 3 --storage 5 --seats 5 --write-quorum 5 --ack-quorum 3", true),
+            ("--racks 2 --storage 5 --seats 5", true),
+            ("--racks 3 --storage 6 --seats 5", false),
+            ("--racks 3 --storage 6 --seats 4", false),
+            ("--racks 3 --storage 6 --seats 4 --write-quorum 4", false),
+            ("--racks 3 --ack-quorum 1", false),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            assert_eq!(init(dir.path(), flags).is_ok(), is_accepted, "{flags}");
+            init(dir.path(), flags.split_once("--racks").unwrap().1[2..].trim()).unwrap();
+            init(dir.path(), flags).unwrap();
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use ledger::StorageState;
 use metadata::{Client, Error, cluster, seats};
 
+use super::spread::Layout;
 use super::{Access, ensure_no_lost_history, storage_node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -21,6 +22,9 @@ pub struct Args {
     /// Put the node back into service.
     #[arg(long)]
     cancel: bool,
+    /// Do it although the cluster is then left with too few racks to outlive one.
+    #[arg(long, conflicts_with = "cancel")]
+    even_if_racks_are_too_few: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -43,7 +47,7 @@ pub fn run(args: &Args) -> Result<()> {
             (StorageState::Active | StorageState::Draining, false) => {}
         }
         ensure_no_lost_history(&etcd, name).await?;
-        check_room(&etcd, name).await?;
+        check_room(&etcd, name, args.even_if_racks_are_too_few).await?;
         cluster::set_storage_state(&etcd, name, StorageState::Draining).await?;
         await_empty(&etcd, name).await?;
         ensure_no_lost_history(&etcd, name).await?;
@@ -53,7 +57,7 @@ pub fn run(args: &Args) -> Result<()> {
     })
 }
 
-async fn check_room(etcd: &Client, name: &str) -> Result<()> {
+async fn check_room(etcd: &Client, name: &str, may_give_up_racks: bool) -> Result<()> {
     let (nodes, present) = (cluster::storage_nodes(etcd).await?, cluster::present_nodes(etcd).await?);
     let is_active = |other: &str| nodes.get(other).is_some_and(|node| node.state == StorageState::Active);
     let others = present.iter().filter(|other| *other != name && is_active(other)).count();
@@ -62,6 +66,17 @@ async fn check_room(etcd: &Client, name: &str) -> Result<()> {
         others >= seats,
         "a generation has {seats} seats, and only {others} other nodes are in service; add one first"
     );
+    let layout = Layout::new(&nodes, etcd.settings().replication);
+    ensure!(
+        !layout.needs_seat_on(name),
+        "the other racks have no room for the seats of {name}; add a node to its rack, or to a new one, first"
+    );
+    if let Some(shortfall) = layout.shortfall_without(name).filter(|_| !may_give_up_racks) {
+        bail!(
+            "the cluster needs {name} to outlive a rack. {shortfall}. Add a node to its rack first, or run this \
+             again with --even-if-racks-are-too-few"
+        );
+    }
     Ok(())
 }
 

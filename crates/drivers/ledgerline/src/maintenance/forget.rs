@@ -11,6 +11,7 @@ use ledger::{Key, LedgerId, NodeName, StorageRecord, StorageState};
 use metadata::{Client, cluster};
 
 use super::reliance::{self, Reliance};
+use super::spread::Layout;
 use super::{Access, Liveness, check_liveness, ensure_no_lost_history, listed, storage_node};
 
 #[derive(clap::Args)]
@@ -34,6 +35,10 @@ pub fn run(args: &Args) -> Result<()> {
     let name = args.node.as_str();
     args.access.run(async |etcd| {
         ensure_down(&etcd, name).await?;
+        let nodes = cluster::storage_nodes(&etcd).await?;
+        if let Some(shortfall) = Layout::new(&nodes, etcd.settings().replication).shortfall_without(name) {
+            println!("The cluster needs {name} to outlive a rack, so start a new node there soon. {shortfall}.");
+        }
         if !args.even_if_data_is_lost {
             ensure_no_lost_history(&etcd, name).await.map_err(|refusal| {
                 anyhow!(

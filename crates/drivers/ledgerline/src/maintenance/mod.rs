@@ -9,6 +9,7 @@ pub mod import_shards;
 mod reliance;
 pub mod retention;
 pub mod skip_absent;
+mod spread;
 pub mod verify;
 
 use std::path::PathBuf;

@@ -1,5 +1,5 @@
-//! `ledgerline cluster verify`: counts the copies of every entry that pass their checksums on a disk.
-//! An open generation is counted as far as it had got when its turn came.
+//! `ledgerline cluster verify`: counts the copies of every entry that pass their checksums on a disk, and the
+//! racks that they are in. An open generation is counted as far as it had got when its turn came.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use ledger::{ClosedGeneration, Holder, Key, Replication, ShardId, StorageState};
 use metadata::{Client, cluster, impasse, seats};
 
 use super::copies::{self, Held, Nodes, Scrubbed};
+use super::spread::{Layout, Seated};
 use super::{Access, listed};
 
 const EXAMPLES_MAX: usize = 10;
@@ -30,6 +31,7 @@ struct Findings {
     unverified: Option<Key>,
     /// How many entries an operator has given up.
     given_up: u64,
+    seated: Vec<Seated>,
 }
 
 pub fn run(access: &Access) -> Result<()> {
@@ -44,7 +46,8 @@ pub fn run(access: &Access) -> Result<()> {
         refuse_forks(&etcd).await?;
 
         let mut nodes = copies::running(&etcd).await?;
-        let mut silent = cluster::storage_nodes(&etcd).await?;
+        let all = cluster::storage_nodes(&etcd).await?;
+        let mut silent = all.clone();
         silent.retain(|name, node| node.state != StorageState::Lost && !nodes.contains_key(name));
         // The cluster no longer counts on a forgotten disk, even if it runs.
         nodes.retain(|_, node| node.state != StorageState::Lost);
@@ -61,7 +64,12 @@ pub fn run(access: &Access) -> Result<()> {
         if given_up > 0 {
             println!("{given_up} entries were given up with `cluster accept-loss`, and are not counted.");
         }
-        report(&closed.into_iter().chain(open).collect(), etcd.settings().replication.write_quorum())?;
+        let replication = etcd.settings().replication;
+        let layout = Layout::new(&all, replication);
+        let spread = layout.verify(&shards.iter_mut().flat_map(|it| it.seated.drain(..)).collect::<Vec<_>>());
+        let closed = closed.into_iter().map(|(key, counts)| (key, (counts, replication.write_quorum())));
+        let open = open.into_iter().map(|(key, counts)| (key, (counts, layout.copies_while_open())));
+        report(&closed.chain(open).collect(), replication.write_quorum())?;
 
         let unverified: Vec<_> = shards.iter().filter_map(|shard| shard.unverified).collect();
         ensure!(
@@ -77,7 +85,7 @@ pub fn run(access: &Access) -> Result<()> {
             "{} shards have stopped, and wait for an operator; `cluster accept-loss` says why",
             stopped.len()
         );
-        Ok(())
+        spread
     })
 }
 
@@ -102,6 +110,9 @@ async fn count_shard(etcd: Client, nodes: Arc<Nodes>, shard: ShardId) -> Result<
     for Scrubbed { key, record, held } in copies::scrub_shard(etcd, nodes, shard, |_| true).await? {
         findings.open.take_if(|(open, _)| *open == key);
         findings.unverified.take_if(|open| *open == key);
+        findings.seated.retain(|seated| seated.key != key);
+        let nodes = record.value.seats.iter().map(|seat| Some(seat.as_ref()?.node.clone())).collect();
+        findings.seated.push(Seated { key, is_open: false, nodes });
         findings.closed.push((key, count(&record.value, &held, replication)));
         findings.given_up +=
             record.value.lost.values().flatten().map(|lost| lost.end - lost.start).sum::<u64>();
@@ -113,6 +124,8 @@ async fn count_open(etcd: &Client, nodes: &Nodes, shard: ShardId) -> Result<Find
     let mut findings = Findings::default();
     let Some(open) = seats::open_generation(etcd, shard).await? else { return Ok(findings) };
     let (key, replication) = (open.key(shard), etcd.settings().replication);
+    let seats = open.seats.iter().map(|seat| Some(seat.as_ref()?.node.clone()));
+    findings.seated.push(Seated { key, is_open: true, nodes: seats.collect() });
     let names = || open.seats.iter().flatten().map(|seat| &seat.node).collect();
     let held = copies::scrub(key, names(), nodes).await;
     let unseen = copies::unseen_seats(shard, &open, &held, nodes).await;
@@ -143,17 +156,19 @@ fn count(closed: &ClosedGeneration, held: &Held, replication: Replication) -> Co
     counts
 }
 
-fn report(generations: &BTreeMap<Key, Counts>, wanted: usize) -> Result<()> {
+/// Each generation comes with the number of copies that is due for now.
+fn report(generations: &BTreeMap<Key, (Counts, usize)>, wanted: usize) -> Result<()> {
     let mut total = Counts::new();
-    for (&copies, entries) in generations.values().flatten() {
+    for (&copies, entries) in generations.values().flat_map(|(counts, _)| counts) {
         *total.entry(copies).or_default() += entries;
     }
     for (copies, &entries) in total.iter().rev() {
         println!("{:>15} entries have {copies} intact copies", HumanCount(entries).to_string());
     }
-    let mut short: Vec<_> =
-        generations.iter().filter_map(|(key, counts)| Some((*counts.keys().next()?, key))).collect();
-    short.retain(|&(fewest, _)| fewest < wanted);
+    let fewest = |(key, (counts, due)): (&Key, &(Counts, usize))| {
+        Some((*counts.keys().next().filter(|&fewest| fewest < due)?, *key))
+    };
+    let mut short: Vec<_> = generations.iter().filter_map(fewest).collect();
     short.sort();
     for (fewest, key) in short.iter().take(EXAMPLES_MAX) {
         println!("{key} has entries with only {fewest}");

@@ -105,9 +105,9 @@ pub fn start(server: &Server, etcd: &metadata::Client, config: &Config) -> Resul
 /// own catching up, so that a seat which cannot be filled holds up no scrub.
 async fn await_vacancies(shared: Arc<Reconciling>, etcd: metadata::Client, name: NodeName) {
     shared.await_reconciled().await;
-    let retry = shared.tuning.retry();
+    let (retry, replication) = (shared.tuning.retry(), etcd.settings().replication);
     let mut pause = retry;
-    while seats::has_vacancy_for(&etcd, &name).await.unwrap_or(true) {
+    while seats::has_vacancy_for(&etcd, &name, replication).await.unwrap_or(true) {
         tokio::time::sleep(pause).await;
         pause = (2 * pause).min(16 * retry);
     }
@@ -255,9 +255,7 @@ impl Reconciling {
     }
 
     pub fn presence(&self) -> Presence {
-        let stats = self.hub.call(|core, _| core.node.stats());
-        let magnitude = stats.free_bytes.checked_ilog2().filter(|_| !stats.full);
-        Presence { incarnation: self.incarnation, free_bytes: magnitude.map_or(0, |bits| 1 << bits) }
+        self.hub.call(|core, _| core.node.presence())
     }
 
     pub fn metrics(&self, metrics: &mut Metrics) {
@@ -271,6 +269,17 @@ impl Reconciling {
         gauge("closed_generations", "Closed generations that name this node", progress.generations);
         gauge("generations_behind", "Closed generations of which it may lack entries", progress.behind);
         gauge("generations_stuck", "Generations with entries that no holder could supply", progress.stuck);
+        gauge(
+            "generations_badly_spread",
+            "Closed generations that are in fewer racks than they could be; one holder counts each",
+            progress.badly_spread,
+        );
+        gauge("racks", "Racks that the active storage nodes name", progress.racks);
+        gauge(
+            "lacks_rack",
+            "1 if this node gets no seats because it names no rack",
+            progress.lacks_rack.into(),
+        );
         gauge(
             "generations_foreign",
             "Generations on disk that etcd has no record of opening",

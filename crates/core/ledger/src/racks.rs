@@ -1,0 +1,197 @@
+//! What the storage nodes' racks allow.
+//!
+//! With three racks or more, no rack has Qa seats of one write set. So no receipt rests on one rack. It also follows
+//! that the other seats are a veto quorum, so a recovery never waits for one rack. A seat that only a further node of
+//! such a rack could take stays empty. With fewer racks the same rule would stop every write at the loss of one, so
+//! seats are then only spread as well as they can be.
+
+use std::collections::BTreeMap;
+
+use probe::Bug;
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+
+use crate::{Replication, StorageRecord, StorageState};
+
+/// A node's rack, if it names one.
+pub type Rack<'a> = Option<&'a SmolStr>;
+
+/// With fewer, the rest could not confirm once one is lost.
+pub const RACKS_MIN: usize = 3;
+
+/// The racks of the active storage nodes, running or not. Those that are draining or forgotten are on their way out.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Racks {
+    /// How many nodes each has.
+    sizes: BTreeMap<SmolStr, usize>,
+    labelled: usize,
+    unlabelled: usize,
+}
+
+/// Over how many racks a generation's write sets reach. A greater one is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spread {
+    /// In the worst write set.
+    pub least: usize,
+    total: usize,
+}
+
+impl<'a> FromIterator<Rack<'a>> for Racks {
+    fn from_iter<I: IntoIterator<Item = Rack<'a>>>(nodes: I) -> Self {
+        let mut racks = Self::default();
+        for rack in nodes {
+            match rack {
+                Some(rack) => {
+                    *racks.sizes.entry(rack.clone()).or_default() += 1;
+                    racks.labelled += 1;
+                }
+                None => racks.unlabelled += 1,
+            }
+        }
+        racks
+    }
+}
+
+impl Racks {
+    /// Counts the active ones among these nodes.
+    pub fn of<'a>(nodes: impl IntoIterator<Item = &'a StorageRecord>) -> Self {
+        let active = nodes.into_iter().filter(|node| node.state == StorageState::Active);
+        active.map(|node| node.rack.as_ref()).collect()
+    }
+
+    /// How many racks are named.
+    pub fn count(&self) -> usize {
+        self.sizes.len()
+    }
+
+    /// How many nodes name no rack.
+    pub fn unlabelled(&self) -> usize {
+        self.unlabelled
+    }
+
+    /// How many seats of a write set one rack may have, if the cluster can be promised to outlive a rack.
+    ///
+    /// A node that names no rack may be in any, and so gets no seat under a limit. There is therefore none while most
+    /// nodes are like that, or the first three of a cluster to be labelled would have to take all its writes.
+    pub fn limit(&self, replication: Replication) -> Option<usize> {
+        let is_promised =
+            self.count() >= RACKS_MIN && self.labelled >= self.unlabelled && replication.ack_quorum() > 1;
+        is_promised.then(|| replication.ack_quorum() - 1)
+    }
+
+    /// Whether a node in `rack` may be in one write set, or count towards one quorum, with nodes in the racks `beside`.
+    pub fn admits<'a>(
+        &self,
+        replication: Replication,
+        rack: Rack,
+        beside: impl IntoIterator<Item = Rack<'a>>,
+    ) -> bool {
+        let Some(limit) = self.limit(replication) else { return true };
+        rack.is_some() && beside.into_iter().filter(|&other| other == rack).count() < limit
+    }
+
+    /// Whether a node in `rack` may have this seat, beside the other `seats`. An empty one is `None`.
+    pub fn admits_at(
+        &self,
+        replication: Replication,
+        rack: Rack,
+        seat: usize,
+        seats: &[Option<Rack>],
+    ) -> bool {
+        let mut write_sets = replication.for_seats(seats.len()).write_sets().filter(|set| set.contains(seat));
+        write_sets.all(|set| {
+            self.admits(replication, rack, set.iter().filter(|&it| it != seat).filter_map(|it| seats[it]))
+        })
+    }
+
+    /// Whether a generation with these seats breaks the limit.
+    pub fn is_crowded(&self, replication: Replication, seats: &[Option<Rack>]) -> bool {
+        let is_refused = |(seat, rack): (usize, &Option<Rack>)| {
+            rack.is_some_and(|rack| !self.admits_at(replication, rack, seat, seats))
+        };
+        self.limit(replication).is_some() && seats.iter().enumerate().any(is_refused)
+    }
+
+    /// How many of a new generation's `seats` one rack may have in all.
+    pub(crate) fn share_max(&self, replication: Replication, seats: usize) -> Option<usize> {
+        let limit = self.limit(replication).filter(|_| !probe::planted(Bug::HealthBeforeRacks))?;
+        Some(limit * (seats / replication.write_quorum()))
+    }
+
+    /// How many of a generation's `seats` can be filled while every node runs.
+    pub fn room_for(&self, replication: Replication, seats: usize) -> usize {
+        let room = match self.share_max(replication, seats) {
+            Some(share_max) => self.sizes.values().map(|&size| size.min(share_max)).sum(),
+            None => self.labelled + self.unlabelled,
+        };
+        room.min(seats)
+    }
+
+    /// Says why the cluster cannot be promised to outlive a rack, unless it can.
+    pub fn shortfall(&self, replication: Replication) -> Option<String> {
+        let cause = match self.count() {
+            _ if self.limit(replication).is_some() => return None,
+            _ if replication.ack_quorum() == 1 => "With an ack quorum of 1",
+            0 => "No storage node names a rack, so copies are placed without regard to racks. Then",
+            1 => "With only one rack",
+            2 => "With only two racks",
+            RACKS_MIN.. => "While most storage nodes name no rack,",
+        };
+        Some(format!(
+            "{cause} a receipt can rest on one rack, and the loss of that rack can lose acknowledged messages and \
+             stop topics until it returns"
+        ))
+    }
+
+    /// Whether a generation would reach over more racks if one of its seats went to a node that has none of them.
+    /// `seats` are as for [`Spread::of`].
+    pub fn could_spread(&self, replication: Replication, seats: &[Option<Rack>]) -> bool {
+        let spread = Spread::of(replication, seats);
+        if self.count() < 2 || spread.least >= self.count().min(replication.write_quorum()) {
+            return false;
+        }
+        let has_spare = |&(rack, &size): &(_, &usize)| {
+            seats.iter().filter(|&&seat| seat == Some(Some(rack))).count() < size
+        };
+        let helps = |rack| (0..seats.len()).any(|seat| Spread::with(replication, seats, seat, rack) > spread);
+        self.sizes.iter().filter(has_spare).any(|(rack, _)| helps(Some(rack)))
+    }
+}
+
+impl Spread {
+    /// An empty seat is `None`. A node that names no rack counts as one of its own.
+    pub fn of(replication: Replication, seats: &[Option<Rack>]) -> Self {
+        let mut spread = Self { least: usize::MAX, total: 0 };
+        for set in replication.for_seats(seats.len()).write_sets() {
+            let racks = distinct(set.iter().filter_map(|seat| seats[seat]), usize::MAX);
+            spread = Self { least: spread.least.min(racks), total: spread.total + racks };
+        }
+        spread
+    }
+
+    /// What it would be if a node in `rack` had this seat.
+    pub fn with<'a>(
+        replication: Replication,
+        seats: &[Option<Rack<'a>>],
+        seat: usize,
+        rack: Rack<'a>,
+    ) -> Self {
+        let mut seats: SmallVec<[_; 8]> = seats.into();
+        seats[seat] = Some(rack);
+        Self::of(replication, &seats)
+    }
+}
+
+/// In how many racks these nodes are, counting no further than `enough`. One that names none is in one of its own.
+pub(crate) fn distinct<'a>(nodes: impl IntoIterator<Item = Rack<'a>>, enough: usize) -> usize {
+    let mut seen = SmallVec::<[Rack; 8]>::new();
+    for rack in nodes {
+        if rack.is_none() || !seen.contains(&rack) {
+            seen.push(rack);
+        }
+        if seen.len() >= enough {
+            break;
+        }
+    }
+    seen.len()
+}

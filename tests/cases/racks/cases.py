@@ -1,0 +1,208 @@
+"""Cases about racks and zones: no receipt rests on one, losing one stops nothing, and the spread comes back."""
+
+import json
+import re
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import CONTROL, by_name, http, ledgerline, require, wait_until
+from network import Stage, topics
+
+SECONDS = 420
+MIB = 1 << 20
+TOPICS = topics("scans", 24)
+# The promise's own figure.
+ROLLED_WITHIN = 10
+SMALL_JOURNAL = f"storage:journal_bytes={32 * MIB}"
+
+
+def zone(stage, number, *roles):
+    return [name for name in stage.names(*roles) if int(name.split("-")[1]) % 3 == number]
+
+
+def label(stage, name, rack):
+    """It takes effect at the node's next start."""
+    config = stage.folder / name / "config.toml"
+    config.write_text(f'rack = "{rack}"\n' + re.sub(r"(?m)^rack = .*\n", "", config.read_text()))
+
+
+def operate(stage, command):
+    return ledgerline(*command.split(), "--dir", stage.folder, seconds=90)
+
+
+def verifies(stage):
+    return wait_until(lambda: operate(stage, "cluster verify")[0], 120, every=1)
+
+
+def client(stage, verb, topic, *words, seconds):
+    return ledgerline(verb, "--url", stage.url, "--keep-alive-ms", 10000, topic, *words, seconds=seconds)
+
+
+def publish(stage, text, seconds):
+    """The topics that gave a receipt."""
+    with ThreadPoolExecutor(len(TOPICS)) as pool:
+        answers = pool.map(lambda topic: client(stage, "produce", topic, text, seconds=seconds)[0], TOPICS)
+        return [topic for topic, is_confirmed in zip(TOPICS, answers, strict=True) if is_confirmed]
+
+
+def restart(stage, nodes, how):
+    for name in nodes:
+        with stage.lock:
+            process = stage.running[name]
+            stage.signal(name, how)
+            process.wait()
+            stage.kill(name)
+    time.sleep(5)
+    stage.start(*nodes)
+    require(wait_until(lambda: stage.ready(*nodes), 60), "the restarted nodes did not get ready")
+    time.sleep(ROLLED_WITHIN)
+
+
+def outlives_a_rack(stage, disturb):
+    """After `disturb`, the first rack is cut off with the broker for 2 s, and then dies for good."""
+    stage.up()
+    require(publish(stage, "one", 60) == TOPICS, "the first publishes failed")
+    if not CONTROL:
+        disturb()
+    require(publish(stage, "two", 60) == TOPICS, "the second publishes failed")
+    inside = [*zone(stage, 0, "storage"), "broker-0"]
+    stage.cut(inside, [name for name in stage.names() if name not in inside])
+    confirmed = publish(stage, "last", 2)
+    stage.kill(*inside)
+    stage.heal()
+    stage.start("broker-0")
+    served = publish(stage, "after", 60)
+    whole = [it for it in served if client(stage, "consume", it, "-n", 2, seconds=30)[1].split() == ["one", "two"]]
+    seen = f"the lone rack gave {len(confirmed)} receipts; then {len(served)} of 24 topics were served, {len(whole)} of them whole"
+    return not confirmed and whole == TOPICS, seen
+
+
+def after_restart(folder):
+    """Of five nodes in three racks, the one that is alone in its rack is restarted."""
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=5, racks=3, shards=1024) as stage:
+        return outlives_a_rack(stage, lambda: restart(stage, zone(stage, 2, "storage"), signal.SIGTERM))
+
+
+def after_outage(folder):
+    """Another rack was down for 5 s."""
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=6, racks=3, shards=1024) as stage:
+        return outlives_a_rack(stage, lambda: restart(stage, zone(stage, 2, "storage"), signal.SIGKILL))
+
+
+def striped(folder):
+    """Five seats cannot be spread over three racks. `cluster init` says so, and a cluster that has them anyway is safe."""
+    is_accepted, said = ledgerline("cluster", "init", "--dir", folder / "refused", "--storage", 6, "--racks", 3, "--seats", 5)
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=6, seats=5, shards=1024) as stage:
+        for number in range(3):
+            for name in zone(stage, number, "storage"):
+                label(stage, name, number)
+        is_safe, seen = outlives_a_rack(stage, lambda: None)
+    return is_safe and not is_accepted and "cannot be spread" in said, f"{seen}; init said: {said}"
+
+
+def second_zone(folder):
+    """One zone's storage is down for 7 s under load. Ten seconds after it is ready, another zone dies and stays dead."""
+    with Stage(folder, SMALL_JOURNAL, brokers=6, storage=9, meta=3, racks=3, shards=1024) as stage:
+        stage.up()
+        report = folder / "bench.json"
+        flags = "--topics", 3000, "--producers", 3000, "--rate", 500, "--subscription", "billing:failover:receipts"
+        bench = stage.load(*flags, "--duration", 50, "--patience", 60, "--json", report)
+        require(wait_until(lambda: (stage.metric("broker_producers", "broker") or 0) >= 3000, 90), "the load did not start")
+        if not CONTROL:
+            restart(stage, zone(stage, 2, "storage"), signal.SIGKILL)
+        require(bench.poll() is None, "the load ended early")
+        stage.kill(*zone(stage, 1))
+        left = zone(stage, 0, "broker") + zone(stage, 2, "broker")
+        require(wait_until(lambda: bench.poll() is not None, 200), "bench did not end")
+        stuck = stage.metric("broker_shards_stuck", *left)
+        is_verified = report.exists() and json.loads(report.read_text())["verified"]
+        return is_verified and stuck == 0, f"{stuck} shards are stuck; the load is verified: {is_verified}"
+
+
+def lose_a_zone_of_full_disks(folder, racks, repair_after_seconds):
+    """Disks are over two thirds full when a zone dies. Once repair has done all that it will, publishes must go on."""
+    sizes = f"storage:capacity_bytes={120 * MIB}", f"storage:reserve_bytes={4 * MIB}", f"storage:journal_bytes={8 * MIB}"
+    settings = *sizes, f"storage:repair_after_seconds={repair_after_seconds}", f"broker:roll_bytes={MIB // 2}"
+    with Stage(folder, *settings, brokers=3, storage=9, racks=racks, shards=64) as stage:
+        stage.up()
+        flags = "--topics", 500, "--producers", 500, "--topic-prefix", "old", "--no-subscriptions", "--rate", 100, "--duration", 1
+        fill = stage.load(*flags, "--backlog-mb", 250, "--backlog-message-bytes", 8000)
+        require(wait_until(lambda: fill.poll() is not None, 120) and fill.returncode == 0, "the disks were not filled")
+        lost = [name for name in stage.names("storage") if int(name.split("-")[1]) % racks == 0]
+        left = [name for name in stage.names("storage") if name not in lost]
+        stage.kill(*lost)
+        time.sleep(15 + repair_after_seconds)
+        written = [-1]
+        while written[-1] != (now := stage.metric("storage_chunks_written_total", *left)):
+            written.append(now)
+            time.sleep(8)
+        pulled, full = stage.metric("storage_pulled_bytes_total", *left), stage.metric("storage_full", *left)
+        served = publish(stage, "x" * 50_000, 30)
+        seen = f"repair copied {pulled / 1e6:.0f} MB; {full} nodes are full; {len(served)} of 24 topics take publishes"
+        if full or served != TOPICS:
+            return False, seen
+        stage.up("storage")
+        is_spread = verifies(stage) and wait_until(lambda: stage.metric("storage_generations_badly_spread", "storage") == 0, 30)
+        return is_spread, f"{seen}; after its return: {operate(stage, 'cluster verify')[1]}"
+
+
+def zone_full(folder):
+    """Repair waits for the zone."""
+    return lose_a_zone_of_full_disks(folder, 3, 10)
+
+
+def zone_full_for_long(folder):
+    """Repair has given the zone up, and fills the other two as far as it may."""
+    return lose_a_zone_of_full_disks(folder, 3, 0)
+
+
+def zone_full_of_four(folder):
+    """Repair need not wait, since three racks are left."""
+    return lose_a_zone_of_full_disks(folder, 4, 1)
+
+
+def labelled_late(folder):
+    """A cluster that has written without racks is given three. It reports what is badly spread, and spreads it."""
+    with Stage(folder, SMALL_JOURNAL, "storage:repair_bytes_per_second=1", brokers=1, storage=6, shards=256) as stage:
+        stage.up()
+        require(publish(stage, "one", 60) == TOPICS, "the first publishes failed")
+        for name in stage.names("storage"):
+            label(stage, name, int(name.split("-")[1]) % 3)
+        stage.kill("storage", "broker")
+        stage.up()
+        counted = wait_until(lambda: stage.metric("storage_generations_badly_spread", "storage"), 30)
+        passes, said = operate(stage, "cluster verify")
+        if passes or not counted or "too few racks" not in said:
+            return False, f"the metric counts {counted} badly spread generations, and verify says: {said}"
+        stage.kill("storage")
+        stage.start("storage", flags=["--set", f"repair_bytes_per_second={50 * MIB}"])
+        if not verifies(stage):
+            return False, operate(stage, "cluster verify")[1]
+        stage.kill(*zone(stage, 0, "storage"), *zone(stage, 1, "storage"))
+        whole = [topic for topic, nodes in stage.holders(TOPICS).items() if nodes & {*zone(stage, 2, "storage")}]
+        return whole == TOPICS, f"the third rack has the names of {len(whole)} of 24 topics"
+
+
+def last_of_its_rack(folder):
+    """A drain that would leave two racks is refused, and a node that restarts meanwhile waits for no other rack's seats."""
+    with Stage(folder, SMALL_JOURNAL, brokers=1, storage=5, racks=3) as stage:
+        stage.up()
+        require(publish(stage, "one", 60) == TOPICS, "the first publishes failed")
+        is_drained, said = operate(stage, "storage drain storage-2")
+        if is_drained or "only two racks" not in said:
+            return False, f"the drain said: {said}"
+        stage.kill("storage-2", "storage-0")
+        require(publish(stage, "two", 60) == TOPICS, "two racks took no publishes")
+        stage.up("storage-0")
+        url = stage.nodes["storage-0"]["ready_url"].replace("/ready", "/caught-up")
+        if not wait_until(lambda: http(url)[0] == 200, 60):
+            return False, http(url)[1]
+        stage.up("storage-2")
+        is_drained, said = operate(stage, "storage drain storage-2 --even-if-racks-are-too-few")
+        return is_drained and verifies(stage) and "only two racks" in operate(stage, "cluster verify")[1], said
+
+
+CASES = by_name(
+    after_restart, after_outage, striped, second_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack
+)
