@@ -1,16 +1,37 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build bench test cases known-issues golden settings fixture soak fingerprint replay model fuzz fuzz-guided mutants demo example drills lint tools
-.PHONY: help audit promises client-suites pulsar peers yardstick first-model plots advisories
+.PHONY: build check test long lint rust-tests ci-cases cases known-issues drills promises soak fingerprint replay model fuzz
+.PHONY: fuzz-guided mutants golden settings fixture demo bench audit client-suites pulsar peers yardstick plots advisories help tools
+
+# A command whose output is filtered must still be able to fail.
+SHELL := bash
+.SHELLFLAGS := -o pipefail -c
 
 ## Build target/release/ledgerline.
 build: tools
 	cargo build --release --locked -p ledgerline
 
-## Run every test: unit, simulated, and real processes under stock clients.
-test: tools
+## Test the core, and simulate 300 seeds. It takes a minute, so run it while you work.
+check: tools
+	scripts/total cargo test --quiet --locked --no-fail-fast -p structure $(patsubst crates/core/%,-p %,$(wildcard crates/core/*))
+	cargo run --quiet --profile soak --locked -p sim -- --first 0 --seeds 300 | grep -vE '^(\||never reached)'
+
+## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
+test: lint rust-tests ci-cases
+
+## Judge answers at length: every case, the promise check, and 100,000 fresh seeds. It takes half an hour on 32 cores.
+long:
+	$(MAKE) --keep-going cases promises soak PROMISES_FLAGS=--answers-only
+
+## Run the Rust tests: unit, simulated, and real processes under stock clients.
+rust-tests: tools
 	scripts/provide java python go chromium promtool strace
 	scripts/total cargo test --workspace --locked --no-fail-fast
+
+## Run the cases that tests/cases/ci.txt lists, on the build that the Rust tests make anyway.
+ci-cases: tools
+	cargo test --quiet --workspace --locked --no-run
+	tests/cases/run target/debug/ledgerline --ci
 
 ## Run the black-box cases, each of which once showed a bug: make cases CASES='topics admin/late-skip'.
 cases: build
@@ -96,7 +117,7 @@ audit: build
 ## Break a real cluster under four stock clients, and judge every promise: make promises SEED=7 SCENARIOS='storm mixed'.
 MINUTES ?= 2
 promises: $(if $(BINARY),,build)
-	tools/promises/check $(or $(BINARY),target/release/ledgerline) $(if $(SEED),--seed $(SEED)) --minutes $(MINUTES) --jobs $(JOBS) $(SCENARIOS)
+	tools/promises/check $(or $(BINARY),target/release/ledgerline) $(if $(SEED),--seed $(SEED)) --minutes $(MINUTES) $(PROMISES_FLAGS) $(SCENARIOS)
 
 ## Run five clients' own test suites against standalone: make client-suites SUITES='go node'. See tools/client-suites.
 client-suites: build
@@ -124,14 +145,6 @@ yardstick: build
 	@scripts/provide python3
 	tools/yardstick/ratio target/release/ledgerline --server-cpus $(SERVER_CPUS) --client-cpus $(CLIENT_CPUS)
 
-## Run the model check of the first design.
-MODELS ?= bugs E3-empty-seat
-first-model:
-	@scripts/provide c++
-	mkdir -p target
-	g++ -O2 -std=c++17 -o target/first-model tools/first-model/model.cpp
-	target/first-model $(MODELS)
-
 ## Draw the plots of journal/measurements.md again.
 plots:
 	@scripts/provide matplotlib
@@ -146,9 +159,10 @@ advisories:
 help:
 	@awk '/^## / { text = substr($$0, 4) } /^[a-z-]+:/ && text { sub(/:.*/, ""); printf "%-14s %s\n", $$0, text; text = "" }' Makefile
 
-## Check the formatting, and deny every warning of clippy and rustdoc.
+## Check the formatting, and deny every warning of clippy, rustdoc, ruff and mypy.
 lint: tools
 	scripts/provide linters
+	scripts/lint-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked

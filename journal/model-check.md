@@ -2,7 +2,7 @@
 
 **Verdict.** The model is an abstract world around the very functions that ship. **This stands.**
 
-**Problem.** The design came with [a model check](../tools/first-model), but of a second implementation, in C++, that took 35 minutes and
+**Problem.** The design came with a model check (`tools/first-model`, last at `dafac1f`), but of a second implementation, in C++, that took 35 minutes and
 12 GB. The code had since left the design in five ways: a generation may have fewer than E seats; one copy holds
 every short entry, and any outsider may count as an extra holder; a claim of unknown outcome is dropped;
 confirmation is in one order across ledgers; confirmed ends travel apart from entries.

@@ -130,7 +130,7 @@ Fourteen virtual machines: 3 etcd members, 6 storage nodes, 3 brokers, and two f
 Five recorders ran at once, at about 39,500 messages a second, and all are in the repository:
 
 - **Three auditors.** One has the client's own sequence IDs. Two set `arbitrary_sequence_ids`, and one of those batches.
-- **[Namesakes](../tools/namesakes/Namesakes.java)** (Java). Three programs compete for one producer name on each of 24 topics, and each run
+- **Namesakes** (Java; `tools/namesakes`, last at `dafac1f`). Three programs compete for one producer name on each of 24 topics, and each run
   numbers its messages from zero. A quarter of the topics carry chunks, and a quarter delays.
 - **`ledgerline bench`**, with 30,000 messages a second on 2,000 topics.
 
@@ -198,7 +198,7 @@ kills, pauses and bad disks, which often overlapped. Power cuts and partitions c
 
 Five recorders ran at about 26,000 messages a second: two auditors, Namesakes, `ledgerline bench`, and a Go program. That one has short-lived producers, Pulsar's deduplication,
 acks with receipts inside batches, consumers that fall behind, seeks, chunks and messages of up to 4 MB. Its judge caught all 15 faults that were planted in its record.
-[The Go program](../tools/go-recorder) is in the repository, and the schedule is not.
+The Go program was `tools/go-recorder`, last at `dafac1f`. The schedule was not kept.
 
 | Round | Commit | What is special | Kills, pauses, bad disks | Power cuts, partitions | Messages | Ack receipts | Longest stall | Lost, doubled or out of order |
 |---|---|---|--:|--:|--:|--:|--:|--:|

@@ -49,7 +49,7 @@ Now receipts stay unread only beyond 1,024 fingerprints in doubt.
 
 An early reproduction showed 1,256 repeated attaches and no duplicate. Its lookups shared the producers' connection, so the queue had drained by the time of the attach.
 
-**Figures.** [`go run ./reattach`](../../tools/go-recorder/README.md#reattach), for 30 s each. In all four runs after the first fix, the client still wrote copies: 1,201 of them.
+**Figures.** [The program `reattach`](../../tests/cases/reattach), for 30 s each. In all four runs after the first fix, the client still wrote copies: 1,201 of them.
 
 | Options | Sent at `fc0b5f3` | Stored twice | Out of order | Sent at `5465ea3` | Stored twice or out of order |
 |---|--:|--:|--:|--:|--:|

@@ -33,6 +33,10 @@ def expected_failures():
     return {name: Expectation({"always": True, "by-chance": False}[how], re.compile(message)) for name, how, message in rows}
 
 
+def cases_of_ci():
+    return [line for line in (HERE / "ci.txt").read_text().splitlines() if line and not line.startswith("#")]
+
+
 def judge(verdict, seen, expected):
     """Whether the suite passes with this verdict, and the word for it."""
     if expected is None:
@@ -104,13 +108,16 @@ def every_case():
 
 def main(words):
     cases, expected = every_case(), expected_failures()
-    if unknown := [word for word in [*words, *expected] if word not in ("--open", *FAMILIES, *cases)]:
+    lists = {"--open": list(expected), "--ci": cases_of_ci()}
+    if unknown := [word for word in [*words, *expected, *lists["--ci"]] if word not in (*lists, *FAMILIES, *cases)]:
         sys.exit(f"There is no case {unknown[0]}. The cases are: {' '.join(cases)}")
-    chosen = lambda word: expected if word == "--open" else [name for name in cases if word in (name, name.partition("/")[0])]
-    names = [name for word in words for name in chosen(word)] if words else list(cases)
+    if failing := [name for name in lists["--ci"] if name in expected or name not in cases]:
+        sys.exit(f"ci.txt may list only single cases that are expected to pass, and {failing[0]} is none.")
+    chosen = lambda word: lists.get(word) or [name for name in cases if word in (name, name.partition("/")[0])]
+    names = list(dict.fromkeys(name for word in words for name in chosen(word)) if words else cases)
     if os.environ.get("CONTROL") == "1":
         expected = {}
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, os.cpu_count() // CORES_PER_CASE)))) as pool:
+    with ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))) as pool:
         passes = list(pool.map(lambda name: run_apart(name, cases[name], expected.get(name)), names))
     print(f"Cases: {sum(passes)} passed, {len(passes) - sum(passes)} failed")
     return not all(passes)

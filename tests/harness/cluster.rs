@@ -22,10 +22,6 @@ const SMALL_STORAGE: &str = "--set storage:journal_bytes=4194304 --set storage:m
 /// The least that a broker with one thread accepts, so that a test soon reaches its budgets.
 pub const LEAST_MEMORY: &str = "memory_bytes=268435456";
 
-/// For tests that count deliveries, or keep a client attached. The balancer moves a shard if a test is slow enough, and
-/// the new owner rightly delivers again what is unacked, and counts from zero. The tests under load leave it on.
-pub const TWO_BROKERS_UNBALANCED: &str = "--meta 1 --storage 3 --brokers 2 --set broker:balance=false";
-
 pub struct Cluster {
     pub dir: PathBuf,
     pub manifest: Manifest,

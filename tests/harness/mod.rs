@@ -1,5 +1,6 @@
 //! Starts real clusters, breaks them, and leaves no process behind.
 
+mod balance;
 mod browser;
 mod client;
 mod cluster;
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 
 pub use browser::Browser;
 pub use client::Client;
-pub use cluster::{Cluster, LEAST_MEMORY, TWO_BROKERS_UNBALANCED};
+pub use cluster::{Cluster, LEAST_MEMORY};
 pub use disk::Snapshot;
 pub use http::{Answer, exchange, http, metrics_of, says_it_is_ready};
 pub use load::Load;

@@ -51,6 +51,15 @@ pub fn prefix_for_reads(file: &Path) -> Vec<String> {
     command
 }
 
+/// What to put before a command so that the calls on one `file` alone are tampered with. No trace is kept.
+pub fn prefix_for_file(file: &Path, tampering: &str) -> Vec<String> {
+    let mut command = STRACE.clone();
+    command.extend("-f -qq --output=/dev/null".split(' ').map(String::from));
+    command.push(format!("--trace-path={}", file.display()));
+    command.push(format!("--inject={tampering}"));
+    command
+}
+
 /// The calls in a trace, in the order in which they ended.
 pub fn read(file: &Path) -> Vec<Call> {
     let trace = fs::read_to_string(file).unwrap();

@@ -1,24 +1,24 @@
 //! The admin API, under the official Java admin client and under our own commands.
 
-use crate::harness::{Client, Cluster, TWO_BROKERS_UNBALANCED, assert_mentions, ledgerline, succeed};
+use crate::harness::{Client, Cluster, assert_mentions, ledgerline, succeed};
 
-const SHAPE: &str = TWO_BROKERS_UNBALANCED;
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
 #[test]
 fn the_java_admin_client() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     Client::java(&cluster, "Admin").call_all();
 }
 
 #[test]
 fn what_the_java_admin_client_sets_is_honoured_or_refused() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     Client::java(&cluster, "AdminOptions").call_all();
 }
 
 #[test]
 fn partitions_patterns_and_schemas() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     Client::java(&cluster, "Catalogue").call_all();
 }
 

@@ -5,9 +5,9 @@ use pulsar_wire::{
 };
 use serde_json::json;
 
-use crate::harness::{Client, Cluster, RawClient, TWO_BROKERS_UNBALANCED, assert_mentions, eventually};
+use crate::harness::{Client, Cluster, RawClient, assert_mentions, eventually};
 
-const SHAPE: &str = TWO_BROKERS_UNBALANCED;
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
 #[track_caller]
 fn operate(cluster: &Cluster, command: &str) -> String {
@@ -18,7 +18,7 @@ fn operate(cluster: &Cluster, command: &str) -> String {
 
 #[test]
 fn a_watcher_tells_of_topics_while_each_broker_is_killed_and_etcd_restarts() {
-    let mut cluster = Cluster::up(SHAPE);
+    let mut cluster = Cluster::balanced("");
     let mut java = Client::java(&cluster, "Patterns");
     java.call("aNewTopicIsFound");
     java.call("partitionsAreFoundAsTheyComeAndDroppedWhenTheyGo");
@@ -28,6 +28,7 @@ fn a_watcher_tells_of_topics_while_each_broker_is_killed_and_etcd_restarts() {
         java.call("aNewTopicIsFound");
         java.call("aNewTopicIsFound");
         cluster.start(broker);
+        cluster.await_balance();
     }
     cluster.restart("meta");
     java.call("aNewTopicIsFound");
@@ -41,7 +42,7 @@ fn a_watcher_tells_of_topics_on_a_standalone() {
 #[test]
 fn pattern_consumers_get_a_new_topics_first_message() {
     // So long that only the consumers' coming ends a producer's wait, however slow the machine is.
-    let cluster = Cluster::up(&format!("{SHAPE} --set broker:head_start_millis=600000"));
+    let cluster = Cluster::balanced("--set broker:head_start_millis=600000");
     let mut java = Client::java(&cluster, "HeadStart");
     eventually("both watchers are counted", || cluster.watchers_of("public/default/ship-0") == 2);
     java.call("noFirstMessageIsMissed");

@@ -1,12 +1,10 @@
 //! What the official Java client can do. The scenarios are the methods of the classes in `java/src`,
 //! and the first four classes were checked against Pulsar 4.2.4.
 
-use crate::harness::{Client, Cluster, LEAST_MEMORY, TWO_BROKERS_UNBALANCED, ledgerline, succeed};
-
-const SHAPE: &str = TWO_BROKERS_UNBALANCED;
+use crate::harness::{Client, Cluster, LEAST_MEMORY, ledgerline, succeed};
 
 fn run(class: &str) {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     Client::java(&cluster, class).call_all();
 }
 
@@ -42,7 +40,7 @@ fn what_is_not_supported_is_refused() {
 
 #[test]
 fn messages_expire() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     succeed(
         ledgerline().args(["retention", "set", "public/default", "--ttl", "2s", "--dir"]).arg(&cluster.dir),
     );
@@ -51,16 +49,17 @@ fn messages_expire() {
 
 #[test]
 fn deduplication_acks_seeks_and_unsubscribes_outlive_their_broker() {
-    let mut cluster = Cluster::up(SHAPE);
+    let mut cluster = Cluster::balanced("");
     let mut java = Client::java(&cluster, "Handover");
     java.call("before");
     cluster.restart("broker");
+    cluster.await_balance();
     java.call("after");
 }
 
 #[test]
 fn a_producers_clock_decides_no_expiry() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     succeed(
         ledgerline().args(["retention", "set", "public/default", "--ttl", "1h", "--dir"]).arg(&cluster.dir),
     );
@@ -74,9 +73,10 @@ fn key_ranges_properties_table_views_and_forged_batches() {
 
 #[test]
 fn many_delayed_messages_hold_up_no_others_before_or_after_a_takeover() {
-    let mut cluster = Cluster::up(&format!("{SHAPE} --set broker:{LEAST_MEMORY}"));
+    let mut cluster = Cluster::balanced(&format!("--set broker:{LEAST_MEMORY}"));
     let mut java = Client::java(&cluster, "ManyDelays");
     java.call("before");
     cluster.restart("broker");
+    cluster.await_balance();
     java.call("after");
 }

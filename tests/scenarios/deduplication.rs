@@ -2,13 +2,11 @@
 
 use message::Metadata;
 
-use crate::harness::{
-    Client, Cluster, GO, JAVA, PYTHON, Program, RUST, RawClient, TWO_BROKERS_UNBALANCED, eventually,
-};
+use crate::harness::{Client, Cluster, GO, JAVA, PYTHON, Program, RUST, RawClient, eventually};
 
 #[test]
 fn java_applications_may_choose_any_sequence_ids() {
-    let cluster = Cluster::up(TWO_BROKERS_UNBALANCED);
+    let cluster = Cluster::balanced("");
     Client::java(&cluster, "Numbers").call_all();
 }
 

@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, RawClient, eventually, http};
 
-/// A move would evict the raw clients, which do not come back.
-const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --shards 4 --set broker:balance=false";
+/// A move would evict a raw client, which does not come back. So tests that have one use [`Cluster::balanced`].
+const SHAPE: &str = "--meta 1 --storage 3 --brokers 2 --shards 4";
 
 /// N is a namespace's topics.
 #[track_caller]
@@ -43,7 +43,7 @@ fn a_name_that_java_has_escaped_is_its_own() {
 
 #[test]
 fn a_refused_subscription_creates_no_topic() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, &format!("PUT N/orders/subscription/{}", "x".repeat(2000)), "", 412);
     let refusal =
         client_of(&cluster, "orders").ask(Subscribe { topic: "orders".into(), ..Default::default() });
@@ -108,7 +108,7 @@ fn a_broker_that_wakes_does_not_carry_out_what_its_callers_have_repeated_elsewhe
 
 #[test]
 fn a_deletion_that_was_abandoned_before_its_decision_is_called_off() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     cluster.produce("orders", &["old"]);
     let mut producer = client_of(&cluster, "orders");
@@ -123,7 +123,7 @@ fn a_deletion_that_was_abandoned_before_its_decision_is_called_off() {
 
 #[test]
 fn a_deletion_that_was_abandoned_after_its_decision_is_finished() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "8", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     eventually("a deletion is decided", || {
@@ -177,7 +177,7 @@ fn a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not() {
 
 #[test]
 fn a_subscription_that_is_in_use_on_one_partition_stays_on_all() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "2", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     let topic = "orders-partition-1";
@@ -216,7 +216,7 @@ fn two_deletions_of_a_namespace_both_end_with_it_and_its_limits_go_too() {
 
 #[test]
 fn one_partition_is_emptied_only_if_it_is_unused() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "2", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     let mut producer = client_of(&cluster, "orders-partition-1");
@@ -281,7 +281,7 @@ fn assert_inherits(cluster: &Cluster, meanwhile: impl FnOnce()) {
 
 #[test]
 fn a_client_that_knew_the_old_partitions_gets_the_new_ones_too() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     cluster.produce("orders-partition-0", &["old"]);
     assert_inherits(&cluster, || {});
@@ -337,7 +337,7 @@ fn a_plain_topic_with_a_partitions_name_keeps_what_its_namesake_drops() {
 /// The client has been told of one partition, and is slow to subscribe. It finds the others at its next poll.
 #[test]
 fn a_client_that_subscribes_long_after_it_counted_the_partitions_misses_nothing() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     expect(&cluster, "POST N/orders/partitions", "2", 204);
     expect(&cluster, "POST N/orders/partitions", "8", 204);
@@ -401,7 +401,7 @@ fn known_issue_a_request_that_is_held_up_on_its_way_spares_what_came_since() {
 
 #[test]
 fn a_subscription_that_is_made_anew_during_a_growth_gets_the_new_partitions() {
-    let cluster = Cluster::up(SHAPE);
+    let cluster = Cluster::balanced("");
     expect(&cluster, "PUT N/orders/partitions", "1", 204);
     expect(&cluster, "PUT N/orders/subscription/billing", "", 204);
     assert_inherits(&cluster, || drop(expect(&cluster, "DELETE N/orders/subscription/billing", "", 204)));

@@ -2,7 +2,7 @@
 
 use transport::call;
 
-use crate::harness::{Client, Cluster, GO, PATIENCE, PYTHON, Program, RUST, TWO_BROKERS_UNBALANCED};
+use crate::harness::{Client, Cluster, GO, PATIENCE, PYTHON, Program, RUST};
 
 const SHAPE: &str = "--meta 1 --storage 3 --brokers 2";
 
@@ -15,7 +15,9 @@ fn up(shape: &str, program: &Program, class: &str) -> (Cluster, Client) {
 }
 
 fn features(program: &Program) {
-    let (cluster, mut client) = up(TWO_BROKERS_UNBALANCED, program, "Features");
+    Program::force(program);
+    let cluster = Cluster::balanced("");
+    let mut client = Client::new(program, &cluster, "Features");
     // Only the admin API makes partitions, and these clients have none.
     let path = "/admin/v2/persistent/public/default/three-partitions/partitions";
     let url = cluster.node("broker-0").ready_url.replace("/ready", path);

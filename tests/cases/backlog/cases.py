@@ -6,7 +6,6 @@ import time
 from datetime import timedelta
 
 import pulsar
-
 from harness import CONTROL, by_name, http, require, wait_until
 from members import drain, make_namespace, small_cluster, stock_client
 

@@ -17,8 +17,8 @@ use pulsar_wire::InitialPosition;
 use self::client::{Claim, Client, number_of};
 use self::trial::{Breach, Trial};
 use crate::harness::disk_history::{Crash, Moment};
-use crate::harness::strace::Call;
-use crate::harness::{assert_mentions, eventually};
+use crate::harness::strace::{self, Call};
+use crate::harness::{Cluster, assert_mentions, eventually};
 
 /// Each message takes a block of 4 KiB, so the journal's space is used again after 64 of them.
 const SMALL_JOURNAL: &str = "storage:journal_bytes=262144";
@@ -267,6 +267,26 @@ impl Workload {
 #[test]
 fn a_failed_write_or_sync_stops_the_storage_node_and_is_never_acknowledged() {
     PUBLISHING.assert_that_every_error_stops_the_node(5);
+}
+
+/// The tests that count calls keep the mark still, so it needs a test of its own. The first calls are those of the start.
+#[test]
+fn a_failed_write_or_sync_of_the_disks_mark_stops_the_storage_node() {
+    for name in ["pwritev2", "fdatasync"] {
+        let mut cluster = Cluster::init("--meta 1 --storage 3 --brokers 1");
+        let node = cluster.manifest.nodes.iter_mut().find(|node| node.name == "storage-0").unwrap();
+        let mark = node.data_dir.as_ref().unwrap().join("mark");
+        node.command.splice(..0, strace::prefix_for_file(&mark, &format!("{name}:error=EIO:when=9")));
+        cluster.start_all();
+        let mut status = None;
+        eventually("the node stops", || {
+            cluster.produce("freight", &["a"]);
+            status = cluster.take_exit_status("storage-0");
+            status.is_some()
+        });
+        assert_eq!(status.unwrap().code(), Some(1));
+        assert_mentions(&cluster.log("storage-0"), &["mark", "Input/output error"]);
+    }
 }
 
 #[test]
