@@ -5,7 +5,7 @@
 **Cause.** When its attach is refused as fenced, terminated or not found, the client stops taking sends and closes the producer. At the answer to that close it fails what is pending, and stops the timer of its batch.
 Sends that are still in the open batch are not pending, so neither that nor their timeout ever completes them.
 
-**Fix.** The broker answers such a close after one second (`pulsar/src/giving_up.rs`). The timer, of 10 ms by default, makes the batch pending meanwhile. Other closes, and other clients', are answered as before.
+**Fix.** The broker answers such a close after one second (`pulsar/src/quirks/forgotten_batch.rs`). The timer, of 10 ms by default, makes the batch pending meanwhile. Other closes, and other clients', are answered as before.
 
 **A bug of that fix.** A refusal that waited for slow storage could follow the client's next attach, which succeeded. That producer's close was then answered and not carried out, so it kept its name and its exclusive access.
 A close is now put off only if nothing is attached or waiting at its address: `a_producer_of_gos_is_closed_although_an_attach_that_it_had_given_up_was_refused_for_good`.

@@ -7,7 +7,7 @@ Readers of release 0.17 with queues of 1 to 1,000 met the same, with that line i
 **Cause.** The log shows the dropped close, and the rest is from the client's code. Before 0.20 the client begins to listen for a consumer only after another goroutine has taken the answer to its subscribe. A `CloseConsumer` that is read in between is dropped, and the consumer believes that it is attached.
 
 **Fix.** If such a client's consumer is closed within five seconds of the answer to its subscribe, the close is repeated after about a quarter of a second, and after 1, 4, 16 and 64 s
-(`pulsar/src/reminders.rs`). That ends when the consumer subscribes again on that connection, or closes itself. A repeat cannot meet the next attach: one that crosses a subscribe is read
+(`pulsar/src/quirks/missed_close.rs`). That ends when the consumer subscribes again on that connection, or closes itself. A repeat cannot meet the next attach: one that crosses a subscribe is read
 before its answer, and so is dropped for the same reason as the first. Later releases listen from before their subscribe, so they get no repeat, and nor does a client that names no release.
 
 **That was not enough.** A client that stood still for over five seconds, as a paused process does, read the answer and a later close together, and still waited for ever. A consumer that has missed a close

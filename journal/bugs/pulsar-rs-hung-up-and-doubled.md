@@ -7,7 +7,7 @@ socket again and again, 250 ms apart, as the balancer moved shards.
 whenever a producer had to move, and never deduplicated it. Version 6.9.1 obeys `CloseProducer` and resends. A hang-up that
 meets a consumer in mid-subscribe ends that consumer, and a resend would have been stored twice (seen by reading, not in a run).
 
-**Fix.** `pulsar/src/dialect.rs` knows the client by its version. From 6.9.1 it gets `CloseProducer`, and is deduplicated under
+**Fix.** `pulsar/src/quirks/dialect.rs` knows the client by its version. From 6.9.1 it gets `CloseProducer`, and is deduplicated under
 a name that the broker made up. Under a name of its own it is not: it counts from zero at every start, and nothing in its
 request tells a restart from a reconnection.
 

@@ -8,7 +8,7 @@ neither request. Python's binding, release 3.13, raises nothing for that one res
 **Fix.** These requests now get `ConsumerNotFound`, and a seek for which there is no memory gets `ConsumerBusy`. No client repeated them after the old code either.
 
 **When the broker closes the connection.** A broker that is cut off from the cluster does that by choice, and three seeks returned falsely at once in the promise check. Before any such close it now refuses
-the seeks, unsubscribes and questions that the client still waits for (`pulsar/src/unanswered.rs`). That costs a set of request IDs for each connection of this client.
+the seeks, unsubscribes and questions that the client still waits for (`pulsar/src/quirks/false_success.rs`). That costs a set of request IDs for each connection of this client.
 
 **Such a broker cannot answer instead.** It cannot learn whether a successor has taken more messages, so whichever last ID it names is false in some run. No other broker hears of the question, since the client does
 not repeat it. To wait helps only if the cut ends before the client's timeout, and keeps all of that connection's producers and consumers from the successor meanwhile. So for a cut that lasts, an error is the only true

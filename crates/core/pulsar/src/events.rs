@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use lane::{ClientTable, Destination, Peers, Protocol, Referral, Response};
-use message::{Body, Chunk, Metadata};
 use pulsar_wire::{
     AckResponse, ActiveConsumerChange, CloseConsumer, CloseProducer, Command, ConsumerStatsResponse,
     GetLastMessageIdResponse, GetOrCreateSchemaResponse, GetSchemaResponse, GetTopicsOfNamespaceResponse,
@@ -17,89 +16,33 @@ use topics::{
     RefusalKind,
 };
 
-use crate::dialect::marked;
 use crate::expected::Expected;
 use crate::port::Clients;
-use crate::reminders::Reminders;
-use crate::returning::Returning;
+use crate::quirks::{self, CloseFirst, Quirks};
 use crate::sessions::Session;
-use crate::subscribing::Subscribing;
 
 /// The error for a lookup or a question that may succeed later. Any other would make the client close its connection.
 const TRY_AGAIN: ServerError = ServerError::Metadata;
-/// A batch of so many empty messages takes 6 KB, which is less than clients allow for any frame's metadata.
-const PADDING_BATCH_MAX: u32 = 1000;
 
 /// Sends the topics' events and the lane's responses to Pulsar clients.
 pub struct Wire<'a, C>(pub &'a mut C, pub &'a mut ClientTable<Session>);
 
 impl<C: Clients> Wire<'_, C> {
-    /// Notes an answer. Returns `Some` if it is to a subscribe that [`Subscribing`] has waited for.
-    fn note_answer(&mut self, to: Address, request_id: u64) -> Option<&mut Subscribing> {
-        let Attachment::Consumer(id) = to.attachment else { return None };
-        let session = self.1.get_mut(to.client)?;
-        session.unanswered.iter_mut().for_each(|it| it.on_answer(request_id));
-        let subscribing = session.subscribing.as_deref_mut()?;
-        subscribing.on_answer(id, request_id).then_some(subscribing)
-    }
-
-    fn returning(&mut self, client: ClientId) -> Option<&mut Returning> {
-        self.1.get_mut(client)?.returning.as_deref_mut()
-    }
-
-    fn reminders(&mut self, to: Address) -> Option<&mut Reminders> {
-        let Attachment::Consumer(_) = to.attachment else { return None };
-        self.1.get_mut(to.client)?.reminders.as_deref_mut()
-    }
-
-    /// Sends batches of empty messages that are all marked as acked. They have no id, so no ack of one can do harm.
-    #[inline(never)]
-    fn pad(&mut self, client: ClientId, consumer_id: u64, messages: u32) {
-        let mut empty = Vec::new();
-        message::append_to_batch(&[], &mut empty);
-        for sent in (0..messages).step_by(PADDING_BATCH_MAX as usize) {
-            let size = (messages - sent).min(PADDING_BATCH_MAX);
-            let metadata = Metadata { batch_size: Some(size), ..Metadata::default() };
-            let body = Body::compose(&metadata, &empty.repeat(size as usize));
-            let message =
-                Message { consumer_id, message_id: MessageId::NONE, ack_set: vec![0], ..Default::default() };
-            self.0.send(client, &Command::Message(message), Some(&body));
-        }
-    }
-
-    /// Sends chunks from the middle of a message that does not exist. Before 0.19, Go's client queues an empty list for a
-    /// batch that it passes over, and panics if it finds that in its queue at a seek or a reconnection.
-    #[inline(never)]
-    fn pad_late(&mut self, client: ClientId, consumer_id: u64, messages: u32) {
-        if messages == 0 {
-            return;
-        }
-        let chunk = Chunk { uuid: b"ledgerline-padding", index: 1, count: 3 };
-        let body = Body::compose(&Metadata { chunk: Some(chunk), ..Metadata::default() }, &[0]);
-        let message = Message { consumer_id, message_id: MessageId::NONE, ..Default::default() }.into();
-        (0..messages).for_each(|_| self.0.send(client, &message, Some(&body)));
+    fn quirks(&mut self, client: ClientId) -> Option<&mut Quirks> {
+        self.1.get_mut(client)?.quirks.as_deref_mut()
     }
 
     /// The command that refuses a request, after any that the client must have first.
     fn refuse(&mut self, to: Address, request_id: u64, refusal: Refusal) -> Command {
-        let uses_tls = self.0.uses_tls();
-        if let Some(subscribing) = self.note_answer(to, request_id)
-            && refusal.kind == RefusalKind::TryAgain
+        let (error, is_temporary) = (error_code(refusal.kind), refusal.kind == RefusalKind::TryAgain);
+        if let Some(quirks) = self.quirks(to.client)
+            && let Some(CloseFirst(address)) =
+                quirks.on_refusal(to.attachment, request_id, error, is_temporary)
         {
-            subscribing.on_refusal(to.attachment);
-            let close = close(to.attachment, urls(subscribing.lane_address.as_deref(), uses_tls));
+            let close = close(to.attachment, urls(address.as_deref(), self.0.uses_tls()));
             self.0.send(to.client, &close, None);
         }
-        self.note_refusal(to, error_code(refusal.kind));
-        Command::error(request_id, error_code(refusal.kind), refusal.message)
-    }
-
-    fn note_refusal(&mut self, to: Address, error: ServerError) {
-        if let Attachment::Producer(id) = to.attachment
-            && let Some(giving_up) = self.1.get_mut(to.client).and_then(|session| session.giving_up.as_mut())
-        {
-            giving_up.on_refusal(id, error);
-        }
+        Command::error(request_id, error, refusal.message)
     }
 }
 
@@ -137,8 +80,8 @@ impl<C: Clients> Events for Wire<'_, C> {
                     consumer_epoch: delivery.epoch,
                 })
             }
-            Event::Padding(messages) => return self.pad(to.client, id, messages),
-            Event::LatePadding(messages) => return self.pad_late(to.client, id, messages),
+            Event::Padding(messages) => return quirks::pad(to.client, id, messages, self.0),
+            Event::LatePadding(messages) => return quirks::pad_late(to.client, id, messages, self.0),
             Event::Acked(request_id, outcome) => {
                 let (error, message) = outcome.err().map(error_fields).unzip();
                 AckResponse { consumer_id: id, error, message, request_id }.into()
@@ -149,40 +92,33 @@ impl<C: Clients> Events for Wire<'_, C> {
                     .into()
             }
             Event::Done(request_id) | Event::Closed(request_id) => {
-                self.note_answer(to, request_id);
-                if let (Attachment::Consumer(_), Some(returning)) = (to.attachment, self.returning(to.client))
-                {
-                    returning.on_answer(id);
-                }
-                if let Some(reminders) = self.reminders(to) {
-                    reminders.on_success(id, request_id);
+                if let Some(quirks) = self.quirks(to.client) {
+                    quirks.on_success(to.attachment, request_id);
                 }
                 Success { request_id }.into()
             }
             Event::Marked(request_id, name, mark) => {
-                if let Some(reminders) = self.reminders(to) {
-                    reminders.on_success(id, request_id);
+                if let Some(quirks) = self.quirks(to.client) {
+                    quirks.on_marked(to.attachment, request_id);
                 }
-                let consumer_name = marked(name, mark);
+                let consumer_name = quirks::marked(name, mark);
                 Command::Renamed(
                     ConsumerStatsResponse { request_id, consumer_name, ..Default::default() }.into(),
                 )
             }
             Event::Refused(request_id, refusal) => self.refuse(to, request_id, refusal),
             Event::LastId(request_id, last) => {
-                self.note_answer(to, request_id);
+                if let Some(quirks) = self.quirks(to.client) {
+                    quirks.on_answer(to.attachment, request_id);
+                }
                 last_id_response(request_id, &last).into()
             }
             Event::Stats(request_id, stats) => stats_response(request_id, stats).into(),
             Event::Active(is_active) => ActiveConsumerChange { consumer_id: id, is_active }.into(),
             Event::EndOfTopic => ReachedEndOfTopic { consumer_id: id }.into(),
             Event::Evicted(next) => {
-                if let (Attachment::Consumer(_), Some(returning)) = (to.attachment, self.returning(to.client))
-                {
-                    returning.on_eviction(id);
-                }
-                if let Some(reminders) = self.reminders(to) {
-                    reminders.on_eviction(id);
+                if let Some(quirks) = self.quirks(to.client) {
+                    quirks.on_eviction(to.attachment);
                 }
                 close(to.attachment, urls(next, self.0.uses_tls()))
             }
@@ -207,7 +143,7 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     fn respond(&mut self, client: ClientId, response: Response<'_>) {
         let command = match response {
             Response::Lookup(request_id, found) => {
-                let must_ask_again = self.returning(client).is_some_and(|it| it.on_lookup_answer(request_id));
+                let must_ask_again = self.quirks(client).is_some_and(|it| it.on_lookup_answer(request_id));
                 match found {
                     Ok(found) => lookup_response(request_id, &found, must_ask_again, self.0.uses_tls()),
                     Err(message) => Expected::Lookup.failure(request_id, TRY_AGAIN, message),
@@ -216,18 +152,23 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
             Response::Catalogue(request_id, question, answer) => {
                 catalogue_response(request_id, question, answer)
             }
-            // Go takes a lower count than it has had for that of a new topic. After this kind of error it asks another host.
-            Response::Outdated(request_id, ..) if self.returning(client).is_some() => Command::error(
-                request_id,
-                TRY_AGAIN,
-                "this broker may have missed a growth of the topic; try again",
-            ),
+            // After this kind of error, such a client asks another host.
+            Response::Outdated(request_id, ..)
+                if self.quirks(client).is_some_and(|it| it.misreads_an_outdated_count()) =>
+            {
+                Command::error(
+                    request_id,
+                    TRY_AGAIN,
+                    "this broker may have missed a growth of the topic; try again",
+                )
+            }
             Response::Outdated(request_id, question, answer) => {
                 catalogue_response(request_id, question, Some(answer))
             }
             Response::AttachRefused(attachment, request_id, refusal) => {
-                self.note_answer(Address { client, attachment }, request_id);
-                self.note_refusal(Address { client, attachment }, catalogue_error_code(refusal));
+                if let Some(quirks) = self.quirks(client) {
+                    quirks.on_refusal(attachment, request_id, catalogue_error_code(refusal), false);
+                }
                 Command::error(request_id, catalogue_error_code(refusal), refusal.to_string())
             }
             Response::Refused(request_id, refusal) => {
@@ -246,8 +187,8 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     }
 
     fn close(&mut self, client: ClientId) {
-        if let Some(unanswered) = self.1.get_mut(client).and_then(|session| session.unanswered.take()) {
-            unanswered.refusals().for_each(|refusal| self.0.send(client, &refusal, None));
+        for refusal in self.quirks(client).map(Quirks::on_hang_up).into_iter().flatten() {
+            self.0.send(client, &refusal, None);
         }
         self.0.close(client);
     }

@@ -2,26 +2,21 @@
 //!
 //! A [`Server`] keeps each connection's session: the handshake, its token and its keep-alive. Every other command is
 //! parsed once into a typed request for the lane (`requests.rs`). Everything that the lane and its topics have to say
-//! becomes a command in one place (`events.rs`). Error codes, URLs and the quirks of each client library are known
-//! only here, and nothing here knows how messages are stored. Another protocol would be a sibling of this crate.
+//! becomes a command in one place (`events.rs`). Error codes, URLs and which client library has which fault (`quirks/`)
+//! are known only here, and nothing here knows how messages are stored. Another protocol would be a sibling of this crate.
 
 #![warn(missing_docs)]
 
 mod authorisation;
-mod dialect;
 mod events;
 mod expected;
-mod giving_up;
 mod port;
-mod reminders;
+mod quirks;
 mod requests;
-mod returning;
 mod server;
 mod sessions;
-mod subscribing;
 #[cfg(test)]
 mod tests;
-mod unanswered;
 mod urgency;
 
 pub use self::authorisation::{Authorisation, Judgement};

@@ -14,9 +14,9 @@ use topics::{
     SubscriptionKind,
 };
 
-use crate::dialect::{are_random_names, has_siblings, may_have_siblings, unmarked};
 use crate::events::schema_response;
 use crate::expected::Expected;
+use crate::quirks::{are_random_names, has_siblings, may_have_siblings, unmarked};
 
 /// What the protocol calls the type of a consumer that takes whatever schema the topic has.
 const AUTO_CONSUME: i32 = 21;

@@ -10,15 +10,14 @@ use pulsar_wire::{
     PROTOCOL_VERSION, ServerError, Success,
 };
 use topics::admin::{Outcome, RequestId};
-use topics::{Address, Attachment, Event, Events, Habits, RefusalKind, Request};
+use topics::{Event, Events, RefusalKind, Request};
 
 use crate::authorisation::Judgement;
-use crate::dialect::{Dialect, bar_to_publishing, habits_of, ignores_try_again, listens_late};
 use crate::events::{Wire, url};
-use crate::giving_up::LateCloses;
 use crate::port::{Clients, Input};
+use crate::quirks::{self, LateCloses, Quirks, Reaction, Rounds};
 use crate::requests::{Parsed, parse};
-use crate::sessions::{KeepAlive, KeySource, ReminderRounds, Session, Silence, Tokens};
+use crate::sessions::{KeepAlive, KeySource, Session, Silence, Tokens};
 
 /// A lane that speaks Pulsar's protocol.
 pub struct Server {
@@ -29,7 +28,7 @@ pub struct Server {
     tokens: Option<Tokens>,
     keep_alive: KeepAlive,
     late_closes: LateCloses,
-    reminder_rounds: ReminderRounds,
+    quirk_rounds: Rounds,
     message_bytes_max: usize,
     /// Limits the log lines that clients can cause.
     log_rate: LogRate,
@@ -43,7 +42,7 @@ impl Server {
             tokens: token_keys.map(Tokens::new),
             keep_alive: KeepAlive::new(Duration::from_secs(config.tuning.keep_alive_seconds.get().into())),
             late_closes: LateCloses::default(),
-            reminder_rounds: ReminderRounds::default(),
+            quirk_rounds: Rounds::default(),
             message_bytes_max: config.tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE),
             log_rate: LogRate::default(),
             lane: Lane::new(config, now),
@@ -96,9 +95,12 @@ impl Server {
                 out.send(client, &Success { request_id }.into(), None);
             }
         }
-        for (client, consumer_id) in self.reminder_rounds.pop_due(&mut self.sessions, lane_time) {
-            close_again(client, consumer_id, out);
-        }
+        self.quirk_rounds.run_if_due(lane_time, |client| {
+            let quirks = self.sessions.get_mut(client).and_then(|session| session.quirks.as_mut());
+            quirks
+                .map(|quirks| quirks.on_round(|consumer_id| close_again(client, consumer_id, out)))
+                .is_some()
+        });
         for closed in self.lane.flush(&mut Wire(out, &mut self.sessions)) {
             self.sessions.remove(closed);
         }
@@ -158,19 +160,13 @@ impl Server {
             out.send(client, &refusal, None);
             return;
         }
-        if let (Command::Producer(producer), Some(reason)) = (&frame.command, session.bar_to_publishing) {
-            out.send(client, &Command::error(producer.request_id, ServerError::NotAllowed, reason), None);
-            return;
-        }
-        match (&mut session.reminders, &frame.command) {
-            (Some(reminders), Command::Subscribe(it)) => {
-                reminders.on_subscribe(it.consumer_id, it.request_id)
+        if let Some(quirks) = &mut session.quirks {
+            if let Some(refusal) = quirks.refusal(&frame.command) {
+                return out.send(client, &refusal, None);
             }
-            (Some(reminders), Command::CloseConsumer(it)) => reminders.on_close(it.consumer_id),
-            (Some(reminders), Command::Flow(it)) if reminders.is_closed(it.consumer_id) => {
-                close_again(client, it.consumer_id, out)
+            if let Some(consumer_id) = quirks.on_command(&frame.command) {
+                close_again(client, consumer_id, out);
             }
-            _ => {}
         }
         let mut parsed = parse(client, frame);
         if let Parsed::Request(_, Request::Send(_, body)) = &mut parsed
@@ -179,55 +175,16 @@ impl Server {
             let reason = format!("a message may have {} bytes at most; send it in chunks", session.size_max);
             *body = Err(RefusalKind::NotAllowed.because(reason));
         }
-        if let Some(subscribing) = &mut session.subscribing {
-            match &parsed {
-                Parsed::Attach(attach) => subscribing.on_attach(attach, &self.lane),
-                Parsed::Request(address, Request::Close(_)) if subscribing.on_close(address.attachment) => {
-                    return self.close(client, out);
-                }
-                _ => {}
-            }
-        }
-        if let (Some(unanswered), Parsed::Request(_, request)) = (&mut session.unanswered, &parsed) {
-            unanswered.on_request(request);
-        }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
-        if let Some(giving_up) = &mut session.giving_up {
-            match &parsed {
-                Parsed::Attach(attach) => {
-                    if let Attachment::Producer(id) = attach.address.attachment {
-                        giving_up.take(id);
-                    }
-                }
-                // The refusal may be of an attach that the client has given up, and a later one may have succeeded.
-                Parsed::Request(
-                    address @ Address { attachment: Attachment::Producer(id), .. },
-                    Request::Close(request_id),
-                ) if giving_up.take(*id) && !self.lane.has_route(*address) => {
-                    return self.late_closes.push(client, *request_id, now.time);
-                }
-                _ => {}
-            }
+        if let Some(quirks) = &mut session.quirks
+            && let Some(reaction) = consult(quirks, &parsed, &self.lane)
+        {
+            return self.react(client, reaction, now.time, out);
         }
-        let may_be_forgotten = session.returning.as_mut().is_some_and(|returning| match &parsed {
-            Parsed::Lookup { request_id, topic, is_search } => {
-                returning.on_lookup(*request_id, topic, *is_search);
-                false
-            }
-            Parsed::Attach(attach) => {
-                matches!(attach.address.attachment, Attachment::Consumer(id) if returning.on_subscribe(id, &attach.topic))
-            }
-            _ => false,
-        });
         let wire = &mut Wire(out, &mut self.sessions);
         match parsed {
             Parsed::Request(address, request) => self.lane.request(address, request, wire),
-            Parsed::Attach(attach) if may_be_forgotten => {
-                let refusal =
-                    RefusalKind::TryAgain.because("this consumer has only just been closed; try again");
-                wire.emit(attach.address, Event::Refused(attach.request_id, refusal));
-            }
             Parsed::Attach(attach) => self.lane.attach(*attach, wire),
             Parsed::Lookup { request_id, topic, is_search } => {
                 if is_search {
@@ -252,6 +209,18 @@ impl Server {
         }
     }
 
+    #[cold]
+    fn react(&mut self, client: ClientId, reaction: Reaction, now: Time, out: &mut (impl Clients + Peers)) {
+        match reaction {
+            Reaction::HangUp => self.close(client, out),
+            Reaction::TryAgain { address, request_id, reason } => {
+                let refused = Event::Refused(request_id, RefusalKind::TryAgain.because(reason));
+                Wire(out, &mut self.sessions).emit(address, refused);
+            }
+            Reaction::AnswerLate(request_id) => self.late_closes.push(client, request_id, now),
+        }
+    }
+
     fn connect(
         &mut self,
         client: ClientId,
@@ -269,35 +238,20 @@ impl Server {
             return;
         }
         session.is_connected = true;
-        session.bar_to_publishing = bar_to_publishing(connect);
         // A backlog may hold larger messages than this broker takes, and its consumers must be able to read them.
-        session.size_max = self
-            .lane
-            .outgrown_size()
-            .map_or(self.message_bytes_max, |size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
-        let dialect = Dialect::of(connect);
-        if dialect.habits().shares_size_max {
-            session.size_max = session.size_max.max(Habits::SHARED_SIZE_MIN);
+        let outgrown = self.lane.outgrown_size().map(|size| size.max(DEFAULT_MAX_MESSAGE_SIZE));
+        let (size_max, habits) =
+            quirks::size_and_habits_of(connect, outgrown.unwrap_or(self.message_bytes_max));
+        session.size_max = size_max;
+        session.quirks = Quirks::of(connect);
+        if session.quirks.as_ref().is_some_and(|quirks| quirks.needs_rounds()) {
+            self.quirk_rounds.add(client);
         }
-        let size_max = session.size_max as u32;
-        session.subscribing = ignores_try_again(connect).then(Box::default);
-        session.unanswered = (dialect == Dialect::Cpp).then(Box::default);
-        session.giving_up = (dialect == Dialect::Go).then(Box::default);
-        session.returning = (dialect == Dialect::Go).then(Box::default);
-        if listens_late(connect) {
-            session.reminders = Some(Box::default());
-            self.reminder_rounds.add(client);
-        }
-        self.lane.client_identified(
-            client,
-            &connect.client_version,
-            Habits { size_max: dialect.enforces_size().then_some(size_max), ..habits_of(connect) },
-            session.subject(),
-        );
+        self.lane.client_identified(client, &connect.client_version, habits, session.subject());
         let connected = Connected {
             server_version: concat!("Ledgerline ", env!("CARGO_PKG_VERSION")).into(),
             protocol_version: connect.protocol_version.min(PROTOCOL_VERSION),
-            max_message_size: Some(size_max.cast_signed()),
+            max_message_size: Some((size_max as u32).cast_signed()),
             feature_flags: Some(FeatureFlags {
                 topic_watchers: true,
                 partition_metadata_without_creation: true,
@@ -340,6 +294,19 @@ impl Server {
         if self.sessions.remove(client).is_some() {
             self.lane.client_closed(client, &mut Wire(out, &mut self.sessions));
         }
+    }
+}
+
+/// Shows a parsed command to its connection's workarounds.
+fn consult(quirks: &mut Quirks, parsed: &Parsed, lane: &Lane) -> Option<Reaction> {
+    match parsed {
+        Parsed::Request(address, request) => quirks.on_request(*address, request, lane),
+        Parsed::Attach(attach) => quirks.on_attach(attach, lane),
+        Parsed::Lookup { request_id, topic, is_search } => {
+            quirks.on_lookup(*request_id, topic, *is_search);
+            None
+        }
+        _ => None,
     }
 }
 

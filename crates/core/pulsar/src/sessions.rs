@@ -9,11 +9,7 @@ use pulsar_wire::Command;
 use security::TokenKeys;
 
 use crate::authorisation::{Authorisation, Judgement};
-use crate::giving_up::GivingUp;
-use crate::reminders::{ROUND, Reminders};
-use crate::returning::Returning;
-use crate::subscribing::Subscribing;
-use crate::unanswered::Unanswered;
+use crate::quirks::Quirks;
 
 /// How often the sessions' tokens are checked for expiry, and against the keys that are trusted now.
 const TOKEN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,18 +25,8 @@ pub struct Session {
     pub commands: u64,
     /// The size of the largest message, as it was told.
     pub size_max: usize,
-    /// Present if its client needs more than a refusal to subscribe again.
-    pub subscribing: Option<Box<Subscribing>>,
-    /// Present if its client can forget a consumer that subscribes again too soon.
-    pub returning: Option<Box<Returning>>,
-    /// Present if its client can miss a close that comes just after the answer to a subscribe.
-    pub reminders: Option<Box<Reminders>>,
-    /// Present if a producer that is refused for good forgets its open batch.
-    pub giving_up: Option<Box<GivingUp>>,
-    /// Present if its client may take a request for done when the connection ends under it.
-    pub unanswered: Option<Box<Unanswered>>,
-    /// Why its producers are refused, if they are.
-    pub bar_to_publishing: Option<&'static str>,
+    /// Present if its client needs any workaround.
+    pub quirks: Option<Box<Quirks>>,
     /// Present once it has shown a valid token.
     authorisation: Option<Box<Authorisation>>,
 }
@@ -60,13 +46,6 @@ pub struct KeepAlive {
     swept_at: Time,
 }
 
-/// Counts the rounds, for the connections that have [`Reminders`].
-#[derive(Debug, Default)]
-pub struct ReminderRounds {
-    clients: Vec<ClientId>,
-    due: Time,
-}
-
 /// What to do about a silent client.
 pub enum Silence {
     Ping,
@@ -79,12 +58,7 @@ impl Session {
             is_connected: false,
             heard_at: now,
             commands: 0,
-            subscribing: None,
-            returning: None,
-            reminders: None,
-            giving_up: None,
-            unanswered: None,
-            bar_to_publishing: None,
+            quirks: None,
             size_max: 0,
             authorisation: None,
         }
@@ -156,24 +130,5 @@ impl KeepAlive {
             }
         };
         sessions.iter().filter_map(judge).collect()
-    }
-}
-
-impl ReminderRounds {
-    pub fn add(&mut self, client: ClientId) {
-        self.clients.push(client);
-    }
-
-    /// The consumers that are to be closed again now.
-    pub fn pop_due(&mut self, sessions: &mut ClientTable<Session>, now: Time) -> Vec<(ClientId, u64)> {
-        let mut due = Vec::new();
-        if self.due <= now {
-            self.due = now + ROUND;
-            self.clients.retain(|&client| {
-                let reminders = sessions.get_mut(client).and_then(|session| session.reminders.as_mut());
-                reminders.map(|it| it.pass_round(|consumer_id| due.push((client, consumer_id)))).is_some()
-            });
-        }
-        due
     }
 }

@@ -12,9 +12,9 @@ use pulsar_wire::{
 };
 
 use super::log::MemoryLog;
-use crate::dialect::{Dialect, habits_of};
 pub use crate::events::Wire;
 use crate::port::Clients;
+use crate::quirks::{Dialect, habits_of};
 use crate::requests::{Parsed, parse};
 use topics::ClientId;
 pub use topics::{Address, Attachment};

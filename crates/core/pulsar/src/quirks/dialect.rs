@@ -1,8 +1,7 @@
 //! Which habits a client is known to have, judged by its `Connect`. One that is not known is assumed to have none.
 
 use pulsar_wire::Connect;
-use records::TopicName;
-use topics::{Counting, Habits, Mark, MessageId};
+use topics::{Counting, Habits};
 
 // How the official clients begin their versions. Older releases announce themselves otherwise, and not all of those
 // count their reconnections.
@@ -13,8 +12,6 @@ const GO: &str = "Pulsar-Go-";
 const GO_BEFORE_0_17: [&str; 2] = ["Pulsar Go ", "Pulsar-Go-v0.16."];
 /// The protocol version of pulsar-rs. The official clients have announced later ones for years.
 const PLAIN_PROTOCOL: i32 = 12;
-/// What the broker appends to the name of a consumer that takes a name, and removes again when that consumer returns.
-const RETURNING: &str = "#ledgerline-returning";
 const FIRST_RESENDING_PULSAR_RS: [u32; 3] = [6, 9, 1];
 /// It takes a consumer for connected as soon as it has sent its subscribe.
 const FIRST_CPP_THAT_CONNECTS_EARLY: [u32; 3] = [4, 0, 1];
@@ -157,6 +154,13 @@ pub fn habits_of(connect: &Connect) -> Habits {
     }
 }
 
+/// The size of the largest message, as the client is to be told if this broker takes `size_max`, and its habits with that.
+pub fn size_and_habits_of(connect: &Connect, size_max: usize) -> (usize, Habits) {
+    let habits = habits_of(connect);
+    let size_max = if habits.shares_size_max { size_max.max(Habits::SHARED_SIZE_MIN) } else { size_max };
+    (size_max, Habits { size_max: Dialect::of(connect).enforces_size().then_some(size_max as u32), ..habits })
+}
+
 /// Whether the client gives up on a first subscribe that is told to try again, unless its consumer is also closed.
 pub fn ignores_try_again(connect: &Connect) -> bool {
     cpp_release(connect).ge(FIRST_CPP_THAT_CONNECTS_EARLY)
@@ -185,74 +189,6 @@ pub fn bar_to_publishing(connect: &Connect) -> Option<&'static str> {
     )
 }
 
-/// A consumer's name with its mark.
-pub fn marked(name: &str, mark: Mark) -> String {
-    match mark {
-        Mark::Plain => format!("{name}{RETURNING}"),
-        Mark::Sought(id) => format!("{name}{RETURNING}@{}:{}", id.ledger, id.entry),
-        Mark::Reader(serial) => format!("{name}{RETURNING}-{serial:x}"),
-    }
-}
-
-/// What a name was [marked] from. `None` if it has no mark.
-pub fn unmarked(name: &str) -> Option<(&str, Mark)> {
-    let (name, rest) = name.rsplit_once(RETURNING)?;
-    let mark = if rest.is_empty() {
-        Mark::Plain
-    } else if let Some(serial) = rest.strip_prefix('-') {
-        Mark::Reader(u64::from_str_radix(serial, 16).ok()?)
-    } else {
-        let (ledger, entry) = rest.strip_prefix('@')?.split_once(':')?;
-        Mark::Sought(MessageId { ledger: ledger.parse().ok()?, entry: entry.parse().ok()? })
-    };
-    Some((name, mark))
-}
-
-/// Whether a client has drawn enough of a reader's names that no other reader will have both. Go's draws five
-/// letters, which look like any word.
-pub fn are_random_names(subscription: &str, consumer: &str) -> bool {
-    let is_cpps = |drawn: &str| {
-        drawn.len() == 10
-            && drawn.bytes().all(|it| it.is_ascii_hexdigit())
-            && drawn.bytes().any(|it| it.is_ascii_lowercase())
-    };
-    subscription.strip_prefix("reader-").is_some_and(is_cpps)
-        || is_drawn_by_pulsar_rs(subscription, "sub_")
-        || is_drawn_by_pulsar_rs(consumer, "consumer_")
-}
-
-/// Whether a consumer may be one of several that its application takes for one. Java's readers tell by their names.
-pub fn may_have_siblings(topic: &TopicName, subscription: &str) -> bool {
-    subscription.contains("multiTopicsReader-")
-        || (topic.partition_index().is_some() && !is_drawn_by_java(subscription, "reader-"))
-}
-
-/// Whether a consumer surely is one of several.
-pub fn has_siblings(subscription: &str) -> bool {
-    is_drawn_by_java(subscription, "multiTopicsReader-")
-}
-
-/// An application can put a prefix before the drawn name.
-fn is_drawn_by_java(name: &str, stem: &str) -> bool {
-    name.rsplit_once(stem).is_some_and(|(prefix, drawn)| {
-        (prefix.is_empty() || prefix.ends_with('-'))
-            && drawn.len() == 10
-            && drawn.bytes().all(|it| it.is_ascii_hexdigit())
-    })
-}
-
-/// It draws eight letters or digits. Any that look like a word or two, perhaps with a number, are more likely somebody's choice.
-fn is_drawn_by_pulsar_rs(name: &str, prefix: &str) -> bool {
-    name.strip_prefix(prefix).is_some_and(|drawn| {
-        let stem = drawn.trim_end_matches(|it: char| it.is_ascii_digit());
-        let breaks = stem.bytes().skip(1).filter(|it| !it.is_ascii_lowercase()).count();
-        let vowels = stem.bytes().filter(|it| b"aeiouAEIOU".contains(it)).count();
-        let is_in_capitals = stem.bytes().all(|it| it.is_ascii_uppercase());
-        let is_wordlike = breaks == 0 || (vowels >= 2 && (breaks == 1 || is_in_capitals));
-        drawn.len() == 8 && drawn.bytes().all(|it| it.is_ascii_alphanumeric()) && !is_wordlike
-    })
-}
-
 fn go_version(connect: &Connect) -> Option<&str> {
     [GO, "Pulsar Go "].iter().find_map(|prefix| connect.client_version.strip_prefix(prefix))
 }
@@ -268,17 +204,6 @@ fn release(version: &str) -> impl Iterator<Item = u32> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_lone_reader_of_a_partition_is_known_by_its_name_under_any_prefix() {
-        let topic = TopicName::parse("scans-partition-1").unwrap();
-        for name in ["reader-5af3ecd012", "spark-reader-5af3ecd012"] {
-            assert!(!may_have_siblings(&topic, name), "{name}");
-        }
-        for name in ["billing", "reader-of-bills", "reader-multiTopicsReader-5af3ecd012"] {
-            assert!(may_have_siblings(&topic, name), "{name}");
-        }
-    }
 
     #[test]
     fn an_empty_token_does_not_make_an_early_release_java_s() {

@@ -1,5 +1,9 @@
 //! The requests that must be refused before the broker closes their connection.
 //!
+//! - Client: Python, in every release, and so all that announce themselves as C++.
+//! - Timers: none.
+//! - Bug: `journal/bugs/python-took-an-error-for-success.md`.
+//!
 //! Python's client raises nothing for a request whose connection ends. So its seek and its unsubscribe return as if they
 //! had succeeded, and its question is answered with no.
 
@@ -12,10 +16,10 @@ use topics::Request;
 const UNANSWERED_MAX: usize = 1024;
 
 /// The ids of one connection's requests.
-#[derive(Debug, Default)]
-pub struct Unanswered(BTreeSet<u64>);
+#[derive(Debug, Default, PartialEq)]
+pub struct OpenRequests(BTreeSet<u64>);
 
-impl Unanswered {
+impl OpenRequests {
     pub fn on_request(&mut self, request: &Request) {
         if let Request::Seek(request_id, _)
         | Request::LastId(request_id)

@@ -1,5 +1,9 @@
 //! The lookups and the subscribes of Go's client, whose consumers race with the thread that reads their connection.
 //!
+//! - Client: Go, in every release.
+//! - Timers: none.
+//! - Bug: `journal/bugs/go-forgot-its-new-attach.md`.
+//!
 //! That thread tells a consumer of a `CloseConsumer`, and only then forgets it. A consumer that has subscribed on the
 //! same connection by then is forgotten too, and ignores all that it is sent. But once it has waited for any later answer
 //! on that connection, the thread is done. So a lookup is sent on to the owner, where it usually comes on the consumer's
@@ -15,8 +19,8 @@ use rustc_hash::FxBuildHasher;
 const REMEMBERED_MAX: usize = 1024;
 
 /// What is known of one connection.
-#[derive(Debug, Default)]
-pub struct Returning {
+#[derive(Debug, Default, PartialEq)]
+pub struct ClosedConsumers {
     /// How often a consumer has been closed by the broker.
     closes: u64,
     /// The consumers that have not subscribed since, each with the number of its close.
@@ -27,7 +31,7 @@ pub struct Returning {
     first_lookups: BTreeSet<u64>,
 }
 
-impl Returning {
+impl ClosedConsumers {
     pub fn on_lookup(&mut self, request_id: u64, topic: &TopicName, is_redirected: bool) {
         if !is_redirected && self.first_lookups.len() < REMEMBERED_MAX {
             self.first_lookups.insert(request_id);

@@ -1,5 +1,9 @@
 //! Answering late when a producer of Go's closes itself, because its attach was refused for good.
 //!
+//! - Client: Go, in every release.
+//! - Timers: `PATIENCE`.
+//! - Bug: `journal/bugs/go-forgot-its-open-batch.md`.
+//!
 //! At that answer the client fails the sends that are pending, and forgets those in its open batch, whose callbacks then
 //! never run. While it waits it takes no new sends, and its timer still makes that batch pending.
 
@@ -16,10 +20,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const REFUSED_MAX: usize = 1024;
 
 /// The producers of one connection that are about to close themselves.
-#[derive(Debug, Default)]
-pub struct GivingUp(BTreeSet<u64>);
+#[derive(Debug, Default, PartialEq)]
+pub struct RefusedProducers(BTreeSet<u64>);
 
-impl GivingUp {
+impl RefusedProducers {
     pub fn on_refusal(&mut self, producer_id: u64, error: ServerError) {
         if matches!(
             error,

@@ -1,5 +1,9 @@
 //! The unanswered subscribes of a client that does not repeat one when it is only told to try again.
 //!
+//! - Client: C++, and so Python and Node.js, from 4.0.1.
+//! - Timers: none.
+//! - Bug: `journal/bugs/python-3-10-ignored-try-again.md`.
+//!
 //! From release 4.0.1 the C++ client takes a consumer for connected as soon as it has sent its subscribe, and a refusal
 //! of the first subscribe does not undo that. `CloseConsumer` does, so one goes before each such refusal. It must
 //! never follow a subscribe that the client has since closed or repeated: it would disconnect the newer one, which
@@ -14,18 +18,18 @@ use topics::{Attach, Attachment};
 const REFUSED_MAX: usize = 1024;
 
 /// What one connection waits for. The lane bounds the attaches that wait, and answers each.
-#[derive(Debug, Default)]
-pub struct Subscribing {
+#[derive(Debug, Default, PartialEq)]
+pub struct OpenSubscribes {
     /// For each consumer's id, the id of its latest request.
     requests: BTreeMap<u64, u64>,
     /// This lane's `host:port`, for the `CloseConsumer` to name. One that names no broker doubles the client's
     /// backoff, as the refusal does again. The client does not go there, since the refusal restarts its timer.
-    pub lane_address: Option<String>,
+    lane_address: Option<String>,
     /// The consumers that have been closed and refused, and have not subscribed again.
     refused: BTreeSet<u64>,
 }
 
-impl Subscribing {
+impl OpenSubscribes {
     pub fn on_attach(&mut self, attach: &Attach, lane: &Lane) {
         if let Attachment::Consumer(id) = attach.address.attachment {
             self.requests.insert(id, attach.request_id);
@@ -35,19 +39,18 @@ impl Subscribing {
     }
 
     /// Returns whether this close has crossed the broker's own, which may then hit the next subscribe.
-    pub fn on_close(&mut self, attachment: Attachment) -> bool {
-        let Attachment::Consumer(id) = attachment else { return false };
+    pub fn on_close(&mut self, id: u64) -> bool {
         self.requests.remove(&id);
         self.refused.remove(&id)
     }
 
-    /// Notes that a consumer is being closed and refused.
-    pub fn on_refusal(&mut self, attachment: Attachment) {
-        let Attachment::Consumer(id) = attachment else { return };
+    /// Notes that a consumer is being closed and refused. Returns the address that the close is to name.
+    pub fn on_refusal(&mut self, id: u64) -> Option<String> {
         if self.refused.len() == REFUSED_MAX {
             self.refused.pop_first();
         }
         self.refused.insert(id);
+        self.lane_address.clone()
     }
 
     /// Returns whether this answers the subscribe that the consumer waits for.

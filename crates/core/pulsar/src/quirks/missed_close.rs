@@ -1,5 +1,9 @@
 //! Closing a consumer of Go's before 0.20 again, in case it was not listening yet.
 //!
+//! - Client: Go, before 0.20.
+//! - Timers: `ROUND`, `EARLY_ROUNDS`, `LAST_ROUND`.
+//! - Bug: `journal/bugs/old-go-missed-an-early-close.md`.
+//!
 //! That client begins to listen for a consumer a moment after it has read the answer to its subscribe. It drops a
 //! `CloseConsumer` that comes in between, and then waits for messages for ever. Nothing shows whether it did. But a
 //! second close can do no harm: a client that has heard the first listens on this connection again only after the answer
@@ -11,8 +15,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// How often [`Reminders::pass_round`] is to be called.
-pub const ROUND: Duration = Duration::from_millis(250);
+use ledger::Time;
+use topics::ClientId;
+
+/// How often [`MissedCloses::pass_round`] is to be called.
+const ROUND: Duration = Duration::from_millis(250);
 /// A close that comes this many rounds after the answer is not repeated by the clock. The client logs each needless one.
 const EARLY_ROUNDS: u32 = 20;
 /// An early close is repeated after 1, 4, 16 and so on rounds, up to this many.
@@ -29,15 +36,15 @@ enum Stage {
 }
 
 /// What is known of one connection's consumers.
-#[derive(Debug, Default)]
-pub struct Reminders {
+#[derive(Debug, Default, PartialEq)]
+pub struct MissedCloses {
     /// Those that may not be listening, each with the rounds that it has been at its stage.
     recent: BTreeMap<u64, (Stage, u32)>,
     /// Those that have been sent a close, and have not subscribed since.
     closed: BTreeSet<u64>,
 }
 
-impl Reminders {
+impl MissedCloses {
     pub fn on_subscribe(&mut self, consumer_id: u64, request_id: u64) {
         self.closed.remove(&consumer_id);
         self.recent.insert(consumer_id, (Stage::Subscribing(request_id), 0));
@@ -87,5 +94,26 @@ impl Reminders {
             }
             *rounds < if *stage == Stage::Answered { EARLY_ROUNDS } else { LAST_ROUND }
         });
+    }
+}
+
+/// Counts the rounds, for the connections that have [`MissedCloses`].
+#[derive(Debug, Default)]
+pub struct Rounds {
+    clients: Vec<ClientId>,
+    due: Time,
+}
+
+impl Rounds {
+    pub fn add(&mut self, client: ClientId) {
+        self.clients.push(client);
+    }
+
+    /// If a round is due, calls `pass_round` for each connection. That returns whether the connection is still open.
+    pub fn run_if_due(&mut self, now: Time, mut pass_round: impl FnMut(ClientId) -> bool) {
+        if self.due <= now {
+            self.due = now + ROUND;
+            self.clients.retain(|&client| pass_round(client));
+        }
     }
 }
