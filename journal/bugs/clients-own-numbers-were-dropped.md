@@ -9,7 +9,7 @@
 **Cause.** The rule assumes that new messages come with rising sequence IDs. Go takes an ID before it queues the send. The C++ client, which
 Python's is built on, takes up the broker's count at every attach until it has had a receipt or been told more than -1. pulsar-rs counts from zero.
 
-**Fix.** `deduplication/count.rs`. Under the rule, a name of such a client keeps the IDs that its producer is not known to have used, and a send
+**Fix.** `deduplication/quirks/own_count.rs`. Under the rule, a name of such a client keeps the IDs that its producer is not known to have used, and a send
 with one of those is stored. They are saved with each checkpoint and rebuilt by the replay, since an overtaken send may first reach a later owner.
 
 - For Go they are the gaps between the IDs that it has sent, including those inside batches that can be read.

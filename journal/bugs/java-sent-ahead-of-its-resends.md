@@ -11,7 +11,7 @@ and those without a receipt are written again when the new attach is answered. A
 **Fix.** This can only follow an attachment on which nothing was sent. So a Java producer that reconnects was at first trusted if its last attachment was on the same connection and did send. For any other:
 
 - If a send of its was ignored on this connection, its attach is refused once. The client then holds its sends until the next is answered. A send that meets an attach which is taken and not yet answered always had that effect.
-- Its first 1,024 sends are watched, until five to ten seconds after it has answered a ping (`deduplication/opening.rs`). One with the bytes of an earlier one is a copy or a twin, and pauses the producer, as too many unread receipts do.
+- Its first 1,024 sends are watched, until five to ten seconds after it has answered a ping (`deduplication/quirks/early_sends.rs`). One with the bytes of an earlier one is a copy or a twin, and pauses the producer, as too many unread receipts do.
   When it has read its receipts it is sent away, and resends only what has none. Its next attach is trusted, so twins cost one reconnection and none is lost.
 
 No connection is closed, and other clients' stray sends are ignored as before.

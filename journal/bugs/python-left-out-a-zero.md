@@ -7,7 +7,7 @@ used up the ID of one message that was yet to come, and that message was then ac
 application's own message with that ID for a repeat.
 
 **Fix.** If a producer of this family has used nothing but that one number, and then sends a 1 that an earlier run has used, its application has begun at 0. The number is given back (`note_repeat` in
-`deduplication/count.rs`). A message may use it again, and the next run is told the last ID without it.
+`deduplication/quirks/own_count.rs`). A message may use it again, and the next run is told the last ID without it.
 
 The first form of this took any used 1 for such a sign. So an application that numbers from 1, and whose list had grown by exactly one message, had that message stored again each time that it went through the list, or after its client
 had resent the 1. Now only a producer's first repeat counts. After it the count forgets where the earlier runs ended, which its gaps then say as well, so that the next owner knows it too.

@@ -111,12 +111,11 @@ impl Names {
             let mut room = 0;
             if let Some(session) = &mut name.session {
                 session.collect_pong(connections, &mut name.history);
-                name.count.iter_mut().for_each(|count| count.doubt_unread_receipt(session));
-                session.stragglers.iter_mut().for_each(|stragglers| stragglers.age());
-                let has_read_answer = session.read() > 0;
-                session.opening.take_if(|opening| has_read_answer && opening.age());
-                let is_done = session.read() > 0 && session.unread() == 0 && name.unconfirmed == 0;
-                if is_done && name.count.as_mut().is_some_and(|count| count.rest(session)) {
+                let receipts = session.receipts;
+                name.count.iter_mut().for_each(|count| count.doubt_unread_receipt(receipts));
+                session.quirks.on_housekeeping(receipts);
+                let is_done = receipts.read > 0 && receipts.unread() == 0 && name.unconfirmed == 0;
+                if is_done && name.count.as_mut().is_some_and(|count| count.rest(receipts)) {
                     rested.push(id);
                 }
                 if !session.has_gone_quiet() {

@@ -2,13 +2,12 @@
 //!
 //! A send is dropped only if the same bytes are already stored under its producer's name. Sequence numbers
 //! prove nothing, since applications may choose them, so they count only where a policy asks for Pulsar's rule.
-//! Even then it spares what a client has numbered out of order by itself, for which see [`count`].
+//! Even then it spares what a client has numbered out of order by itself, for which see `quirks/own_count.rs`.
 //!
 //! Each name has a history: the fingerprints of those entries whose receipts its client may not have read.
 //! Clients resend in the order in which they first sent, before anything new. So the first sends of an
 //! attachment are looked for in the history, each further on than the last, and the first that is not there ends
-//! the comparing. Two clients also repeat sends within one attachment: see [`opening`] for Java's and [`stragglers`] for Go's,
-//! which also answers pings without having taken its receipts, for which see [`doubt`].
+//! the comparing. Two clients also repeat sends within one attachment, for which see [`quirks`].
 //!
 //! Nothing is forgotten to make room, because the resend would be stored twice. A fingerprint goes when the client
 //! shows that it has read the receipt, by answering a later ping or by closing for good. A name follows its producer
@@ -17,32 +16,40 @@
 //!
 //! Only confirmed entries are in a history, because a takeover may lose the others. That suffices: a producer's
 //! attach is answered only once everything that the name's earlier producers sent is confirmed.
+//!
+//! A name's life goes through `holding.rs`, `judge.rs`, `receipts.rs` and `forgetting.rs`, and to the next owner through
+//! `saved.rs` and `replay.rs`.
 
-mod count;
-mod doubt;
 mod fingerprint;
 mod forgetting;
 mod history;
+mod holding;
+mod judge;
 mod name;
 mod names;
 mod naming;
 mod numbers;
-mod opening;
 mod piece;
+mod quirk_hooks;
+mod quirks;
+mod receipts;
+mod replay;
 mod review;
 mod saved;
 mod session;
-mod stragglers;
+mod tally;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 pub use self::fingerprint::HashKey;
 pub use self::forgetting::Leftovers;
 pub use self::name::NameId;
-pub use self::names::{Names, Stamp, Verdict};
+pub use self::names::Names;
 pub use self::naming::Naming;
 pub use self::piece::Piece;
 pub use self::review::Elapsed;
+pub use self::verdict::{Stamp, Verdict};
 
 /// What makes a send a duplicate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -7,12 +7,12 @@ use message::{Body, Metadata};
 use smol_str::SmolStr;
 
 use super::Rule;
-use super::count::Count;
-use super::doubt::Doubt;
 use super::history::{Entry, History};
 use super::naming::Naming;
 use super::numbers::{Numbers, Sequence};
+use super::quirks::Count;
 use super::session::Session;
+use super::verdict::Stamp;
 use crate::api::{Address, Counting};
 use crate::settings::STORED_BYTE;
 
@@ -41,6 +41,15 @@ pub(super) enum Parting {
     /// It may return, but left the name spent. A successor does not judge by its own view of the policies, which may
     /// lag, and so waits for the producers of all the names that it loads.
     Spent,
+}
+
+/// What Pulsar's rule makes of a send's sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NumberUse {
+    Fresh,
+    Used,
+    /// It was [given back](Count::note_repeat), but returns with the message that has it already.
+    PossibleZero,
 }
 
 /// A producer's name, as one subject uses it. Tokens of different subjects do not share a name even if they
@@ -119,9 +128,46 @@ impl Name {
         self.session.as_ref().map(|session| session.producer)
     }
 
+    /// The session of the producer that is attached under it.
+    pub(super) fn attached(&mut self) -> &mut Session {
+        self.session.as_mut().expect("its producer is attached")
+    }
+
+    /// How many of its producer's sends have no receipt that it is known to have read.
+    #[inline]
+    pub(super) fn unread(&self) -> u64 {
+        self.session.as_ref().map_or(0, |session| session.receipts.unread()) + u64::from(self.unconfirmed)
+    }
+
+    /// Counts a send that is to be stored.
+    #[inline]
+    pub(super) fn accept(&mut self, stamp: Stamp) {
+        self.unconfirmed += 1;
+        self.withheld = 0;
+        self.is_settled = false;
+        let session = self.attached();
+        session.has_sent = true;
+        if let Some(sequence) = stamp.sequence {
+            session.accepted.advance(sequence);
+        }
+    }
+
+    /// Applies Pulsar's rule, but spares the numbers that the client has given out of order by itself.
+    pub(super) fn weigh_number(&self, stamp: Stamp, metadata: &Metadata, body: &Body) -> NumberUse {
+        let (Some(sequence), Some(session)) = (stamp.sequence, &self.session) else {
+            return NumberUse::Fresh;
+        };
+        match self.count() {
+            Some(count) if count.repeats_possible_zero(metadata, body) => NumberUse::PossibleZero,
+            _ if !session.accepted.covers(sequence) => NumberUse::Fresh,
+            Some(count) if count.excuses(metadata, body) => NumberUse::Fresh,
+            _ => NumberUse::Used,
+        }
+    }
+
     /// Whether its producer has lately repeated its attach, so that older sends may be on their way.
     pub fn has_stragglers(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.stragglers.is_some())
+        self.session.as_ref().is_some_and(|session| session.quirks.has_stragglers())
     }
 
     /// Whether a producer may take it however short memory is.
@@ -190,13 +236,7 @@ impl Name {
 
     /// The part of that which can change.
     pub(super) fn changing_bytes(&self) -> usize {
-        let session = |it: &Session| {
-            if it.doubt.is_none() {
-                return SESSION_BYTES + it.opening.as_ref().map_or(0, |it| it.bytes());
-            }
-            SESSION_BYTES + size_of::<Doubt>() + it.stragglers.as_ref().map_or(0, |it| it.bytes())
-        };
-        self.session.as_deref().map_or(0, session)
+        self.session.as_deref().map_or(0, |session| SESSION_BYTES + session.quirks.bytes())
             + self.count.as_deref().map_or(0, Count::bytes)
             + self.history.len() * size_of::<Entry>()
     }

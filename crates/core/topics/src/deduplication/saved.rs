@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
-use super::count::Count;
 use super::fingerprint::{Fingerprint, HashKey};
 use super::history::Entry;
 use super::name::{Name, NameId};
 use super::names::Names;
 use super::numbers::Numbers;
+use super::quirks::Count;
 use crate::entries::Offset;
 use crate::stored::{PossibleZero, Record, SavedAges, SavedCount, SavedEntry, SavedName, SavedNames};
 
@@ -198,8 +198,7 @@ mod tests {
 
     /// The name "p", with an entry at each offset below `end`. None of it has been saved.
     fn with_entries(end: Offset) -> Names {
-        let mut names = Names::default();
-        names.key = Some(HashKey([7; 16]));
+        let mut names = Names { key: Some(HashKey([7; 16])), ..Names::default() };
         names.insert(ID, Name::new("p".into(), "".into()));
         (0..end).for_each(|offset| store(&mut names, offset));
         names

@@ -2,13 +2,11 @@
 
 use std::ops::Range;
 
-use super::doubt::{Doubt, Pong};
-use super::fingerprint::Fingerprint;
 use super::history::{History, Stretches};
 use super::naming::Naming;
-use super::numbers::{Numbers, Sequence};
-use super::opening::Opening;
-use super::stragglers::Stragglers;
+use super::numbers::Numbers;
+use super::quirks::SessionQuirks;
+use super::tally::Tally;
 use crate::api::{Address, Events};
 use crate::connections::{Connections, PingNumber};
 use crate::entries::Offset;
@@ -35,31 +33,20 @@ pub struct Session {
     /// While it may be resending, the offset from which its next send is looked for. This only rises, so an
     /// entry is taken for the original of one send at most, and all of a session's searches together pass over the history once.
     pub resends_from: Option<Offset>,
-    /// Present for a while after its attach has been repeated.
-    pub stragglers: Option<Box<Stragglers>>,
-    /// Present for a while if it may have sent before it had read the answer to its attach.
-    pub opening: Option<Box<Opening>>,
-    /// Whether it may have done so. That outlasts the opening, since a starved client can write its copies at any time.
-    pub may_be_early: bool,
-    /// Present if its pongs cannot be believed at once.
-    pub doubt: Option<Box<Doubt>>,
+    pub quirks: SessionQuirks,
     /// The name's numbers, with those of the sends that are not confirmed yet.
     pub accepted: Numbers,
     /// Whether anything has been sent on this attachment.
     pub has_sent: bool,
-    /// Whether its client gives out sequence IDs in another order than it sends them.
-    pub may_overtake: bool,
     /// Whether it has stored a message under a sequence ID that it may have used before.
     pub repeats_numbers: bool,
     /// How many of its sends were dropped for their numbers alone.
     pub used_numbers: u8,
     /// The entries for which it was sent receipts. Others' entries lie between these stretches, never in them.
     receipted: Stretches,
-    /// How many receipts it has been sent.
-    pub receipts: u64,
-    /// How many of those a ping has followed, and how many it is known to have read.
+    pub receipts: Tally,
+    /// How many of its receipts a ping has followed.
     pinged: u64,
-    read: u64,
     /// The last ping, if it is on its way, and the end of the entries whose receipts went before it.
     ping: Option<(PingNumber, Offset)>,
     /// Whether it has been sent no receipt since the last [`Self::has_gone_quiet`].
@@ -73,48 +60,17 @@ impl Session {
             producer,
             stage: Stage::Attaching,
             resends_from: None,
-            stragglers: None,
-            opening: None,
-            may_be_early: false,
-            doubt: None,
+            quirks: SessionQuirks::default(),
             accepted: Numbers::default(),
             has_sent: false,
-            may_overtake: false,
             repeats_numbers: false,
             used_numbers: 0,
             receipted: Stretches::new(),
-            receipts: 0,
+            receipts: Tally::default(),
             pinged: 0,
-            read: 0,
             ping: None,
             is_quiet: false,
         }
-    }
-
-    /// How many of its receipts it is known to have read.
-    pub fn read(&self) -> u64 {
-        self.read
-    }
-
-    /// How many of its receipts it is not known to have read.
-    pub fn unread(&self) -> u64 {
-        self.receipts - self.read
-    }
-
-    /// Whether a send may be the copy of one that this session has stored. Most are spared the search by their numbers,
-    /// and after the opening the number is all that is left to go by.
-    pub fn may_repeat(&self, fingerprint: Fingerprint, sequence: Option<Sequence>) -> bool {
-        match &self.opening {
-            Some(opening) => {
-                sequence.is_none_or(|it| self.accepted.has_reached(it)) && opening.contains(fingerprint)
-            }
-            None => self.may_be_early && sequence.is_some_and(|it| self.accepted.has_completed(it)),
-        }
-    }
-
-    /// Whether this is its first send, and comes after one that was dropped. That one has timed out, or will be resent behind it.
-    pub fn overtakes_stray(&self, sequence_id: u64) -> bool {
-        !self.has_sent && self.opening.as_ref().is_some_and(|opening| opening.has_stray_before(sequence_id))
     }
 
     /// Notes that the receipt for the entry at `offset` has been sent.
@@ -125,7 +81,7 @@ impl Session {
             Some(last) if is_alone || !history.has_any(last.end..offset) => last.end = offset + 1,
             _ => self.receipted.push(if is_alone { 0 } else { offset }..offset + 1),
         }
-        self.receipts += 1;
+        self.receipts.sent += 1;
         self.is_quiet = false;
     }
 
@@ -137,7 +93,7 @@ impl Session {
 
     /// Whether at least `receipts` wait for a ping, and none is on its way.
     pub fn wants_ping(&self, receipts: u32) -> bool {
-        self.ping.is_none() && self.receipts - self.pinged >= u64::from(receipts.max(1))
+        self.ping.is_none() && self.receipts.sent - self.pinged >= u64::from(receipts.max(1))
     }
 
     /// Whether it has been sent no receipt since the last call.
@@ -147,9 +103,7 @@ impl Session {
 
     /// Call it whenever housekeeping finds it quiet. Whether a pong is in doubt that another could settle now.
     pub fn wants_second_ping(&mut self) -> bool {
-        // A dropped twin will be resent ahead of later sends, and must not end the comparing before them.
-        let has_dropped = self.stragglers.as_ref().is_some_and(|it| it.has_dropped());
-        self.ping.is_none() && !has_dropped && self.doubt.as_mut().is_some_and(|doubt| doubt.rest())
+        self.ping.is_none() && self.quirks.on_rest()
     }
 
     /// Sends a ping behind all the receipts so far. The answer to an earlier ping is no longer waited for.
@@ -157,7 +111,7 @@ impl Session {
         let Some(last) = self.receipted.last() else { return };
         let ping = connections.ping(self.producer.client, events);
         self.ping = Some((ping, last.end));
-        self.pinged = self.receipts;
+        self.pinged = self.receipts.sent;
         if self.stage == Stage::Paused {
             connections.await_pong(self.producer, ping);
         }
@@ -167,17 +121,15 @@ impl Session {
     pub fn collect_pong(&mut self, connections: &Connections, history: &mut History) {
         let client = self.producer.client;
         if let Some((_, end)) = self.ping.take_if(|(ping, _)| connections.is_answered(client, *ping)) {
-            let end = self.doubt.as_mut().map_or(end, |doubt| {
-                let commands = connections.commands_before_pong(client);
-                doubt.weigh(Pong { end, commands }, self.stragglers.is_some())
-            });
+            let end = self.quirks.on_pong(end, || connections.commands_before_pong(client));
             let end = if probe::planted(probe::Bug::PongVouchesForLaterReceipts) { Offset::MAX } else { end };
             self.remove_receipted(end, history);
             // Stragglers can keep pongs in doubt for as long as the client likes, so those fingerprints need a bound.
             let has_too_many = |first: &Range<Offset>| history.since(first.start).nth(DOUBTED_MAX).is_some();
-            let is_over_bound = self.stragglers.is_some() && self.receipted.first().is_some_and(has_too_many);
+            let is_over_bound =
+                self.quirks.has_stragglers() && self.receipted.first().is_some_and(has_too_many);
             if !is_over_bound || self.stage == Stage::Paused {
-                self.read = self.pinged;
+                self.receipts.read = self.pinged;
             }
         }
     }
@@ -193,6 +145,7 @@ impl Session {
 
 #[cfg(test)]
 mod tests {
+    use super::super::fingerprint::Fingerprint;
     use super::super::history::Entry;
     use super::*;
     use crate::api::{Attachment, ClientId};

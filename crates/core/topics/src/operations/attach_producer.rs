@@ -24,7 +24,10 @@ pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
     if cx.shared.connections.habits(address.client).overtakes_sends
         && let Some((ledger, producer)) = producer_at(shard, address, cx)
     {
-        shard.table[ledger].producers.names.expect_stragglers(producer.name, false);
+        shard.table[ledger]
+            .producers
+            .names
+            .edit_quirks(producer.name, |quirks| quirks.expect_stragglers(false));
     }
 }
 
@@ -43,7 +46,8 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
     if !(is_repeated && cx.shared.connections.habits(address.client).overtakes_sends) {
         return false;
     }
-    topic.producers.names.expect_stragglers(producer.name, matches!(producer.presence, Presence::AskedAt(_)));
+    let is_provoked = matches!(producer.presence, Presence::AskedAt(_));
+    topic.producers.names.edit_quirks(producer.name, |quirks| quirks.expect_stragglers(is_provoked));
     rivals::set_presence(shard, address, Presence::Certain, cx);
     // The answer follows the receipts of all that came before the request, so none of that is written again.
     let handle = shard.roster.get(address).expect("it is attached");
@@ -129,7 +133,7 @@ pub fn admit_producer(
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);
     if let Patience::Doubtful { stray } = patience {
-        topic.producers.names.watch_opening(name, stray);
+        topic.producers.names.edit_quirks(name, |quirks| quirks.expect_early_sends(stray));
     }
     let habits = cx.shared.connections.habits(client);
     let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();
@@ -221,7 +225,7 @@ pub fn welcome_producer(
     producer.welcomed = true;
     let topic = &mut shard.table[*ledger];
     if habits.overtakes_sends && producer.reconnections > 0 {
-        topic.producers.names.doubt_pongs(producer.name);
+        topic.producers.names.edit_quirks(producer.name, |quirks| quirks.doubt_pongs());
     }
     let (names, rule) = (&mut topic.producers.names, topic.producers.rule);
     let mut last_sequence = names.welcome(producer.name, habits, producer.reconnections, rule);

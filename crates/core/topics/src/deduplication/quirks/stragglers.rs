@@ -1,12 +1,16 @@
 //! The sends that follow a repeated attach, each of which its client may write twice.
 //!
+//! - Client: Go, in every release.
+//! - Timers: `HOUSEKEEPINGS_LIKELY`.
+//! - Bug: `journal/bugs/attach-overtook-its-own-sends.md`, `journal/bugs/a-twin-was-taken-for-a-stragglers-copy.md`.
+//!
 //! Go's client writes its requests and its sends from two queues, so an attach can overtake sends. If it attaches a
 //! producer that is attached already, those *stragglers* arrive after the request. Once it is answered, the client writes
 //! every send without a receipt again. Nothing marks where the stragglers end and their copies begin.
 
 use std::collections::BTreeSet;
 
-use super::fingerprint::Fingerprint;
+use crate::deduplication::fingerprint::Fingerprint;
 
 /// Twice the sends that Go's client queues for a connection. All copies come before this many different sends have.
 const WATCHED_SENDS: usize = 512;

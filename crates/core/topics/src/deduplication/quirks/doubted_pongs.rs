@@ -1,5 +1,9 @@
 //! When to believe a pong of Go's client, for a producer that has reconnected.
 //!
+//! - Client: Go, in every release.
+//! - Timers: `RESTS_TO_DRAIN`.
+//! - Bug: `journal/bugs/attach-overtook-its-own-sends.md`.
+//!
 //! Such a producer may repeat its attach at any time. If that request times out, the client throws away the producer's
 //! receipts, but still answers pings. Its pongs pass the queue in which the attach, and then a close, wait to be written.
 //! So a pong speaks for the receipts before it only once that queue has been seen to move on.
@@ -23,14 +27,14 @@ pub struct Pong {
 
 /// The pongs of one session that are not believed yet.
 #[derive(Debug, Default)]
-pub struct Doubt {
+pub struct DoubtedPongs {
     /// The oldest and the latest.
     pongs: Option<(Pong, Pong)>,
     /// How often housekeeping has found the session at rest since the latest.
     rests: u8,
 }
 
-impl Doubt {
+impl DoubtedPongs {
     /// Takes a pong, and returns the end of the entries whose receipts are now known to be read. If an attach
     /// `is_repeated`, only silence counts, since its close may wait behind any number of requests.
     pub fn weigh(&mut self, pong: Pong, is_repeated: bool) -> Offset {

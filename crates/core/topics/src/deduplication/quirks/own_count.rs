@@ -1,5 +1,9 @@
 //! The sequence numbers that a client gives by itself to new messages, although a higher one is stored.
 //!
+//! - Client: Go, C++ (and so Python and Node.js) and pulsar-rs, in every release; [`Counting`] says how each counts.
+//! - Timers: a receipt is doubted after two housekeepings.
+//! - Bug: `journal/bugs/clients-own-numbers-were-dropped.md`, `journal/bugs/python-left-out-a-zero.md`, `journal/bugs/old-python-counted-again.md`.
+//!
 //! Pulsar's rule takes every such message for a duplicate. No application asks for that, since it never chose those
 //! numbers. So while the rule is on, a name whose client has such a [`Counting`] keeps its *gaps*: the numbers that the
 //! producer is not known to have used. A send in a gap is stored. A number that is known to be used is dropped as ever,
@@ -11,10 +15,10 @@ use std::ops::Range;
 
 use message::{Body, Metadata};
 
-use super::fingerprint::HashKey;
-use super::numbers::NUMBERS_END;
-use super::session::Session;
 use crate::api::Counting;
+use crate::deduplication::fingerprint::HashKey;
+use crate::deduplication::numbers::NUMBERS_END;
+use crate::deduplication::tally::Tally;
 use crate::stored::{GivenUp, PossibleZero, QuirkRecord, Record, Recount, SavedCount};
 
 /// Beyond this many gaps the older half become one, which can only have a message stored twice. But if no send has ever
@@ -261,14 +265,14 @@ impl Count {
     }
 
     /// Counts a send that is to be stored, and that makes `unconfirmed` such sends.
-    pub fn accept(&mut self, metadata: &Metadata, body: &Body, session: &Session, unconfirmed: u32) {
+    pub fn accept(&mut self, metadata: &Metadata, body: &Body, receipts: Tally, unconfirmed: u32) {
         // A pong follows all the resends. But a batch that was begun before the recount may be written later than that.
-        if self.wants_ping() && session.read() > 0 {
-            let flushed_by = *self.flushed_by.get_or_insert(session.receipts + u64::from(unconfirmed));
-            if session.read() >= flushed_by
-                || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
+        if self.wants_ping() && receipts.read > 0 {
+            let flushed_by = *self.flushed_by.get_or_insert(receipts.sent + u64::from(unconfirmed));
+            if receipts.read >= flushed_by || (metadata.batch_size.is_none() && metadata.deliver_at.is_none())
             {
-                let recount = if self.has_taken_receipt(session) { Recount::Over } else { Recount::Possible };
+                let recount =
+                    if self.has_taken_receipt(receipts) { Recount::Over } else { Recount::Possible };
                 if std::mem::replace(&mut self.accepted.recount, recount) != recount {
                     self.recount_ends_in = Some(unconfirmed);
                 }
@@ -277,20 +281,20 @@ impl Count {
         self.accepted.advance(self.counting, metadata, body);
     }
 
-    /// The session's next receipt is not late.
-    pub fn note_timely_receipt(&mut self, session: &Session) {
-        self.timely_receipt.get_or_insert(session.receipts + 1);
+    /// The producer's next receipt is not late.
+    pub fn note_timely_receipt(&mut self, receipts: Tally) {
+        self.timely_receipt.get_or_insert(receipts.sent + 1);
     }
 
     /// Call it every few seconds. A receipt that stays unread may reach the client only after its send has timed out.
-    pub fn doubt_unread_receipt(&mut self, session: &Session) {
-        let is_unread = self.timely_receipt.is_some() && !self.has_taken_receipt(session);
+    pub fn doubt_unread_receipt(&mut self, receipts: Tally) {
+        let is_unread = self.timely_receipt.is_some() && !self.has_taken_receipt(receipts);
         self.timely_receipt.take_if(|_| is_unread && self.is_receipt_overdue);
         self.is_receipt_overdue = is_unread && self.timely_receipt.is_some();
     }
 
-    fn has_taken_receipt(&self, session: &Session) -> bool {
-        self.timely_receipt.is_some_and(|receipt| session.read() >= receipt)
+    fn has_taken_receipt(&self, receipts: Tally) -> bool {
+        self.timely_receipt.is_some_and(|receipt| receipts.read >= receipt)
     }
 
     /// Counts an entry that is confirmed, or that a takeover has found. It is `None` if its number is another's.
@@ -307,8 +311,8 @@ impl Count {
     }
 
     /// The producer has read all its receipts, and has nothing else under way. Returns whether that changes anything.
-    pub fn rest(&mut self, session: &Session) -> bool {
-        let was_possible = self.confirmed.recount == Recount::Possible && self.has_taken_receipt(session);
+    pub fn rest(&mut self, receipts: Tally) -> bool {
+        let was_possible = self.confirmed.recount == Recount::Possible && self.has_taken_receipt(receipts);
         if was_possible {
             (self.confirmed.recount, self.accepted.recount) = (Recount::Over, Recount::Over);
             self.confirmed.touch(0);

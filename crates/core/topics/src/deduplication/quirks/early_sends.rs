@@ -1,12 +1,16 @@
 //! The first sends of a producer that may have taken itself for attached too early.
 //!
+//! - Client: Java, in every release.
+//! - Timers: `HOUSEKEEPINGS`.
+//! - Bug: `journal/bugs/java-sent-ahead-of-its-resends.md`.
+//!
 //! Such a client writes new sends at once, and when it reads the answer to its attach, it writes all that have no receipt
 //! again. A copy has the bytes of a twin. So the producer is paused at either: with its receipts read, it resends only a twin.
 //! Once the bytes are no longer watched, any send whose sequence ID does not rise has that effect.
 
 use std::collections::VecDeque;
 
-use super::fingerprint::Fingerprint;
+use crate::deduplication::fingerprint::Fingerprint;
 
 /// A client that holds its default of 1,000 sends has to read its connection before it can write more.
 const WATCHED_SENDS: usize = 1_024;
@@ -17,14 +21,14 @@ const HOUSEKEEPINGS: u8 = 2;
 
 /// The latest of the sends that one attachment has stored.
 #[derive(Debug, Default)]
-pub struct Opening {
+pub struct EarlySends {
     stored: VecDeque<Fingerprint>,
     count: usize,
     housekeepings: u8,
     stray: Option<u64>,
 }
 
-impl Opening {
+impl EarlySends {
     /// For an attachment before which the sends from the sequence ID `stray` on were dropped.
     pub fn behind(stray: Option<u64>) -> Self {
         Self { stray, ..Self::default() }
