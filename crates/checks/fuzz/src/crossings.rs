@@ -157,7 +157,7 @@ fn what_python_waits_for_is_refused_before_its_connection_is_closed() {
     for frame in [question.into(), Seek { request_id: 3, ..seek_to(scene.ids[1]) }.into()] {
         server.handle(*now, Input::Client(scene.client, frame), port);
     }
-    server.turn_away(scene.client, "it must go", port);
+    server.dismiss(scene.client, lane::Dismissal::TooMany, "it must go", port);
     let refused = port.heard.iter().filter_map(|command| match command {
         Command::Error(it) if it.error() == ServerError::ConsumerNotFound => Some(it.request_id),
         _ => None,
@@ -172,7 +172,7 @@ fn known_issue_a_question_is_answered_although_its_broker_is_cut_off() {
     let mut scene = Scene::new("Pulsar-CPP-v4.1.0");
     let Rig { server, port, now, .. } = &mut scene.rig;
     server.handle(*now, Input::Client(scene.client, GetLastMessageId::default().into()), port);
-    server.turn_away(scene.client, "it must go", port);
+    server.dismiss(scene.client, lane::Dismissal::TooMany, "it must go", port);
     let is_error = |command: &Command| matches!(command, Command::Error(_));
     assert!(!port.heard.iter().any(is_error), "the question has failed");
 }

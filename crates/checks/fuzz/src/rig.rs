@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::Standing;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::{ReadId, Reply, Request};
@@ -14,7 +14,7 @@ use ledger::{
 use message::Body;
 use metadata::MemoryStore;
 use metadata::{at_once, roll_call};
-use pulsar::{Clients, Input, Server};
+use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Frame};
 use records::catalogue::Question;
 use storage_engine::ConnectionId;
@@ -28,7 +28,7 @@ const BROKER: &str = "broker";
 const ROUNDS_MAX: usize = 10_000;
 
 pub struct Rig {
-    pub server: Server,
+    pub server: Server<Pulsar>,
     pub meta: MemoryStore,
     pub port: Port,
     pub now: Now,
@@ -79,7 +79,7 @@ impl Rig {
             standing: Standing { signed: call.id, is_member: true, ..Standing::default() },
         };
         meta.register_storage(NAME, record);
-        let (server, port) = (Server::new(config.clone(), None, now), Port::default());
+        let (server, port) = (Pulsar::alone(config.clone(), None, now), Port::default());
         let (watched, state_reads) = Default::default();
         let mut rig = Self { server, meta, port, now, config, storage, watched, state_reads };
         rig.restart_broker();
@@ -102,7 +102,7 @@ impl Rig {
             build: "".into(),
         };
         self.meta.put_broker(BROKER, record);
-        self.server = Server::new(self.config.clone(), None, self.now);
+        self.server = Pulsar::alone(self.config.clone(), None, self.now);
         self.port = Port { clients_opened: self.port.clients_opened, ..Port::default() };
         self.watched = self.meta.revision();
         self.meta

@@ -158,7 +158,7 @@ impl Run {
                 _ => {}
             }
         }
-        for (id, outcome) in self.rig.server.admin_outcomes() {
+        for (id, outcome) in self.rig.server.lane.admin_outcomes() {
             if let Outcome::Entry(_, bytes) = outcome {
                 assert!(!has(&bytes, MARKS[1 - id.0 as usize % 2]), "another tenant's message is peeked at");
             }

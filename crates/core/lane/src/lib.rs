@@ -1,9 +1,10 @@
 //! What one thread of a broker decides, without I/O and without knowing any client protocol.
 //!
 //! A [`Lane`] owns some of the cluster's shards. It claims them, keeps their links to the storage nodes, routes
-//! clients' requests to their topics, and gives them up. A protocol crate sits above it: it calls the lane with typed
-//! requests, and hears back through [`Protocol`]. The driver feeds it [`Input`] and carries out what it asks of
-//! [`Peers`]. [`traffic`] decides when the driver reads each client.
+//! clients' requests to their topics, and gives them up. A protocol borrows it ([`Speaks`]): it calls the lane with
+//! typed requests, and hears back through [`Protocol`]. A [`Server`] holds a lane and its protocols. The driver feeds
+//! that in the order of a [`turn`], and carries out what it asks of [`Peers`]. [`traffic`] decides when the driver reads
+//! each client.
 //!
 //! Each module is a part that owns its state. Only `lane` knows them all.
 
@@ -24,8 +25,11 @@ mod limits;
 mod links;
 mod lookups;
 mod port;
+mod server;
+mod sessions;
 mod shards;
 pub mod traffic;
+pub mod turn;
 
 pub use topics::ClientId;
 
@@ -36,4 +40,6 @@ pub use self::failover::Reason;
 pub use self::lane::{Lane, LaneStats};
 pub use self::lookups::REFERRAL_LASTS;
 pub use self::port::{Destination, Input, LinkId, Peers, Protocol, Referral, Response};
+pub use self::server::{Server, ServerInput};
+pub use self::sessions::{Absent, Decoded, Dismissal, Lent, Sessions, Speaks, Wires};
 pub use self::shards::{Counters, End, Fatal, Timeline};

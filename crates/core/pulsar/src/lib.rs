@@ -1,6 +1,6 @@
-//! Pulsar's protocol above a [`lane::Lane`], without I/O.
+//! Pulsar's protocol without I/O, which borrows a [`lane::Lane`] for each call.
 //!
-//! A [`Server`] keeps each connection's session: the handshake, its token and its keep-alive. Every other command is
+//! [`Pulsar`] keeps each connection's session: the handshake, its token and its keep-alive. Every other command is
 //! parsed once into a typed request for the lane (`requests.rs`). Everything that the lane and its topics have to say
 //! becomes a command in one place (`events.rs`). Error codes, URLs and which client library has which fault (`quirks/`)
 //! are known only here, and nothing here knows how messages are stored. Another protocol would be a sibling of this crate.
@@ -20,7 +20,8 @@ mod tests;
 mod urgency;
 
 pub use self::authorisation::{Authorisation, Judgement};
+pub use self::events::url;
 pub use self::port::{Clients, Input};
-pub use self::server::Server;
+pub use self::server::Pulsar;
 pub use self::sessions::KeySource;
 pub use self::urgency::{may_gather, work_of};

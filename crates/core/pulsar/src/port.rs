@@ -4,22 +4,8 @@ use lane::ClientId;
 use message::Body;
 use pulsar_wire::{Command, Frame};
 
-/// What reaches a [`Server`](crate::Server).
-#[derive(Debug)]
-pub enum Input {
-    /// A client has connected.
-    ClientOpened(ClientId),
-    /// A client has sent a frame.
-    Client(ClientId, Frame),
-    /// A connection that was congested can take messages again.
-    ClientDrained(ClientId),
-    /// The client is alive, but the driver is leaving its frames unread.
-    ClientThrottled(ClientId),
-    /// A connection has ended. This is not sent for one that the server closed itself.
-    ClientClosed(ClientId),
-    /// News from the rest of the cluster, which only the lane understands.
-    Cluster(lane::Input),
-}
+/// What reaches a [`lane::Server`] whose first protocol is Pulsar's.
+pub type Input = lane::ServerInput<Frame>;
 
 /// The way to the clients. Anything that is sent to a closed connection is dropped.
 pub trait Clients {

@@ -41,7 +41,7 @@ mod tests {
             let mut slice = traffic.begin_read(ClientId(1), Time(0)).unwrap();
             assert_eq!(traffic.admit(&mut slice, work, false), Verdict::Throttle);
             assert_eq!(traffic.admit(&mut slice, work, true), Verdict::Take);
-            assert_eq!(traffic.is_out_of_time(&slice, work, || Time(1_000_000)), is_timed);
+            assert_eq!(slice.is_out_of_time(work, || Time(1_000_000)), is_timed);
         }
     }
 }

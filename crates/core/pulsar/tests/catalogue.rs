@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::Request;
 use ledger::{ClusterId, ClusterSettings, Incarnation, Now, Owner, Replication, Revision};
 use message::Body;
-use pulsar::{Clients, Input, Server};
+use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, PartitionedMetadata, UnwatchTopics, WatchTopics};
 use records::Change;
 use records::catalogue::{Answer, Question, TopicChanges};
@@ -48,7 +48,7 @@ impl Peers for Port {
 }
 
 struct Rig {
-    server: Server,
+    server: Server<Pulsar>,
     port: Port,
     now: Now,
 }
@@ -68,7 +68,7 @@ impl Rig {
         let config =
             LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0, secret: [0; 32] };
         let mut rig = Self {
-            server: Server::new(config, None, Now::default()),
+            server: Pulsar::alone(config, None, Now::default()),
             port: Port::default(),
             now: Now::default(),
         };

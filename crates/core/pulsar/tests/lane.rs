@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request, Status, Welcome};
 use ledger::{
@@ -10,7 +10,7 @@ use ledger::{
     StorageRecord, StorageState,
 };
 use message::Body;
-use pulsar::{Clients, Input, Server};
+use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{
     CloseConsumer, CloseProducer, Command, Connect, Lookup, PartitionedMetadata, Producer, Subscribe,
 };
@@ -66,20 +66,20 @@ impl Peers for Port {
     }
 }
 
-fn batch(server: &mut Server, port: &mut Port, inputs: impl IntoIterator<Item = Input>) {
+fn batch(server: &mut Server<Pulsar>, port: &mut Port, inputs: impl IntoIterator<Item = Input>) {
     inputs.into_iter().for_each(|input| server.handle(Now::default(), input, port));
     server.flush(Now::default(), port);
 }
 
 /// A lane that is in a position to claim the cluster's only shard.
-fn server(port: &mut Port) -> Server {
+fn server(port: &mut Port) -> Server<Pulsar> {
     let (incarnation, disk) = (Incarnation(1), DiskId(1));
     let settings =
         ClusterSettings { id: ClusterId(1), shards: 1, replication: Replication::new(1, 1, 1).unwrap() };
     let me = Owner { name: "me".into(), incarnation };
     let mut tuning = Tuning::default();
     tuning.topics.budgets.elastic_bytes = 32 << 20;
-    let mut server = Server::new(
+    let mut server = Pulsar::alone(
         LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] },
         None,
         Now::default(),
@@ -138,7 +138,7 @@ fn roll_call(is_over: bool) -> Input {
 }
 
 /// A lane in a roll call, which has been asked for the first producer on its shard.
-fn server_with_an_early_client(port: &mut Port) -> Server {
+fn server_with_an_early_client(port: &mut Port) -> Server<Pulsar> {
     let (mut server, client) = (server(port), ClientId(1));
     let connect = Input::Client(client, Connect::default().into());
     batch(&mut server, port, [roll_call(false), Input::ClientOpened(client), connect]);
@@ -261,7 +261,7 @@ fn go_is_told_no_partitions_from_memory_by_a_lane_that_may_have_missed_a_growth(
 }
 
 /// A lane that has been asked for a list of topics by a client of this version, while it `is_following` or not.
-fn asked_for_a_list(port: &mut Port, version: &str, is_following: bool) -> Server {
+fn asked_for_a_list(port: &mut Port, version: &str, is_following: bool) -> Server<Pulsar> {
     let mut server = server(port);
     let client = ClientId(1);
     let connect = Connect { client_version: version.into(), protocol_version: 20, ..Default::default() };
@@ -274,7 +274,7 @@ fn asked_for_a_list(port: &mut Port, version: &str, is_following: bool) -> Serve
 
 /// Flushes the lane ten times in each of these seconds, and then gives it `inputs`.
 fn pass(
-    server: &mut Server,
+    server: &mut Server<Pulsar>,
     port: &mut Port,
     seconds: RangeInclusive<u64>,
     inputs: impl IntoIterator<Item = Input>,
@@ -521,7 +521,7 @@ fn an_idle_lane_renews_its_limits_in_time_however_rare_its_heartbeats() {
     let mut tuning = Tuning::default();
     tuning.timeouts.failover_millis = 100_000.try_into().unwrap();
     let config = LaneConfig { me, lane: 0, settings, tuning, seed: 0, secret: [0; 32] };
-    let server = &mut Server::new(config, None, Now::default());
+    let server = &mut Pulsar::alone(config, None, Now::default());
     let changes = [Change::LimitsChanged(ledger::Revision(1)), Change::Following(true)];
     batch(server, port, changes.map(lane::Input::Change).map(Input::Cluster));
     let answer = lane::Input::Meta(port.limit_checks[0], MetaReply::Limits(Default::default()));

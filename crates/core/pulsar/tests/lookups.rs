@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lane::{ClientId, LaneConfig, LinkId, Peers, Tuning};
+use lane::{ClientId, LaneConfig, LinkId, Peers, Server, Tuning};
 use ledger::meta::{MetaId, MetaRequest, Move};
 use ledger::protocol::{Reply, Request, Status, Welcome};
 use ledger::roll_call::RollCall;
@@ -12,7 +12,7 @@ use ledger::{
     Tenure, Versioned,
 };
 use message::Body;
-use pulsar::{Clients, Input, Server};
+use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Lookup, LookupOutcome, Producer};
 use records::Change;
 use records::catalogue::Question;
@@ -58,7 +58,7 @@ impl Peers for Port {
 
 struct Broker {
     name: &'static str,
-    server: Server,
+    server: Server<Pulsar>,
     port: Port,
     now: Now,
 }
@@ -72,7 +72,7 @@ impl Broker {
         let config =
             LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0, secret: [0; 32] };
         let now = Now::default();
-        let mut broker = Self { name, server: Server::new(config, None, now), port: Port::default(), now };
+        let mut broker = Self { name, server: Pulsar::alone(config, None, now), port: Port::default(), now };
         for name in BROKERS {
             let (host, build) = (name.into(), "".into());
             let record = BrokerRecord {

@@ -13,7 +13,7 @@ use ledger::{
     Tenure, Versioned,
 };
 use message::Body;
-use pulsar::{Clients, Input, Server};
+use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::Command;
 use records::Change;
 use records::catalogue::Question;
@@ -114,7 +114,7 @@ fn is_closed_when_the_first_node_runs_as(incarnation: Incarnation) -> bool {
         ClusterSettings { id: ClusterId(1), shards: 1, replication: Replication::new(3, 3, 2).unwrap() };
     let me = Owner { name: "me".into(), incarnation: RECORDED };
     let config = LaneConfig { me, lane: 0, settings, tuning: Tuning::default(), seed: 0, secret: [0; 32] };
-    let (mut server, port) = (Server::new(config, None, Now::default()), &mut Port::default());
+    let (mut server, port) = (Pulsar::alone(config, None, Now::default()), &mut Port::default());
     let now = Cell::new(Now::default());
     let mut feed = |port: &mut Port, input| {
         server.handle(now.get(), input, port);

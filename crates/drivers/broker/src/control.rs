@@ -12,7 +12,6 @@ use lane::{Input, LaneConfig};
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
 use metadata::catalogue::Service;
 use metadata::{Client, Location, Membership};
-use pulsar::{KeySource, Server};
 use tokio::sync::mpsc;
 use transport::browser::Hosts;
 use transport::{Clock, Network};
@@ -26,7 +25,7 @@ use crate::ports::{Connections, Metadata, Peer, Wiring};
 use crate::relays::Relays;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, aside, memory, threads, watchdog};
+use crate::{Config, Error, aside, memory, protocols, threads, watchdog};
 
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -202,14 +201,12 @@ impl IdleLane {
         let lane =
             LaneConfig { me, lane: index, settings, tuning, seed: rand::random(), secret: rand::random() };
         let clock = Clock::start();
-        let traffic = Traffic::new(&limits, config.pacing(), pulsar_wire::DEFAULT_MAX_FRAME, clock.time());
-        let wiring = Wiring::new(limits, traffic, metadata, connections, handle);
+        let traffic = Traffic::new(&limits, config.pacing(), protocols::FRAME_BYTES_MAX, clock.time());
+        let wiring = Wiring::new(limits, traffic, metadata, connections, handle, clock);
         thread::Builder::new().name(format!("lane-{index}")).spawn(move || {
             let _span = tracing::info_span!("lane", index).entered();
-            let token_keys = transport::credentials::installed()
-                .map(|credentials| Box::new(move || credentials.token_keys()) as KeySource);
-            let server = Server::new(lane, token_keys, clock.now());
-            let Err(error) = EventLoop::new(server, wiring, clock).run(&mut network, &inbox);
+            let server = protocols::server(lane, clock.now());
+            let Err(error) = EventLoop::new(server, wiring).run(&mut network, &inbox);
             // One reason to stop is enough, and another lane may have given it.
             failures.try_send(error).ok();
         })?;

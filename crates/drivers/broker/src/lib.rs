@@ -1,4 +1,4 @@
-//! The broker's driver: sockets, threads and signals around [`pulsar::Server`] and its [`lane::Lane`], which make every decision.
+//! The broker's driver: sockets, threads and signals around [`lane::Server`], which makes every decision.
 //!
 //! Each lane is a thread with its own port, storage links and shards, so a message takes no lock and
 //! crosses no thread. One more thread, the control thread, speaks to etcd and serves HTTP. What clients ask
@@ -15,6 +15,7 @@ mod memory;
 mod metrics;
 mod operator;
 mod ports;
+mod protocols;
 mod relays;
 mod shutdown;
 mod status;

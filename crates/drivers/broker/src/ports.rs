@@ -1,21 +1,24 @@
 //! What a lane's outputs do: they are encoded straight into the sockets' buffers.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::{Arc, Mutex};
 
 use budget::{Budget, Limit};
-use lane::traffic::{Limits, Traffic};
+use lane::traffic::{Limits, Review, Traffic};
+use lane::turn::{Closing, Driver};
 use lane::{ClientId, LinkId, Peers};
+use ledger::Time;
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::{self, Request};
 use message::Body;
 use metadata::Membership;
 use metadata::catalogue::Service;
-use pulsar::{Clients, Input};
+use pulsar::Clients;
 use pulsar_wire::Command;
 use records::catalogue::Question;
 use rustc_hash::FxHashMap;
-use transport::{ConnectionId, Network, OutputChange};
+use transport::{Clock, ConnectionId, Network, OutputChange};
 
 use crate::handle::{LaneHandle, SocketStats};
 use crate::limits::Seats;
@@ -45,13 +48,16 @@ pub type Connections = Arc<Mutex<Budget>>;
 
 /// What a lane's thread keeps beside its sockets and its server.
 pub struct Wiring {
+    pub clock: Clock,
     pub limits: Limits,
     pub traffic: Traffic,
     pub links: FxHashMap<LinkId, ConnectionId>,
     /// The links that were written to in this turn.
-    pub written_links: Vec<ConnectionId>,
+    written_links: Vec<ConnectionId>,
+    /// Those of the last turn.
+    pub asked_links: Vec<ConnectionId>,
     /// Links and clients that were closed here while the lane was running, and of which it has yet to hear.
-    pub closings: VecDeque<Input>,
+    closings: VecDeque<Closing>,
     pub stats: SocketStats,
     pub lane: LaneHandle,
     pub metadata: Metadata,
@@ -65,12 +71,15 @@ impl Wiring {
         metadata: Metadata,
         connections: Connections,
         lane: LaneHandle,
+        clock: Clock,
     ) -> Self {
         Self {
+            clock,
             limits,
             traffic,
             links: FxHashMap::default(),
             written_links: Vec::new(),
+            asked_links: Vec::new(),
             closings: VecDeque::new(),
             stats: SocketStats::default(),
             lane,
@@ -90,14 +99,23 @@ impl Ports<'_> {
     /// Closes a link that the lane did not ask to close.
     pub fn break_link(&mut self, link: LinkId) {
         self.disconnect(link);
-        self.wiring.closings.push_back(Input::Cluster(lane::Input::LinkClosed(link)));
+        self.wiring.closings.push_back(Closing::Link(link));
     }
 
     /// Closes a client's connection because of what it holds.
     pub fn cut_off(&mut self, client: ClientId, limit: Limit) {
         self.wiring.traffic.note_cut_off(client, limit);
         self.close(client);
-        self.wiring.closings.push_back(Input::ClientClosed(client));
+        self.wiring.closings.push_back(Closing::Client(client));
+    }
+
+    /// Counts a connection as one of its holder's. The error says why that holder may have no more.
+    pub fn count_against(&mut self, client: ClientId, holder: &str) -> Result<(), String> {
+        let account =
+            self.wiring.connections.lock().expect("nothing panics with this lock held").account(holder);
+        self.wiring.traffic.open(client, holder, &account)?;
+        self.network.trust(ConnectionId(client.0));
+        Ok(())
     }
 
     /// Charges holders for the output that has grown or shrunk.
@@ -107,6 +125,60 @@ impl Ports<'_> {
             if !self.wiring.traffic.buffers.charge_output(ClientId(id.0), held, has_moved) {
                 self.cut_off(ClientId(id.0), Limit::OutputBytes);
             }
+        }
+    }
+}
+
+impl Driver for Ports<'_> {
+    #[inline(always)]
+    fn traffic(&mut self) -> &mut Traffic {
+        &mut self.wiring.traffic
+    }
+
+    fn time(&self) -> Time {
+        self.wiring.clock.time()
+    }
+
+    fn hurry(&mut self, client: ClientId) {
+        self.network.hurry(ConnectionId(client.0));
+    }
+
+    fn resume(&mut self, client: ClientId) {
+        self.network.resume(ConnectionId(client.0));
+    }
+
+    fn has_unread(&self) -> bool {
+        self.network.has_unread()
+    }
+
+    fn review_buffers(&mut self) {
+        let Review { stalled, unsure } = self.wiring.traffic.buffers.review();
+        for client in unsure {
+            self.network.try_write(ConnectionId(client.0));
+        }
+        for (client, limit) in stalled {
+            self.cut_off(client, limit);
+        }
+    }
+
+    fn next_closing(&mut self) -> Option<Closing> {
+        self.wiring.closings.pop_front()
+    }
+
+    fn write(&mut self) {
+        // Storage first, so that the disks work while the clients are written to.
+        self.wiring.asked_links = mem::take(&mut self.wiring.written_links);
+        self.wiring.asked_links.dedup();
+        for &id in &self.wiring.asked_links {
+            self.network.flush_one(id);
+        }
+        self.network.flush();
+        self.charge_output();
+        for client in self.wiring.traffic.buffers.wake_readers() {
+            self.network.resume(ConnectionId(client.0));
+        }
+        for client in self.wiring.traffic.buffers.wake_writers() {
+            self.network.report_drained(ConnectionId(client.0));
         }
     }
 }
@@ -145,11 +217,7 @@ impl Clients for Ports<'_> {
     }
 
     fn admit(&mut self, client: ClientId, holder: &str) -> Result<(), String> {
-        let account =
-            self.wiring.connections.lock().expect("nothing panics with this lock held").account(holder);
-        self.wiring.traffic.open(client, holder, &account)?;
-        self.network.trust(ConnectionId(client.0));
-        Ok(())
+        self.count_against(client, holder)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A broker process: the real [`Server`]s, under a driver that takes its input in batches of any size.
+//! A broker process: the real [`lane::Server`]s, under a driver that takes its input in batches of any size.
 
 mod thread;
 mod wiring;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lane::LaneConfig;
 use ledger::{BrokerRecord, Incarnation, Owner, ShardId};
-use pulsar::{Input, Server};
+use pulsar::{Input, Pulsar};
 use records::Change;
 use topics::admin;
 
@@ -58,7 +58,7 @@ impl Broker {
             let address = Address { host: self.host, port };
             let now = self.clock.read(env.now());
             let wiring = Wiring::new(address, incarnation, scenario, now.time);
-            let mut thread = Thread::new(Server::new(config, None, now), wiring, scenario.request_cost);
+            let mut thread = Thread::new(Pulsar::alone(config, None, now), wiring);
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
         }
@@ -183,7 +183,7 @@ impl Broker {
         for id in relays {
             thread.handle(env, now, Input::Cluster(lane::Input::Relayed(id, admin::Outcome::Interrupted)));
         }
-        for (id, outcome) in thread.server.admin_outcomes() {
+        for (id, outcome) in thread.server.lane.admin_outcomes() {
             note!(env, "{} answers {id:?}: {outcome:?}", self.host);
             env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
         }

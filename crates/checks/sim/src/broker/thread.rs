@@ -1,16 +1,17 @@
-//! One lane's event loop. It paces and admits with the same [`Traffic`](lane::traffic::Traffic) as a real broker.
+//! One lane's event loop. Its turns are those of a real broker: see [`lane::turn`].
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::time::Duration;
 
 use budget::Budget;
-use lane::traffic::{Pause, Verdict};
+use lane::Server;
+use lane::traffic::Pause;
+use lane::turn::Step;
 use ledger::{NodeName, Now, Time};
-use pulsar::{Input, Server};
+use pulsar::{Input, Pulsar};
 use records::Change;
 
-use super::wiring::{Output, Port, Wiring, client_of, socket_of};
+use super::wiring::{Output, Port, Wiring, client_of};
 use crate::agenda::Alarm;
 use crate::env::Env;
 use crate::metadata;
@@ -19,44 +20,33 @@ use crate::network::{Packet, Socket};
 const CONNECTIONS_MAX: usize = 1000;
 
 pub struct Thread {
-    pub server: Server,
+    pub server: Server<Pulsar>,
     pub wiring: Wiring,
     pub alarm: Alarm,
     pub watch: Option<Socket>,
     /// The brokers that the watch has told of.
     watched: BTreeSet<NodeName>,
-    /// Sockets whose next frame is a publish that the lane has no room for.
-    throttled: BTreeSet<Socket>,
-    /// Sockets to read in the next turn. The network will not announce them again.
-    readable: Vec<Socket>,
     /// When the present turn began, once it has.
     turn_began: Option<Time>,
-    /// Virtual time stands still during a turn, so pacing is told that each request took `request_cost`.
-    worked: Duration,
-    request_cost: Duration,
     pause: Pause,
 }
 
 impl Thread {
-    pub fn new(server: Server, wiring: Wiring, request_cost: Duration) -> Self {
+    pub fn new(server: Server<Pulsar>, wiring: Wiring) -> Self {
         Self {
             server,
             wiring,
             alarm: Alarm::default(),
             watch: None,
             watched: BTreeSet::new(),
-            throttled: BTreeSet::new(),
-            readable: Vec::new(),
             turn_began: None,
-            worked: Duration::ZERO,
-            request_cost,
             pause: Pause::None,
         }
     }
 
     /// The sockets that have been announced, and not read to their end.
     pub fn unread_sockets(&self) -> impl Iterator<Item = Socket> {
-        self.throttled.iter().chain(&self.readable).copied()
+        self.wiring.throttled.iter().chain(&self.wiring.readable).copied()
     }
 
     /// When the next turn may begin, if that is not yet.
@@ -79,7 +69,7 @@ impl Thread {
             }
         } else {
             probe::reached("broker: input waits for a paced turn");
-            self.readable.push(socket);
+            self.wiring.readable.push(socket);
         }
     }
 
@@ -87,14 +77,14 @@ impl Thread {
         if self.turn_began.is_none() {
             self.turn_began = Some(now.time);
             self.wiring.traffic.begin_turn(now.time);
-            for socket in mem::take(&mut self.readable) {
+            for socket in mem::take(&mut self.wiring.readable) {
                 self.read(env, now, socket);
             }
         }
     }
 
     fn read(&mut self, env: &mut Env, now: Now, socket: Socket) {
-        if self.throttled.contains(&socket) {
+        if self.wiring.throttled.contains(&socket) {
             return;
         }
         let mut slice = None;
@@ -108,30 +98,30 @@ impl Thread {
                 self.on_packet(env, now, socket, packet);
                 continue;
             };
-            slice =
-                slice.or_else(|| self.wiring.traffic.begin_read(client_of(socket), now.time + self.worked));
+            slice = slice
+                .or_else(|| self.wiring.traffic.begin_read(client_of(socket), now.time + self.wiring.worked));
             let Some(slice) = &mut slice else {
-                self.readable.push(socket);
+                self.wiring.readable.push(socket);
                 break;
             };
-            match self.wiring.traffic.admit(slice, work, self.server.lane.accepts_publishes()) {
-                Verdict::Take => {}
-                Verdict::TakeAndHurry => self.wiring.hurry(env, socket),
-                Verdict::Throttle => {
-                    self.throttled.insert(socket);
-                    break;
-                }
+            let receive = |port: &mut Port| {
+                let Some(Packet::Frame(frame)) = port.env.receive(socket) else { unreachable!("it is due") };
+                port.env.checker.on_request(socket, &frame);
+                port.wiring.worked += port.wiring.request_cost;
+                frame
+            };
+            let port = &mut Port { wiring: &mut self.wiring, env, now: now.time };
+            let step = self.server.take(now, slice, work, receive, port);
+            self.server.lane.check_invariants();
+            match step {
+                Step::Next => continue,
+                Step::OutOfTime => self.wiring.readable.push(socket),
+                Step::Throttled => _ = self.wiring.throttled.insert(socket),
             }
-            let packet = env.receive(socket).expect("it is due");
-            self.on_packet(env, now, socket, packet);
-            self.worked += self.request_cost;
-            if self.wiring.traffic.is_out_of_time(slice, work, || now.time + self.worked) {
-                self.readable.push(socket);
-                break;
-            }
+            break;
         }
         if let Some(slice) = slice {
-            self.wiring.traffic.end_read(slice, || now.time + self.worked);
+            self.wiring.traffic.end_read(slice, || now.time + self.wiring.worked);
         }
     }
 
@@ -145,27 +135,16 @@ impl Thread {
         for socket in self.wiring.take_drained(env) {
             self.handle(env, now, Input::ClientDrained(client_of(socket)));
         }
-        for client in self.wiring.traffic.keep_alives(now.time) {
-            self.handle(env, now, Input::ClientThrottled(client));
-        }
-        self.server.lane.set_behind(!self.readable.is_empty() || self.wiring.traffic.throttled_clients() > 0);
-        self.server.flush(now, &mut Port { wiring: &mut self.wiring, env, now: now.time });
+        self.server.end_turn(now, &mut Port { wiring: &mut self.wiring, env, now: now.time });
         self.server.lane.check_invariants();
-        let gathered_until = self.wiring.write_gathered(env, now.time);
-        if self.server.lane.accepts_publishes() {
-            for &client in self.wiring.traffic.resume_publishers() {
-                self.throttled.remove(&socket_of(client));
-                self.readable.push(socket_of(client));
-            }
-        }
 
         let began = self.turn_began.take().expect("the turn has begun");
-        let has_work = !self.readable.is_empty();
+        let has_work = !self.wiring.readable.is_empty();
         self.pause = self.wiring.traffic.pace.pause_after(began, has_work);
-        self.wiring.traffic.pace.count_turn(mem::take(&mut self.worked), now.time);
+        self.wiring.traffic.pace.count_turn(mem::take(&mut self.wiring.worked), now.time);
         match self.pause {
             Pause::None if has_work => now.time,
-            Pause::None | Pause::Sleep(_) => self.server.lane.deadline().min(gathered_until),
+            Pause::None | Pause::Sleep(_) => self.server.lane.deadline().min(self.wiring.gathered_until),
             Pause::AwaitStorage(end) => end,
         }
     }

@@ -1,9 +1,11 @@
 //! A lane's connections, and its way out through them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use budget::{Gather, Gathering};
 use lane::traffic::Traffic;
+use lane::turn::{Closing, Driver};
 use lane::{ClientId, LinkId, Peers};
 use ledger::meta::{MetaId, MetaRequest};
 use ledger::protocol::Request;
@@ -29,7 +31,16 @@ pub struct Wiring {
     congested: BTreeSet<Socket>,
     /// When each client's gathered frames are due, in the order in which they began to wait.
     gathering: VecDeque<(Time, Socket)>,
+    /// When the next of them are due, as of the last turn's end.
+    pub gathered_until: Time,
     pub links: BTreeMap<LinkId, Socket>,
+    /// Sockets whose next frame is a publish that the lane has no room for.
+    pub throttled: BTreeSet<Socket>,
+    /// Sockets to read in the next turn. The network will not announce them again.
+    pub readable: Vec<Socket>,
+    /// Virtual time stands still during a turn, so pacing is told that each request took `request_cost`.
+    pub worked: Duration,
+    pub request_cost: Duration,
 }
 
 /// What the lane has sent to a client, and the broker has not written yet. It is lost if the broker stops.
@@ -69,7 +80,12 @@ impl Wiring {
             clients: BTreeMap::new(),
             congested: BTreeSet::new(),
             gathering: VecDeque::new(),
+            gathered_until: Time::NEVER,
             links: BTreeMap::new(),
+            throttled: BTreeSet::new(),
+            readable: Vec::new(),
+            worked: Duration::ZERO,
+            request_cost: scenario.request_cost,
         }
     }
 
@@ -95,15 +111,8 @@ impl Wiring {
         env.network.unread(client) + self.clients[&client].frames.len()
     }
 
-    pub fn hurry(&mut self, env: &mut Env, client: Socket) {
-        if let Some(output) = self.clients.get_mut(&client) {
-            output.gathering.hurry();
-            output.write(env, client);
-        }
-    }
-
     /// Ends a turn: it writes the frames that have waited long enough, and returns when the next ones will have.
-    pub fn write_gathered(&mut self, env: &mut Env, now: Time) -> Time {
+    fn write_gathered(&mut self, env: &mut Env, now: Time) -> Time {
         while let Some(&(_, client)) = self.gathering.front().filter(|&&(due, _)| due <= now) {
             self.gathering.pop_front();
             if let Some(output) = self.clients.get_mut(&client) {
@@ -128,6 +137,43 @@ impl Output {
             self.is_written = true;
             env.send(client, Packet::Frame(frame));
         }
+    }
+}
+
+impl Driver for Port<'_> {
+    fn traffic(&mut self) -> &mut Traffic {
+        &mut self.wiring.traffic
+    }
+
+    fn time(&self) -> Time {
+        self.now + self.wiring.worked
+    }
+
+    fn hurry(&mut self, client: ClientId) {
+        if let Some(output) = self.wiring.clients.get_mut(&socket_of(client)) {
+            output.gathering.hurry();
+            output.write(self.env, socket_of(client));
+        }
+    }
+
+    fn resume(&mut self, client: ClientId) {
+        self.wiring.throttled.remove(&socket_of(client));
+        self.wiring.readable.push(socket_of(client));
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.wiring.readable.is_empty()
+    }
+
+    /// Frames travel whole here, and are charged to nobody.
+    fn review_buffers(&mut self) {}
+
+    fn next_closing(&mut self) -> Option<Closing> {
+        None
+    }
+
+    fn write(&mut self) {
+        self.wiring.gathered_until = self.wiring.write_gathered(self.env, self.now);
     }
 }
 

@@ -1,12 +1,6 @@
 //! Pacing and admission: when a lane reads each client, for how long, and when it pauses.
 //!
-//! The broker's event loop and the simulator both make these calls in each turn, in this order.
-//!
-//! 1. [`Traffic::begin_turn`].
-//! 2. For each client that has sent something: [`Traffic::begin_read`], then [`Traffic::admit`] and
-//!    [`Traffic::is_out_of_time`] around each request, then [`Traffic::end_read`].
-//! 3. [`Traffic::keep_alives`], the lane's flush, and [`Traffic::resume_publishers`] if the lane has room.
-//! 4. [`Pace::pause_after`] and [`Pace::count_turn`].
+//! [`turn`](crate::turn) has the order of the calls.
 
 mod buffers;
 mod limits;
@@ -74,6 +68,22 @@ pub struct TimeSlice {
     /// Who pays for the time, if the turn was already long.
     payer: Option<Account>,
     requests: usize,
+}
+
+impl TimeSlice {
+    /// Whose share it is.
+    #[inline]
+    pub fn client(&self) -> ClientId {
+        self.client
+    }
+
+    /// Whether the client's other requests must wait for the next turn, now that `work` is done.
+    #[inline]
+    pub fn is_out_of_time(&self, work: Work, clock: impl FnOnce() -> Time) -> bool {
+        let should_look = matches!(work, Work::CompressedPublish | Work::Other)
+            || self.requests.is_multiple_of(CHEAP_REQUESTS_PER_CLOCK_READ);
+        should_look && clock() >= self.deadline
+    }
 }
 
 struct Connection {
@@ -202,17 +212,10 @@ impl Traffic {
         }
     }
 
-    /// Whether the client's other requests must wait for the next turn, now that `work` is done.
-    #[inline]
-    pub fn is_out_of_time(&mut self, slice: &TimeSlice, work: Work, clock: impl FnOnce() -> Time) -> bool {
-        let should_look = matches!(work, Work::CompressedPublish | Work::Other)
-            || slice.requests.is_multiple_of(CHEAP_REQUESTS_PER_CLOCK_READ);
-        let is_out_of_time = should_look && clock() >= slice.deadline;
-        if is_out_of_time {
-            probe::reached("traffic: a read runs out of time");
-            self.buffers.limits_hit.count(Limit::TimeSlice);
-        }
-        is_out_of_time
+    /// Counts a read that has ended because its [`TimeSlice`] has.
+    pub fn note_out_of_time(&mut self) {
+        probe::reached("traffic: a read runs out of time");
+        self.buffers.limits_hit.count(Limit::TimeSlice);
     }
 
     /// Charges the client's holder for the time that the read took.
@@ -271,8 +274,8 @@ mod tests {
             traffic.begin_turn(turn);
             let (long, much_later) = (turn + TIME_SLICE, turn + 50 * TIME_SLICE);
             let slice = traffic.begin_read(busy, long).expect("each turn gives it time again");
-            assert!(!traffic.is_out_of_time(&slice, Work::Other, || long));
-            assert!(traffic.is_out_of_time(&slice, Work::Other, || much_later));
+            assert!(!slice.is_out_of_time(Work::Other, || long));
+            assert!(slice.is_out_of_time(Work::Other, || much_later));
             traffic.end_read(slice, || much_later);
             assert!(traffic.begin_read(its_other, much_later).is_none());
             assert!(traffic.begin_read(quiet, much_later).is_some());

@@ -1,0 +1,174 @@
+//! A lane and the protocols that its clients speak. Each input goes to the one of them that it concerns.
+//!
+//! Every connection begins with the first protocol, which also closes those that say nothing. It passes to the second
+//! if that one recognises its first bytes, so one port serves both.
+
+#[cfg(test)]
+mod tests;
+
+use ledger::Now;
+use topics::ClientId;
+
+use crate::lane::Lane;
+use crate::port::{Input, Peers};
+use crate::sessions::{Absent, Dismissal, Lent, Sessions, Speaks, Wires};
+
+/// What reaches a [`Server`] whose first protocol has the frames `F`.
+#[derive(Debug)]
+pub enum ServerInput<F> {
+    /// A client has connected.
+    ClientOpened(ClientId),
+    /// A client has sent a frame. A driver that has bytes calls [`Server::read`] instead.
+    Client(ClientId, F),
+    /// A connection that was congested can take messages again.
+    ClientDrained(ClientId),
+    /// The client is alive, but the driver is leaving its frames unread.
+    ClientThrottled(ClientId),
+    /// A connection has ended. This is not sent for one that the server closed itself.
+    ClientClosed(ClientId),
+    /// News from the rest of the cluster, which only the lane understands.
+    Cluster(Input),
+}
+
+/// All that one thread of a broker decides. [`turn`](crate::turn) says in which order a driver calls it.
+pub struct Server<A, B = Absent> {
+    /// The driver asks it directly about whatever does not involve clients.
+    pub lane: Lane,
+    pub(crate) first: A,
+    pub(crate) second: B,
+}
+
+impl<A> Server<A> {
+    /// A server without clients, which speaks one protocol.
+    pub fn new(lane: Lane, first: A) -> Self {
+        Self { lane, first, second: Absent }
+    }
+
+    /// The same server, with a second protocol.
+    pub fn and<B>(self, second: B) -> Server<A, B> {
+        Server { lane: self.lane, first: self.first, second }
+    }
+}
+
+impl<A: Sessions, B: Sessions> Server<A, B> {
+    /// Takes one input. Call [`Server::flush`] after any number of them.
+    pub fn handle<D: Peers>(&mut self, now: Now, input: ServerInput<A::Frame>, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        let now = Now { time: self.lane.set_time(now), ..now };
+        match input {
+            ServerInput::Client(client, frame) => {
+                let (first, lent) = &mut self.lend_to_first(driver);
+                first.on_frame(client, frame, now, lent)
+            }
+            ServerInput::Cluster(input) => {
+                let (lane, wires) = &mut self.wired(driver);
+                lane.handle(input, wires)
+            }
+            ServerInput::ClientOpened(client) => {
+                if let Some(closed) = self.first.predecessor(client).or(self.second.predecessor(client)) {
+                    self.forget(closed, driver);
+                }
+                self.first.open(client, now.time);
+                self.lane.client_opened(client);
+            }
+            ServerInput::ClientDrained(client) => {
+                let (lane, wires) = &mut self.wired(driver);
+                lane.client_drained(client, wires)
+            }
+            ServerInput::ClientThrottled(client) => {
+                if self.first.keep_alive(client, now.time, driver)
+                    || self.second.keep_alive(client, now.time, driver)
+                {
+                    self.lane.client_throttled(client);
+                }
+            }
+            ServerInput::ClientClosed(client) => self.forget(client, driver),
+        }
+    }
+
+    /// Looks after the sessions, and flushes the lane.
+    pub fn flush<D: Peers>(&mut self, now: Now, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        let lane_time = self.lane.set_time(now);
+        let (first, lent) = &mut self.lend_to_first(driver);
+        first.flush(now, lane_time, lent);
+        let (second, lent) = &mut self.lend_to_second(driver);
+        second.flush(now, lane_time, lent);
+        let (lane, wires) = &mut self.wired(driver);
+        for closed in lane.flush(wires) {
+            self.remove(closed);
+        }
+    }
+
+    /// The part of a flush that delivers what has been confirmed. A flush must still follow.
+    pub fn deliver<D: Peers>(&mut self, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        let (lane, wires) = &mut self.wired(driver);
+        lane.deliver(wires);
+    }
+
+    /// Closes a client's connection, and tells it why.
+    pub fn dismiss<D>(&mut self, client: ClientId, why: Dismissal, reason: &str, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        if self.second.has(client) {
+            let (second, lent) = &mut self.lend_to_second(driver);
+            second.dismiss(client, why, reason, lent)
+        } else {
+            let (first, lent) = &mut self.lend_to_first(driver);
+            first.dismiss(client, why, reason, lent)
+        }
+    }
+
+    /// Whether the connection that has sent `bytes` speaks the second protocol.
+    #[inline(always)]
+    pub(crate) fn chooses_second(&mut self, client: ClientId, bytes: &[u8], now: Now) -> bool {
+        if B::recognises(bytes) && self.first.is_new(client) {
+            self.first.remove(client);
+
+            self.second.open(client, self.lane.set_time(now));
+        }
+        self.second.has(client)
+    }
+
+    #[inline(always)]
+    pub(crate) fn lend_to_first<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut A, Lent<'a, B, D>) {
+        (&mut self.first, Lent { lane: &mut self.lane, driver, other: &mut self.second })
+    }
+
+    #[inline(always)]
+    pub(crate) fn lend_to_second<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut B, Lent<'a, A, D>) {
+        (&mut self.second, Lent { lane: &mut self.lane, driver, other: &mut self.first })
+    }
+
+    #[inline(always)]
+    fn wired<'a, D>(&'a mut self, driver: &'a mut D) -> (&'a mut Lane, Wires<'a, A, B, D>) {
+        (&mut self.lane, Wires { own: &mut self.first, other: &mut self.second, driver })
+    }
+
+    fn remove(&mut self, client: ClientId) -> bool {
+        self.first.remove(client) || self.second.remove(client)
+    }
+
+    fn forget<D: Peers>(&mut self, client: ClientId, driver: &mut D)
+    where
+        A: Speaks<D>,
+        B: Speaks<D>,
+    {
+        if self.remove(client) {
+            let (lane, wires) = &mut self.wired(driver);
+            lane.client_closed(client, wires);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! The protocols that a broker speaks. A second one is added here, with [`lane::Server::and`].
+
+use lane::LaneConfig;
+use ledger::Now;
+use pulsar::{KeySource, Pulsar};
+use topics::admin::Outcome;
+
+/// A lane with its protocols.
+pub type Server = lane::Server<Pulsar>;
+
+/// What reaches one.
+pub type Input = pulsar::Input;
+
+/// The size of the largest frame that any of them takes.
+pub const FRAME_BYTES_MAX: usize = pulsar_wire::DEFAULT_MAX_FRAME;
+
+pub fn server(config: LaneConfig, now: Now) -> Server {
+    let token_keys = transport::credentials::installed()
+        .map(|credentials| Box::new(move || credentials.token_keys()) as KeySource);
+    Pulsar::alone(config, token_keys, now)
+}
+
+/// A lane's answer as the admin API gives it, which is with a URL for an address.
+pub fn for_operators(mut outcome: Outcome) -> Outcome {
+    if let Outcome::At(location) = &mut outcome {
+        location.broker_url = pulsar::url(&location.broker_url);
+    }
+    outcome
+}
