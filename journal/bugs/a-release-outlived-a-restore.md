@@ -1,6 +1,6 @@
 # A spare copy was dropped on a release that rested on restored metadata
 
-**Status.** Open. The product is wrong, and the check is right.
+**Status.** Mended. The product was wrong, and the check was right.
 
 **Symptom.** The simulator's seed 24862900072735 breaks promise 1: "s12 drops shard-0-generation-1, although the store has only forgotten that it is a holder".
 No message is lost in that run. All three holders have the generation's six entries.
@@ -23,9 +23,8 @@ and has had no watch from before it was last named until after the restore. To s
 been moved after the backup, and have dropped its copy. The node that took that seat still has the entries, keeps them, and offers them. Until they
 are copied back there are fewer copies than the record says, so a further loss of disks, those of the forgotten holders among them, could lose a message.
 
-**Test.** `known_issue_an_extra_holder_without_a_watch_trusts_no_release_across_a_restore` replays the seed. A change to the simulator's draws
-makes that seed another run. The test then needs a new seed, or a direct scenario in the reconciler's tests.
+**Fix.** Each read of a generation also brings the roll call and its vouched term. `named_at` counts only under the roll call that it was read under, and a read in a
+term that nobody has vouched for counts as unanswered. Every rewrite is guarded by that roll call too. To clear `named_at` when a watch begins cured the seed, but
+not a node that reads its release while it still has no watch.
 
-**Tried, but not yet attacked.** In the reconciler's handling of `News::Following`, clear `named_at` when a watch begins as well as when it ends.
-The seed passes with that one line. It is not in the product. It would cost one more offer and check after a watch returns, and it does not cover
-a node that reads its release from a restored store while it still has no watch.
+**Tests.** `an_extra_holder_without_a_watch_trusts_no_release_across_a_restore` and `no_repair_applies_after_a_cold_start_that_followed_its_read`.

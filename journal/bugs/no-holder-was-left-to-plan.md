@@ -1,6 +1,6 @@
 # A node never caught up, because no holder was left to plan a repair
 
-**Open.**
+**Mended.**
 
 **Symptom.** Every holder of a closed generation is forgotten, and its entries are given up. A node that then starts does not call itself caught up
 until that generation is deleted. It serves as usual, and nothing more is lost.
@@ -10,6 +10,7 @@ until that generation is deleted. It serves as usual, and nothing more is lost.
 **Cause.** Only a running holder plans. So nobody calls off a repair onto the node's earlier disk, and nobody fills the forgotten seats, for which
 [every active node waits](caught-up-beside-empty-seats.md) after its start. A holder that starts on an empty directory under its old name plans again.
 
-**Not tried.** Any node could plan for a generation whose holders are all forgotten. To stop waiting for the repair alone would not help, since the wait for the seats remains.
+**Fix.** When every holder is forgotten, a repair's target plans, and nobody waits for the generation's seats, since there is nothing to copy. To let the lowest
+active node plan was not built: a node hears only of the generations that name it.
 
-**Test.** `known_issue_a_node_catches_up_although_every_holder_of_a_generation_is_forgotten` in `crates/core/storage-engine/tests/reconciler.rs` shows the wait for the repair.
+**Tests.** `a_target_plans_for_a_generation_whose_holders_are_all_forgotten` and `nobody_waits_for_a_generation_whose_holders_are_all_forgotten`.

@@ -200,7 +200,7 @@ impl Metadata {
                 MetaRequest::Trim(trim) => env.checker.on_trim(&trim),
                 _ => {}
             },
-            Inquiry::Storage(reconcile::Question::Rewrite { shard, before, after }) => {
+            Inquiry::Storage(reconcile::Question::Rewrite { shard, before, after, .. }) => {
                 let key = after.key(shard);
                 env.checker.on_rewrite(key, &after);
                 env.pass(Moment::Reconciling, author);

@@ -235,6 +235,7 @@ fn a_generation_is_dropped_only_behind_a_later_open_one_and_if_nothing_names_the
         provenance: Provenance::Own,
         is_stopped: false,
         is_in_doubt: false,
+        roll_call: Some(RollCallId(1)),
         closed,
     };
     let action = |status: GenerationStatus, node| status.action(GenerationId(5), node, Some(Revision(1)));

@@ -49,14 +49,20 @@ pub(crate) fn reads() -> [Op; 2] {
 
 /// The latest roll call. It is unknown while the store may have had a cold start that none has followed yet.
 pub(crate) fn latest(outcome: &Outcome) -> Result<RollCall, Error> {
-    if !is_vouched(outcome)? {
+    if !is_vouched(outcome, 0)? {
         return Err(unvouched());
     }
     Ok(outcome.record(1)?.map(|call| call.value).unwrap_or_default())
 }
 
-fn is_vouched(outcome: &Outcome) -> Result<bool, Error> {
-    let is_vouched = outcome.record::<Term>(0)?.is_some_and(|term| term.value.vouched == outcome.term);
+/// The ID of the latest roll call, if it is known. The transaction had the [`reads`] from its operation `first` on.
+pub(crate) fn vouched_id(outcome: &Outcome, first: usize) -> Result<Option<RollCallId>, Error> {
+    let id = outcome.record::<RollCall>(first + 1)?.map(|call| call.value.id).unwrap_or_default();
+    Ok(is_vouched(outcome, first)?.then_some(id))
+}
+
+fn is_vouched(outcome: &Outcome, at: usize) -> Result<bool, Error> {
+    let is_vouched = outcome.record::<Term>(at)?.is_some_and(|term| term.value.vouched == outcome.term);
     Ok(is_vouched || probe::planted(probe::Bug::TrustAnyTerm))
 }
 
@@ -187,7 +193,7 @@ impl Reading {
         }
         let revisions = read.reads.iter().flatten().map(|item| (item.key.clone(), item.revision)).collect();
         let starts = read.record(3)?.map(|starts| starts.value).unwrap_or_default();
-        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read)?, starts })
+        Ok(Self { roll, revisions, term: read.term, is_vouched: is_vouched(&read, 0)?, starts })
     }
 
     /// Must be written with each new roll call.

@@ -21,8 +21,8 @@ pub use target::Outlook;
 use crate::lineage::Provenance;
 use crate::roll_call::{Roll, RollCall, Signature};
 use crate::{
-    ClosedGeneration, GenerationId, Key, NodeName, Presence, Revision, Seat, ShardId, StorageRecord,
-    Versioned,
+    ClosedGeneration, GenerationId, Key, NodeName, Presence, Revision, RollCallId, Seat, ShardId,
+    StorageRecord, Versioned,
 };
 
 /// What a storage node asks of the metadata store. Each gets exactly one [`Answer`].
@@ -30,7 +30,8 @@ use crate::{
 pub enum Question {
     /// Reads a generation's record together with its shard's.
     Read(Key),
-    /// Replaces a record, if it is still at the same revision.
+    /// Replaces a record, if it is still at the same revision under the same roll call, and each new target's node
+    /// still has that disk.
     Rewrite {
         /// The shard of the generation.
         shard: ShardId,
@@ -38,6 +39,8 @@ pub enum Question {
         before: Box<Versioned<ClosedGeneration>>,
         /// What it becomes.
         after: Box<ClosedGeneration>,
+        /// The one under which it was read.
+        roll_call: RollCallId,
     },
     /// Asks whether any open generation still names an earlier run or disk of a node that has restarted.
     Census {
@@ -90,6 +93,9 @@ pub struct GenerationStatus {
     pub is_in_doubt: bool,
     /// The record of this very generation, and not of another with its number.
     pub closed: Option<Versioned<ClosedGeneration>>,
+    /// The store's latest roll call. Revisions can be compared only under one, since every restore is followed by a
+    /// new one. `None` while the store may have been restored and has yet to begin it.
+    pub roll_call: Option<RollCallId>,
 }
 
 /// How far a restarted node is from having caught up.
@@ -156,7 +162,7 @@ impl GenerationStatus {
     /// later one, the shard is not stopped, and either there is no record or the record has released the node.
     ///
     /// Any of the node's disks counts as named, since a disk that lost only its id still has the data. `named` is
-    /// the last revision at which this process saw the record name the node. An older release does not count,
+    /// the last revision at which this process saw the record name the node, under this roll call. An older release does not count,
     /// because the node may have been given the generation again in writes that the store has lost.
     pub fn action(self, generation: GenerationId, node: &str, named: Option<Revision>) -> Action {
         let is_named =

@@ -143,11 +143,14 @@ impl Roster {
         })
     }
 
-    /// The holder that plans a generation's repairs.
+    /// The node that plans a generation's repairs. It is a holder, unless all of those have been forgotten.
     pub fn planner_of<'a>(&self, closed: &'a ClosedGeneration) -> Option<&'a Holder> {
+        let is_forgotten =
+            |holder: &Holder| self.record(&holder.node).is_some_and(|node| node.state == StorageState::Lost);
+        let is_present = |holder: &&Holder| self.is_present(&holder.node);
         // A node that an operator has just declared lost is still present, until its lease ends.
-        let present = closed.holders().filter(|holder| self.is_present(&holder.node));
-        present.min_by_key(|holder| !self.is_readable(holder))
+        let holder = closed.holders().filter(is_present).min_by_key(|holder| !self.is_readable(holder));
+        holder.or_else(|| closed.named().find(is_present).filter(|_| closed.holders().all(is_forgotten)))
     }
 
     /// The racks that the nodes' records name.

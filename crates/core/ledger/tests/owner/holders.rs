@@ -38,7 +38,13 @@ fn rewrite(cluster: &mut Cluster, change: impl FnOnce(&mut ClosedGeneration)) {
     let before = at_once(seats::status(&cluster.meta, key)).closed.unwrap();
     let mut after = before.value.clone();
     change(&mut after);
-    cluster.meta.answer(&Question::Rewrite { shard: key.shard, before: before.into(), after: after.into() });
+    let roll_call = cluster.roll_call().call.id;
+    cluster.meta.answer(&Question::Rewrite {
+        shard: key.shard,
+        before: before.into(),
+        after: after.into(),
+        roll_call,
+    });
 }
 
 #[test]

@@ -21,7 +21,7 @@ mod work;
 
 use std::time::Duration;
 
-use ledger::reconcile::{Answer, News, Roster};
+use ledger::reconcile::{Answer, GenerationStatus, News, Roster};
 use ledger::{Replication, RollCallId, Seat, StorageState, Time};
 use rand::SeedableRng;
 
@@ -179,12 +179,12 @@ impl Reconciler {
             Answer::Roll(roll) => self.attendance.on_roll(roll, cx),
             Answer::Signed => self.attendance.on_signed(&mut self.sweeper, cx),
             Answer::RollUnknown => self.attendance.on_unknown(cx),
-            Answer::Read(key, status) => {
-                questions::apply(key, status, &mut self.attendance, &mut self.sweeper, cx);
+            Answer::Read(key, status @ GenerationStatus { roll_call: Some(roll_call), .. }) => {
+                questions::apply(key, status, roll_call, &mut self.attendance, &mut self.sweeper, cx);
                 self.questions.finish(key, true, cx);
             }
             Answer::Tried(key) => self.questions.finish(key, false, cx),
-            Answer::Unknown(Some(key)) => {
+            Answer::Read(key, GenerationStatus { roll_call: None, .. }) | Answer::Unknown(Some(key)) => {
                 self.questions.paused_until = cx.now + cx.tuning.retry();
                 self.questions.finish(key, false, cx);
             }

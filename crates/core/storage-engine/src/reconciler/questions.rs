@@ -2,7 +2,7 @@
 
 use ledger::lineage::Provenance;
 use ledger::reconcile::{self, Action, GenerationStatus, Question};
-use ledger::{Key, Time};
+use ledger::{Key, RollCallId, Time};
 
 use super::Output;
 use super::context::Context;
@@ -46,12 +46,12 @@ impl Questions {
             return Some(Question::Read(key));
         }
         let resigns = std::mem::take(&mut state.resigns);
-        let me = cx.me.holder();
+        let (me, roll_call) = (cx.me.holder(), state.roll_call);
         if let Some(before) = state.offer_to.take() {
             probe::reached("reconcile: offers a copy that the record does not name");
             state.named_at = Some(before.revision);
             let after = reconcile::offer(&before.value, &me).into();
-            return Some(Question::Rewrite { shard: key.shard, before: before.into(), after });
+            return Some(Question::Rewrite { shard: key.shard, before: before.into(), after, roll_call });
         }
         let before = state.record.as_ref()?;
         state.is_badly_spread = cx.roster.is_badly_spread(&before.value, cx.replication)
@@ -62,7 +62,12 @@ impl Questions {
             reconcile::settle(&before.value, before.revision, &me, complete, &cx.roster, cx.replication)
                 .or_else(|| resigns.then(|| reconcile::resign(&before.value, &me))?)
                 .or_else(|| self.is_following.then(plan)?)?;
-        Some(Question::Rewrite { shard: key.shard, before: before.clone().into(), after: after.into() })
+        Some(Question::Rewrite {
+            shard: key.shard,
+            before: before.clone().into(),
+            after: after.into(),
+            roll_call,
+        })
     }
 
     /// The question about `key` is over. Unless it brought the record, the record is read next.
@@ -78,6 +83,7 @@ impl Questions {
 pub(super) fn apply(
     key: Key,
     status: GenerationStatus,
+    roll_call: RollCallId,
     attendance: &mut Attendance,
     sweeper: &mut Sweeper,
     cx: &mut Context,
@@ -91,6 +97,10 @@ pub(super) fn apply(
         !is_unreported && sweeper.check_off(key) && attendance.has_checked && !status.is_in_doubt;
     let me = cx.me.holder();
     let state = cx.state(key);
+    // The store may have been restored since the last read, even if no watch was running to notice.
+    if std::mem::replace(&mut state.roll_call, roll_call) != roll_call {
+        state.named_at = None;
+    }
     let is_own = status.provenance == Provenance::Own;
     state.is_spared = status.is_stopped || !may_delete;
     let open = status.open;

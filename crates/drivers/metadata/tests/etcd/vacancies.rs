@@ -1,5 +1,6 @@
-//! The seats for which a node waits before it calls itself caught up.
+//! The seats for which a node waits before it calls itself caught up, and the repairs that cannot follow that.
 
+use ledger::reconcile::Question;
 use ledger::*;
 use metadata::{MemoryStore, at_once, seats};
 
@@ -46,4 +47,48 @@ fn a_node_waits_for_no_seat_that_is_kept_for_another_rack() {
     }
     let waits = ["c", "d"].map(|node| at_once(seats::has_vacancy_for(&store, node, Default::default())));
     assert_eq!(waits, [true, false]);
+}
+
+#[test]
+fn nobody_waits_for_a_generation_whose_holders_are_all_forgotten() {
+    let store = with(closed(10));
+    ["a", "b", "c"].into_iter().for_each(|node| drop(store.set_storage_state(node, StorageState::Lost)));
+    assert!(!at_once(seats::has_vacancy_for(&store, "d", Default::default())));
+}
+
+/// Whether a plan that gives the first seat to this disk of `d` applies, if `meanwhile` happens after its read.
+fn is_planned(disk: u64, meanwhile: impl Fn(&MemoryStore)) -> bool {
+    let store = with(closed(10));
+    let key = closed(10).key(ShardId(0));
+    let status = at_once(seats::status(&store, key));
+    let before = status.closed.unwrap();
+    let mut after = before.value.clone();
+    after.repairs.push(Repair { seat: 0, target: Holder { node: "d".into(), disk: DiskId(disk) } });
+    meanwhile(&store);
+    let roll_call = status.roll_call.unwrap();
+    store.answer(&Question::Rewrite {
+        shard: ShardId(0),
+        before: before.into(),
+        after: after.into(),
+        roll_call,
+    });
+    !at_once(seats::status(&store, key)).closed.unwrap().value.repairs.is_empty()
+}
+
+#[test]
+fn no_plan_names_a_disk_that_its_node_no_longer_has() {
+    let replace_disk = |store: &MemoryStore| drop(store.register_storage("d", storage_record(2)));
+    assert_eq!(
+        [is_planned(1, |_| {}), is_planned(1, replace_disk), is_planned(2, replace_disk)],
+        [true, false, true]
+    );
+}
+
+#[test]
+fn no_repair_applies_after_a_cold_start_that_followed_its_read() {
+    assert!(!is_planned(1, |store| store.raise_term()));
+    assert!(!is_planned(1, |store| {
+        store.raise_term();
+        at_once(metadata::roll_call::begin(store, 1, 0, true, WallTime(0)));
+    }));
 }
