@@ -1,6 +1,6 @@
 # A start at a chunked message names its first chunk
 
-**This is open.** Both faults need a message between whose chunks another has ended. Neither loses anything. What follows is argued from the code of Java's client 4.2.4 and C++'s 4.2.0.
+**The first fault is open, and [spaced IDs](../spaced-ids.md) have mended the second** for all but ledgers of format 2. The arguments below assume dense IDs. Both faults need a message between whose chunks another has ended. Neither loses anything. What follows is argued from the code of Java's client 4.2.4 and C++'s 4.2.0.
 
 ## Earlier messages come first
 
@@ -31,4 +31,4 @@ it, by the chunks that it then knows under that ID. If X has come again by then,
 **What was weighed, and not built.** The client says yes without asking if its queue holds anything, and it replaces its start when it reconnects with a message queued. So a broker could deliver X before it answers the subscribe, or deliver it,
 evict the reader and only then answer the question. Both depend on [when the client has sorted X into its queue](java-skipped-messages-at-a-move.md), which no broker can learn, and neither helps a reader without a queue.
 
-**Test.** `known_issue_no_first_chunk_has_an_id_beyond_the_last_id`.
+**Test.** `no_first_chunk_has_an_id_beyond_the_last_id`.

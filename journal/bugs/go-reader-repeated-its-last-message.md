@@ -33,10 +33,9 @@ Such a reader that returns sends what a restarted application sends that wants t
 
 **Two subscribes that mean two things.** Python's client names the message before the first in its queue. For the first message of a batch that is the batch itself, without an index. For a message that is in no batch
 it is the entry before, also without an index. So a batch of which it has had nothing and one of which it has had everything are named alike, and its acks do not tell them apart, because it acks only at a batch's first message.
-Likewise an inclusive reader that has taken only the message at which it began repeats its first subscribe. To pass over either could lose messages, so both come again. `topics/reader-behind-a-batch` is expected to fail.
+Likewise an inclusive reader that has taken only the message at which it began repeats its first subscribe. To pass over either could lose messages, so both came again.
 
-The first doubt would end if the entry before a message were never a batch's ID. But to leave gaps between entry IDs would change the ID of every stored message. To send the lone message as a batch of one would give the reader
-another ID than the producer was told, and cannot be done to an encrypted message. Neither touches the second doubt.
+[Spaced IDs](../spaced-ids.md) have ended the first doubt, and `topics/reader-behind-a-batch` passes. The second remains.
 
 **What Python's client makes of it.** At a reconnection it forgets which message was its last, and keeps only its new start. If the reader is inclusive, `has_message_available` then counts that start as unread. It used to be
 right, since the message came again; now a read waits for the next one. No answer to its question mends that, because it first goes by the last ID that it remembers. A wait was preferred to a second copy.

@@ -294,18 +294,11 @@ fn pairs(properties: Vec<KeyValue>) -> impl Iterator<Item = (String, String)> {
 }
 
 fn message_id(id: &pulsar_wire::MessageId) -> MessageId {
-    meant(MessageId { ledger: id.ledger, entry: id.entry })
-}
-
-/// An application may seek to the id of a message's first chunk, or start from it.
-fn meant(id: MessageId) -> MessageId {
-    id.stands_in_for().unwrap_or(id)
+    MessageId { ledger: id.ledger, entry: id.entry }
 }
 
 /// Most acks name one entry, and building its list in place is cheaper than collecting it.
-fn entry_parts(mut ids: Vec<AckId>) -> SmallVec<[EntryPart; 1]> {
-    // Clients ack the first chunks of a message that they have given up waiting for, which must come again.
-    ids.retain(|id| MessageId { ledger: id.ledger, entry: id.entry }.stands_in_for().is_none());
+fn entry_parts(ids: Vec<AckId>) -> SmallVec<[EntryPart; 1]> {
     match <[AckId; 1]>::try_from(ids) {
         Ok([only]) => SmallVec::from_buf([entry_part(only)]),
         Err(ids) => SmallVec::from_vec(ids.into_iter().map(entry_part).collect()),
@@ -313,13 +306,12 @@ fn entry_parts(mut ids: Vec<AckId>) -> SmallVec<[EntryPart; 1]> {
 }
 
 fn seek_to_entry(id: AckId) -> SeekTarget {
-    let is_stand_in = MessageId { ledger: id.ledger, entry: id.entry }.stands_in_for().is_some();
-    let index = u32::try_from(id.batch_index()).ok().filter(|_| !is_stand_in);
+    let index = u32::try_from(id.batch_index()).ok();
     SeekTarget::Entry(entry_part(id), index)
 }
 
 fn entry_part(id: AckId) -> EntryPart {
-    EntryPart { id: meant(MessageId { ledger: id.ledger, entry: id.entry }), unacked: id.ack_set }
+    EntryPart { id: MessageId { ledger: id.ledger, entry: id.entry }, unacked: id.ack_set }
 }
 
 fn not_allowed(option: pulsar_wire::UnsupportedOption) -> Refusal {

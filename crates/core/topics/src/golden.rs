@@ -6,7 +6,7 @@ use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
 
 use crate::deduplication::HashKey;
 use crate::entries::Chain;
-use crate::stored::{Header, Record};
+use crate::stored::{Header, Record, Spacing};
 
 #[test]
 fn state_ledger() {
@@ -42,7 +42,9 @@ fn message_ids_and_key_slots() {
             format_args!("{:#x}:{}", id.ledger, id.entry),
         );
     }
-    golden.heading("The same for topic 2 of shard 7, after one skip and after two");
+    golden.heading("The number of entry 9 in a generation of format 2");
+    golden.value("dense", Spacing::Dense.number_of(9));
+    golden.heading("The ledger number of topic 2 of shard 7, after one skip and after two");
     for generation in [GenerationId(4).after_loss(), GenerationId(3).after_loss().after_loss()] {
         let mut chain = Chain::default();
         chain.set_tag(2, ShardId(7), 1024);

@@ -53,7 +53,7 @@ pub use self::api::{
     SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin,
 };
 pub use self::connections::Connections;
-pub use self::entries::position_of;
+pub use self::entries::{is_stand_in, position_of};
 pub use self::operations::attach::validate;
 pub use self::operations::invariants::Totals;
 pub use self::quirks::SORTING_MAX;

@@ -4,6 +4,7 @@
 //! of this crate can be reshaped freely, while any edit here changes stored bytes. See `docs/reference/formats.md`.
 
 mod backlog;
+mod entries;
 mod quirks;
 mod subscription_id;
 
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
+pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::quirks::{Host, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
@@ -89,7 +91,7 @@ pub enum Record {
     Counted(Vec<SavedCount>),
     /// The newest limits that the shard has seen. It is written about the first topic, and outlives it.
     LimitsSeen(LimitsVersion),
-    /// The offsets of deleted ledgers whose entries may yet be resent, each with the ledger number in their ids.
+    /// Format 2's form of [`EntriesRecord::Bygone`]: the offsets and the number of each ledger. Their ids are dense.
     Bygone(Vec<(Range<u64>, i64)>),
     /// The deletion with this number holds the topic's attaches, or none does any more.
     Held(Option<u64>),
@@ -109,6 +111,8 @@ pub enum Record {
     Quirk(QuirkRecord),
     /// The sizes of entries, and the counts of drops.
     Backlog(BacklogRecord),
+    /// Where the topic's entries are, and when they were stored.
+    Entries(EntriesRecord),
 }
 
 /// A chunked message that lacks its last chunk.

@@ -9,7 +9,7 @@ use message::{Body, Metadata};
 use pulsar_wire::{Message, MessageId};
 
 use super::answers::Line;
-use super::ids::{entry_of, stands_in};
+use super::ids::{entry_of, is_stand_in, position_of};
 use super::topic::{Ordinal, Topic};
 use super::{Checker, Label, Step, ensure, violated};
 
@@ -133,8 +133,12 @@ impl Assembly {
         let is_own = |(&chunk, (given, bytes)): (&Ordinal, &(MessageId, Bytes))| {
             let position = entry_of(given.ledger, given.entry);
             let is_there = |at| topic.find(at).is_some_and(|it| topic.log[it].payload.bytes == bytes);
-            topic.log[chunk].payload.bytes == bytes
-                && (stands_in(*given, id) || position.is_some_and(is_there))
+            let (given_id, own_id) = ((given.ledger, given.entry), (id.ledger, id.entry));
+            let leads_to =
+                topic.log.partition_point(|it| Some(it.position) < position_of(given.ledger, given.entry));
+            let stands_in =
+                given_id == own_id || (is_stand_in(*given) && given_id < own_id && leads_to == ordinal);
+            topic.log[chunk].payload.bytes == bytes && (stands_in || position.is_some_and(is_there))
         };
         ensure!(
             !last.chunks.is_empty()

@@ -19,15 +19,14 @@ pub fn position_of(ledger: i64, entry: i64) -> Option<Position> {
     topics::position_of(topics::MessageId { ledger, entry })
 }
 
-/// Whether an early chunk with this id is part of the message with that one.
-pub fn stands_in(chunk: MessageId, message: MessageId) -> bool {
-    (chunk.ledger, chunk.entry) == (message.ledger, message.entry)
-        || of_topics(chunk).stands_in_for() == Some(of_topics(message))
+/// Whether this is an id that early chunks get instead of their own, and that leads to their message.
+pub fn is_stand_in(id: MessageId) -> bool {
+    topics::is_stand_in(of_topics(id))
 }
 
 /// The position of the entry that a client means by an id that it was given. A stand-in means none.
 pub fn entry_of(ledger: i64, entry: i64) -> Option<Position> {
-    position_of(ledger, entry).filter(|_| topics::MessageId { ledger, entry }.stands_in_for().is_none())
+    position_of(ledger, entry).filter(|_| !topics::is_stand_in(topics::MessageId { ledger, entry }))
 }
 
 /// The id under which clients have heard of each entry of one true log.

@@ -16,7 +16,8 @@ impl World {
         let name = dice.pick_from(checker.subscriptions_of(topic)).map(Into::into);
         let id = checker.end_of(topic).map(|end| MessageId {
             ledger: dice.within(1..=end.generation.0) as i64,
-            entry: dice.within(0..=end.entry) as i64,
+            // Three in four of these lie between two entries.
+            entry: dice.within(0..=4 * end.entry) as i64,
         });
         let verb = match dice.index(9) {
             0 => Verb::Unload,

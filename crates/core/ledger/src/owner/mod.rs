@@ -31,6 +31,7 @@ pub use decision::{Decision, Recovered, Testimony, decide};
 pub use env::{Env, LogTuning};
 pub use nodes::{Health, Node, Nodes, Outgoing};
 pub use report::{GenerationEnd, LedgerEnd, SeatReport, TakeoverReport, TestimonyKind};
+pub use roll::ENTRIES_MAX;
 pub use shard_log::ShardLog;
 pub use takeover::{Progress, Takeover};
 pub use writer::unconfirmed_weight;

@@ -20,8 +20,9 @@ use crate::meta::{MetaId, MetaReply, MetaRequest};
 use crate::timeouts::RETRY_SWAP;
 use crate::{ClosedGeneration, ShardId, ShardRecord, Time, Versioned};
 
-/// Clients pack an entry number into 28 bits. Half of that leaves room for a roll that has to wait.
-const ENTRIES_MAX: u64 = 1 << 27;
+/// A generation rolls at this many entries. Clients pack an entry's number into 28 bits, and the numbers rise in steps of
+/// four. Half of what fits leaves room for a roll that has to wait.
+pub const ENTRIES_MAX: u64 = 1 << 25;
 /// What is unconfirmed is written again, behind its first copy. So while the seats are slow, a roll for size waits until
 /// it closes this many times as much. Otherwise each roll would lengthen their queues for the next.
 const CLOSED_PER_REWRITTEN: u64 = 8;

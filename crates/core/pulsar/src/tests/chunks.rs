@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ledger::Payload;
 use message::{Body, Chunk, Metadata};
 use pulsar_wire::{
-    Ack, AckId, AckType, Command, Connect, Frame, GetLastMessageId, MessageId, Seek, SubType, Subscribe,
+    Ack, AckId, Command, Connect, Frame, GetLastMessageId, MessageId, Seek, SubType, Subscribe,
 };
 use records::Retention;
 use topics::ClientId;
@@ -53,10 +53,6 @@ fn upload(rig: &mut Rig, numbers: &[u64]) -> Vec<MessageId> {
 fn is_refused(rig: &mut Rig, number: u64) -> bool {
     rig.produce(CAMERA, producer("camera"));
     matches!(rig.ask(CAMERA, piece(number))[0], Command::SendError(_))
-}
-
-fn cumulative(id: MessageId) -> Ack {
-    Ack { ack_type: AckType::Cumulative.into(), ..ack(&[id]) }
 }
 
 /// No change of owner, one that replays the entries, and one that finds them in the state ledger.
@@ -764,8 +760,7 @@ fn the_last_id_leaves_out_an_unfinished_message() {
 
 /// A Java reader that starts at a consumer's chunked message, inclusively, compares its first chunk's id with the last id.
 #[test]
-#[should_panic(expected = "a reader that starts there is told that nothing is available")]
-fn known_issue_no_first_chunk_has_an_id_beyond_the_last_id() {
+fn no_first_chunk_has_an_id_beyond_the_last_id() {
     let mut rig = Rig::new();
     greet(&mut rig, A, JAVA);
     upload(&mut rig, &[10, 1, 11, 12]);
@@ -775,6 +770,32 @@ fn known_issue_no_first_chunk_has_an_id_beyond_the_last_id() {
         (first.ledger, first.entry) <= last_id(&mut rig),
         "a reader that starts there is told that nothing is available"
     );
+}
+
+#[test]
+fn a_stand_in_leads_to_its_message_and_acks_nothing_wherever_a_ledger_ends() {
+    let interruptions: [fn(&mut Rig); 3] = [|_| {}, Rig::roll, Rig::upgrade];
+    for (interrupt, is_all_old) in interruptions.into_iter().flat_map(|each| [(each, false), (each, true)]) {
+        let mut rig = Rig::new();
+        upload(&mut rig, &[10, 11, 1]);
+        interrupt(&mut rig);
+        upload(&mut rig, &[12]);
+        if is_all_old {
+            rig.upgrade();
+        }
+        greet(&mut rig, A, JAVA);
+        rig.consume(A, subscribe(SubType::Exclusive), 100);
+        let ids: Vec<_> = rig.messages(A).iter().map(|(_, message)| message.message_id).collect();
+        let (earlier, stand_in) = (ids[0], ids[1]);
+        assert!((earlier.ledger, earlier.entry) < (stand_in.ledger, stand_in.entry));
+        for request in [ack(&[earlier]), ack(&[stand_in]), cumulative(stand_in)] {
+            assert!(is_receipt(&rig.ask(A, request)));
+        }
+        rig.consume(B, reader(stand_in), 100);
+        assert_eq!(rig.received(B), [10, 11, 12]);
+        rig.crash();
+        assert_eq!(rig.unacked(), [10, 11, 12]);
+    }
 }
 
 /// An inclusive reader of Java's or Python's names the first chunk of the message at which it starts.

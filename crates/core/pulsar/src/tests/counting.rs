@@ -608,7 +608,7 @@ fn known_issue_the_repeat_of_a_short_lived_program_of_an_early_release_is_droppe
 fn is_stored_as(rig: &mut Rig, entry: usize, sequence_id: u64) -> bool {
     rig.tell(A, numbered(entry, sequence_id));
     rig.settle();
-    rig.receipts(A)[0].entry == entry as i64
+    rig.receipts(A)[0].entry == id_of(1, entry as i64).entry
 }
 
 fn of_a_partition() -> Producer {

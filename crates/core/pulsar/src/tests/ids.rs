@@ -1,6 +1,8 @@
 //! The ids that clients and applications compute from those that they were given.
 
-use pulsar_wire::{Ack, AckType, MessageId, Producer, ServerError, SubType};
+use pulsar_wire::{Ack, MessageId, Producer, ServerError, SubType};
+
+use records::Retention;
 
 use super::rig::*;
 
@@ -8,10 +10,6 @@ use super::rig::*;
 fn repacked(id: MessageId) -> MessageId {
     let offset = (id.ledger << 28 | id.entry).cast_unsigned();
     MessageId::new((offset >> 28).cast_signed(), (offset % (1 << 28)).cast_signed())
-}
-
-fn cumulative(id: MessageId) -> Ack {
-    Ack { ack_type: AckType::Cumulative.into(), ..ack(&[id]) }
 }
 
 #[test]
@@ -60,4 +58,89 @@ fn an_id_that_cannot_be_this_topics_acks_nothing() {
     }
     rig.disconnect(A);
     assert_eq!(rig.unacked(), [0, 1, 2, 3]);
+}
+
+fn plus(id: MessageId, difference: i64) -> MessageId {
+    MessageId { entry: id.entry + difference, ..id }
+}
+
+/// Python's reader names the first message in its queue less one, and would take all of a batch there again.
+#[test]
+fn one_more_or_less_than_an_id_names_the_place_between_two_entries() {
+    let mut rig = Rig::new();
+    let ids = rig.fill_with(3, |_, metadata| metadata.batch_size = Some(2));
+    for (start, expected) in
+        [(plus(ids[1], -1), vec![1, 2]), (plus(ids[1], 1), vec![2]), (plus(ids[2], 1), vec![])]
+    {
+        rig.consume(A, reader(start), 10);
+        assert_eq!(rig.received(A), expected);
+        rig.disconnect(A);
+        rig.crash();
+    }
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    for between in [plus(ids[1], -1), plus(ids[1], 1)] {
+        assert_eq!(error_in(&rig.ask(A, ack(&[between]))), Some(ServerError::NotAllowed));
+    }
+}
+
+/// Clients ack so when their application acks cumulatively in the middle of a batch.
+#[test]
+fn a_cumulative_ack_of_one_less_than_an_id_acks_exactly_what_is_before_it() {
+    for first_unacked in 0..4 {
+        let mut rig = Rig::new();
+        let mut ids = rig.fill(2);
+        rig.roll();
+        ids.extend(rig.fill(2));
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        assert!(is_receipt(&rig.ask(A, cumulative(plus(ids[first_unacked as usize], -1)))));
+        rig.crash();
+        assert!(rig.unacked().into_iter().eq(first_unacked..4));
+    }
+}
+
+#[test]
+fn the_ids_of_format_2_keep_their_meaning_beside_spaced_ones() {
+    let mut rig = Rig::new();
+    let ledger = rig.fill(7)[0].ledger;
+    rig.upgrade();
+    let ids: Vec<_> = (0..7).map(|entry| MessageId::new(ledger, entry)).chain(rig.fill(2)).collect();
+    assert_eq!([ids[7].entry, ids[8].entry], [0, 4]);
+    rig.crash();
+    for (number, &id) in (0..).zip(&ids) {
+        rig.consume(B, reader(repacked(id)), 1);
+        let (first, message) = rig.messages(B).remove(0);
+        assert_eq!((first, message.message_id), (number, id));
+        rig.disconnect(B);
+        rig.crash();
+    }
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    // Under the other spacing, these would be a place between two entries, a stand-in, and the second entry.
+    for request in [cumulative(ids[1]), ack(&[repacked(ids[6])]), ack(&[ids[4], ids[8]])] {
+        assert!(is_receipt(&rig.ask(A, request)));
+    }
+    rig.crash();
+    assert_eq!(rig.unacked(), [2, 3, 5, 7]);
+}
+
+#[test]
+fn the_receipt_of_a_resend_has_the_id_of_a_deleted_entry_of_either_format() {
+    for is_old in [true, false] {
+        let mut rig = Rig::new();
+        rig.produce(A, producer("p"));
+        (0..2).for_each(|number| drop(rig.ask(A, send("p", number))));
+        if is_old {
+            rig.upgrade()
+        } else {
+            rig.crash()
+        }
+        let nothing = Retention { age_seconds: Some(0), ..Retention::default() };
+        rig.shared.policies.set_retention("public/default".into(), Some(nothing));
+        rig.wait(10_000);
+        assert_eq!(rig.stored(), [0; 0]);
+        rig.crash();
+        rig.produce(A, producer("p"));
+        rig.tell(A, send("p", 1));
+        rig.settle();
+        assert_eq!(rig.receipts(A)[0].entry, if is_old { 1 } else { 4 });
+    }
 }

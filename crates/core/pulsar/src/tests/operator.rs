@@ -43,7 +43,7 @@ fn an_operator_moves_cursors_durably() {
     let steps = [
         (Verb::Skip { name: name(), entries: 2 }, vec![4, 5]),
         (
-            Verb::SeekId { name: name(), id: MessageId { ledger: 1, entry: 3 }, unacked: Vec::new() },
+            Verb::SeekId { name: name(), id: MessageId { ledger: 1, entry: 12 }, unacked: Vec::new() },
             vec![3, 4, 5],
         ),
         (Verb::Skip { name: name(), entries: u64::MAX }, vec![]),

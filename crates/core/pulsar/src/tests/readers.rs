@@ -23,7 +23,9 @@ fn a_reader_starts_at_its_id_or_at_the_next_entry() {
     let starts = [
         (MessageId::EARLIEST, 0),
         (ids[1], 1),
-        (MessageId::new(1, 2), 2),
+        (MessageId::new(1, 1), 1),
+        (MessageId::new(1, 5), 2),
+        (MessageId::new(1, 8), 2),
         (MessageId::new(2, 0), 2),
         (MessageId::new(3, -1), 2),
         (MessageId::LATEST, 5),
@@ -88,6 +90,6 @@ fn an_id_without_its_tag_names_its_place_in_any_topic() {
     let mut rig = Rig::new();
     rig.produce(B, pulsar_wire::Producer { topic: "earlier".into(), ..producer("p") });
     rig.fill(3);
-    rig.consume(A, reader(MessageId::new(1, 2)), 10);
+    rig.consume(A, reader(MessageId::new(1, 8)), 10);
     assert_eq!(rig.received(A), [2]);
 }

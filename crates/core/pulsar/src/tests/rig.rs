@@ -223,6 +223,13 @@ impl Rig {
         self.report(Some(LogEvent::Rolled));
     }
 
+    /// The owner dies, and all that it and its predecessors have stored turns out to be of format 2.
+    pub fn upgrade(&mut self) {
+        self.log.recover(self.now.wall, |_| false);
+        self.log.closed.iter_mut().for_each(|generation| generation.format = ledger::GenerationFormat::V2);
+        self.crash();
+    }
+
     /// Puts a new owner in place, without letting it read yet. The old one is returned.
     pub fn claim(&mut self, survives: impl FnMut(LedgerId) -> bool) -> Topics {
         self.log.recover(self.now.wall, survives);
@@ -363,9 +370,9 @@ impl Rig {
     }
 }
 
-/// An id of the shard's first topic, with its tag.
+/// An id of the shard's first topic, with its tag. `entry` counts from 0, and -1 is the place before the ledger.
 pub fn id_of(generation: i64, entry: i64) -> MessageId {
-    MessageId::new(1 << 36 | generation, entry)
+    MessageId::new(1 << 36 | generation, (4 * entry).max(-1))
 }
 
 pub fn number_in(body: &Body) -> u64 {
@@ -419,6 +426,10 @@ pub fn send_with(metadata: &Metadata, number: u64) -> Frame {
 pub fn ack(ids: &[MessageId]) -> Ack {
     let ids = ids.iter().map(|id| AckId::new(id.ledger, id.entry)).collect();
     Ack { ids, ack_type: AckType::Individual.into(), request_id: Some(0), ..Ack::default() }
+}
+
+pub fn cumulative(id: MessageId) -> Ack {
+    Ack { ack_type: AckType::Cumulative.into(), ..ack(&[id]) }
 }
 
 pub fn redeliver(ids: &[MessageId]) -> Redeliver {

@@ -15,10 +15,7 @@ use crate::api::{Address, Events, MessageId};
 use crate::connections::Connections;
 use crate::entries::{Chain, Offset};
 use crate::settings::{CLIENT_BACKOFF, RECONNECTION, TopicTuning};
-use crate::stored::Record;
 
-/// A resend of an entry that lies more deleted ledgers back than this gets a receipt without an id.
-const BYGONE_MAX: usize = 16;
 /// A topic with more names keeps those ids without searching whether any name needs them.
 const SEARCHED_NAMES_MAX: usize = 1 << 16;
 /// A topic whose names take more than this puts off no expiry, or a producer that its own last connection keeps waiting
@@ -174,16 +171,7 @@ impl Names {
     pub fn keep_ids(&mut self, chain: &Chain, start: Offset, owes_receipts: bool) {
         let firsts = self.all.values().filter_map(|name| name.history.since(0).next()).map(|it| it.offset);
         let oldest = if self.all.len() > SEARCHED_NAMES_MAX { Some(0) } else { firsts.min() };
-        let mut first = chain.start().offset;
-        for link in chain.links().iter().take_while(|link| link.end <= start) {
-            self.bygone.push((
-                std::mem::replace(&mut first, link.end)..link.end,
-                chain.ledger_number(link.generation),
-            ));
-        }
-        self.bygone.retain(|(offsets, _)| owes_receipts || oldest.is_some_and(|oldest| oldest < offsets.end));
-        self.bygone.drain(..self.bygone.len().saturating_sub(BYGONE_MAX));
-        self.bygone.shrink_to_fit();
+        self.bygone.keep(chain, start, if owes_receipts { 0 } else { oldest.unwrap_or(Offset::MAX) });
     }
 
     /// The id of the entry at `offset`, which retention may have deleted.
@@ -191,18 +179,7 @@ impl Names {
         if (chain.start().offset..chain.end()).contains(&offset) {
             return Some(chain.id(offset));
         }
-        let (offsets, ledger) = self.bygone.iter().find(|(offsets, _)| offsets.contains(&offset))?;
-        Some(MessageId { ledger: *ledger, entry: (offset - offsets.start).cast_signed() })
-    }
-
-    /// What [`Self::keep_ids`] has kept, unless that is nothing.
-    pub fn save_ids(&self) -> Option<Record> {
-        (!self.bygone.is_empty()).then(|| Record::Bygone(self.bygone.clone()))
-    }
-
-    /// Replaces that.
-    pub fn load_ids(&mut self, bygone: Vec<(Range<Offset>, i64)>) {
-        self.bygone = bygone;
+        self.bygone.id_of(offset)
     }
 
     /// A producer asks for this name. It has not left for good, even if it is refused or must wait for a rival.

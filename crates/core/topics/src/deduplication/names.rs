@@ -12,7 +12,7 @@ use super::name::{Name, NameId};
 use super::review::Review;
 use super::session::Stage;
 use crate::api::Address;
-use crate::entries::Offset;
+use crate::entries::{Bygone, Offset};
 
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
 /// them, because a replicator or a proxy forwarded them. No producer can have this name.
@@ -40,8 +40,8 @@ pub struct Names {
     /// Where the topic's entries ended some time ago, and how long ago at least. The fingerprints before that offset
     /// expire together.
     pub(super) ageing: (Offset, Duration),
-    /// The latest deleted ledgers whose entries may yet be resent: their offsets, and the ledger number in their ids.
-    pub(super) bygone: Vec<(Range<Offset>, i64)>,
+    /// The latest deleted ledgers whose entries may yet be resent.
+    pub bygone: Bygone,
     /// Whether producers have left this topic with unread receipts, and have not come back.
     pub(super) has_deserters: bool,
     pub(super) review: Option<Box<Review>>,

@@ -20,11 +20,14 @@
 use std::ops::Range;
 
 use ledger::protocol::Span;
-use ledger::{Extent, GenerationId, LedgerId, Position, ShardId, WallTime};
+use ledger::{
+    ClosedGeneration, Extent, GenerationFormat, GenerationId, LedgerId, Position, ShardId, WallTime,
+};
 
 use super::growth::reserve_sparingly;
 use super::late::{LATE_FROM, Late};
 use crate::api::MessageId;
+use crate::stored::{SavedLedger, Spacing};
 
 pub type Offset = u64;
 
@@ -43,7 +46,13 @@ const EARLIER_SKIPS: (u64, u64) = (TAGS / 64, 32);
 ///
 /// It lets the simulator's checker do without any knowledge of how an id is made up.
 pub fn position_of(id: MessageId) -> Option<Position> {
-    Some(Position { generation: generation_of(id.ledger)?, entry: id.entry.try_into().ok()? })
+    let entry = (id.entry >= 0).then(|| Spacing::Spaced.entry_of(id.entry).unwrap_or_else(|next| next))?;
+    Some(Position { generation: generation_of(id.ledger)?, entry })
+}
+
+/// Whether this is a [stand-in](Chain::stand_in), in a generation that this build has opened.
+pub fn is_stand_in(id: MessageId) -> bool {
+    Spacing::Spaced.is_stand_in(id.entry)
 }
 
 /// The generation that the ledger number of a message id names. `None` is before them all.
@@ -102,6 +111,8 @@ pub struct Chain {
     first_tag: u64,
     /// What it has instead of a tag, if its shard had none left.
     late: Option<Late>,
+    /// Its ledgers in the generations below this are of format 2.
+    dense_below: GenerationId,
     start: Start,
     links: Vec<Link>,
 }
@@ -179,7 +190,45 @@ impl Chain {
     }
 
     pub fn id_at(&self, position: Position) -> MessageId {
-        MessageId { ledger: self.ledger_number(position.generation), entry: position.entry.cast_signed() }
+        let Position { generation, entry } = position;
+        MessageId { ledger: self.ledger_number(generation), entry: self.spacing(generation).number_of(entry) }
+    }
+
+    fn spacing(&self, generation: GenerationId) -> Spacing {
+        if generation < self.dense_below { Spacing::Dense } else { Spacing::Spaced }
+    }
+
+    /// An id for the earlier chunks of the message whose last chunk is at `last`. It is above the id of every earlier
+    /// entry, names none, and leads to that message.
+    pub fn stand_in(&self, last: Offset) -> MessageId {
+        let previous = self.position(last - 1);
+        self.spacing(previous.generation).stand_in(self.id_at(previous), self.id(last))
+    }
+
+    /// The id that an ack means, if it means any. Clients ack the stand-ins of a message that they have given up waiting
+    /// for, which must come again. And to ack all before a batch, they take one from its number.
+    #[inline]
+    pub fn meant_by_ack(&self, id: MessageId, is_cumulative: bool) -> Option<MessageId> {
+        // Such a number means itself under either spacing.
+        if Spacing::Spaced.entry_of(id.entry).is_ok() {
+            return Some(id);
+        }
+        let spacing =
+            self.generation_of(id.ledger).map_or(Spacing::Dense, |generation| self.spacing(generation));
+        match spacing.entry_of(id.entry) {
+            Err(_) if spacing.is_stand_in(id.entry) => None,
+            Err(next @ 1..) if is_cumulative => Some(MessageId { entry: spacing.number_of(next - 1), ..id }),
+            Ok(_) | Err(_) => Some(id),
+        }
+    }
+
+    /// What the ids of each ledger are made from.
+    pub fn numbered_ledgers(&self) -> impl Iterator<Item = SavedLedger> {
+        self.links.iter().enumerate().map(|(index, link)| SavedLedger {
+            offsets: self.first_of(index)..link.end,
+            number: self.ledger_number(link.generation),
+            spacing: self.spacing(link.generation),
+        })
     }
 
     pub fn start(&self) -> Start {
@@ -207,8 +256,15 @@ impl Chain {
         &self.links
     }
 
-    /// Adds a whole ledger, unless it has been trimmed.
-    pub fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
+    /// Adds its ledger in a closed generation, unless that has been trimmed.
+    pub fn add_closed(&mut self, generation: &ClosedGeneration, extent: Extent) {
+        if generation.format == GenerationFormat::V2 {
+            self.dense_below = generation.id.next();
+        }
+        self.extend(generation.id, extent, generation.closed_at);
+    }
+
+    fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
         if generation >= self.start.generation && extent.entries > 0 {
             let end = self.end().saturating_add(extent.entries);
             reserve_sparingly(&mut self.links);
@@ -261,15 +317,12 @@ impl Chain {
         let Some(generation) = self.generation_of(ledger) else { return Err(self.start.offset) };
         let index = self.links.partition_point(|link| link.generation < generation);
         let first = self.first_of(index);
-        match (self.links.get(index), u64::try_from(entry)) {
-            (Some(link), Ok(entry)) if link.generation == generation => {
-                if entry < link.end - first {
-                    Ok(first + entry)
-                } else {
-                    Err(link.end)
-                }
-            }
-            _ => Err(first),
+        let Some(link) = self.links.get(index).filter(|link| link.generation == generation) else {
+            return Err(first);
+        };
+        match self.spacing(generation).entry_of(entry) {
+            Ok(entry) if entry < link.end - first => Ok(first + entry),
+            Ok(next) | Err(next) => Err(first + next.min(link.end - first)),
         }
     }
 
@@ -344,7 +397,7 @@ mod tests {
             let mut chain = Chain::default();
             chain.set_tag(ordinal, ShardId(0), 1024);
             chain.extend(GenerationId::new(skips, 5), Extent { entries: 9, bytes: 9 }, WallTime(0));
-            assert_eq!((chain.id(7).ledger, chain.find(number, 7)), (number, Ok(7)));
+            assert_eq!((chain.id(7).ledger, chain.find(number, 28)), (number, Ok(7)));
         }
     }
 

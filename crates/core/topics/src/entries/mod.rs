@@ -1,15 +1,18 @@
 //! A topic's confirmed entries: where they are, when they were stored, and the newest of them in memory.
 
+mod bygone;
 mod chain;
 mod growth;
 mod late;
+mod spacing;
 mod timeline;
 mod window;
 
 use ledger::{Position, WallTime};
 use message::Metadata;
 
-pub use self::chain::{Chain, Link, Offset, Start, position_of};
+pub use self::bygone::Bygone;
+pub use self::chain::{Chain, Link, Offset, Start, is_stand_in, position_of};
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
 pub use self::timeline::{Candidates, Timeline};

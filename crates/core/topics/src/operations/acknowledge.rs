@@ -138,6 +138,7 @@ fn apply_ack(
         return Err(RefusalKind::NotAllowed.because("that batch is too large to be acked in parts"));
     }
     for EntryPart { id, unacked } in entries {
+        let Some(id) = chain.meant_by_ack(*id, cumulative) else { continue };
         match chain.find(id.ledger, id.entry) {
             _ if chain.is_foreign(id.ledger) => {
                 outcome = Err(RefusalKind::NotAllowed.because("that id is another topic's"))

@@ -377,7 +377,7 @@ pub fn fail_send(
 fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<impl Log, impl Events>) {
     let topic = &shard.table[ledger];
     let last = topic.entries.chain.id_before(topic.entries.chain.end());
-    let id = MessageId { entry: last.entry + 1, ..last };
+    let id = MessageId { entry: last.entry + 4, ..last };
     let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
     for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {
         let delivery = Delivery {

@@ -434,7 +434,8 @@ pub fn note_ack(
     {
         // Its subscription takes no note of an ack for what it had before its return.
         for EntryPart { id, unacked } in ack.entries.iter().flatten() {
-            if let Ok(offset) = entries.chain.find(id.ledger, id.entry)
+            if let Some(id) = entries.chain.meant_by_ack(*id, ack.is_cumulative)
+                && let Ok(offset) = entries.chain.find(id.ledger, id.entry)
                 && !entries.chain.is_foreign(id.ledger)
                 && places
                     .get(reader)

@@ -143,7 +143,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl
     }
     let owes_receipts = !(shard.undated.is_empty() && shard.held_receipts.is_empty());
     topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts);
-    if let Some(record) = topic.producers.names.save_ids() {
+    if let Some(record) = topic.producers.names.bygone.save() {
         shard.writer.record(ledger, &record, cx.now);
     }
     topic.entries.chain.trim(start);

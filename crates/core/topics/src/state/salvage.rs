@@ -250,6 +250,7 @@ impl Remains {
             | Record::Properties(..)
             | Record::Stored(_)
             | Record::Quirk(_)
+            | Record::Entries(_)
             | Record::Postponed(..) => {}
         }
     }
@@ -271,7 +272,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         for (&ledger, &extent) in generation.ledgers.iter().filter(|(ledger, _)| **ledger != LedgerId::STATE)
         {
             fill_up_to(table, ledger, namer);
-            table[ledger].entries.chain.extend(generation.id, extent, generation.closed_at);
+            table[ledger].entries.chain.add_closed(generation, extent);
         }
     }
     separate_ordinals(table);

@@ -250,8 +250,8 @@ impl Subscription {
     }
 
     /// A chunk has its own id, unless its client might then throw it away: it may have acked cumulatively a message that
-    /// lies between the chunks. It then gets an id that is no lower than the last chunk's. A reader gets that very one,
-    /// since applications compare it with the topic's last id when they start from it.
+    /// lies between the chunks. It then gets a stand-in, which is above all of those. A reader gets the last chunk's
+    /// own id, since applications compare it with the topic's last id when they start from it.
     fn id_of_chunk(
         &self,
         taker: usize,
@@ -264,7 +264,7 @@ impl Subscription {
         if offset == last || !is_scattered || self.is_shared() || !habits.drops_chunks_below_its_ack {
             round.chain.id(offset)
         } else if self.durable {
-            round.chain.id(last).stand_in()
+            round.chain.stand_in(last)
         } else {
             round.chain.id(last)
         }

@@ -1,0 +1,32 @@
+//! The state ledger's records about where a topic's entries are, and when they were stored.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// A record's place in this list is its number.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum EntriesRecord {
+    /// The deleted ledgers whose entries may yet be resent. It replaces the last such list.
+    Bygone(Vec<SavedLedger>),
+}
+
+/// All that the ids of one ledger's entries are made from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedLedger {
+    /// Where it is in its topic.
+    pub offsets: Range<u64>,
+    /// The ledger number in its ids.
+    pub number: i64,
+    /// How it numbers its entries.
+    pub spacing: Spacing,
+}
+
+/// How one ledger numbers its entries in message ids. That never changes, since applications keep ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Spacing {
+    /// One by one, as in a generation of format 2.
+    Dense,
+    /// In steps of four.
+    Spaced,
+}
