@@ -1,6 +1,6 @@
 # When a message was stored
 
-**Verdict.** A topic keeps a sparse timeline from offsets to the broker's times. **This stands.**
+**Verdict.** A topic keeps a sparse timeline from offsets to the broker's times. **This stands.** Entries now [carry a time too](append-time.md), for a successor.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Under a time to live, receipts came in bursts while the disks were behind
 
+**Mended by [the broker's time in each entry](../append-time.md).** What follows is from before that.
+
 **How it showed.** `storage/all-disks-slow` offers 10,000 publishes a second to disks that carry about half of that. With a time to live of a day on the namespace, it had ten seconds without a receipt, although its shards are small.
 Each figure is one run on a busy machine. The first two columns are of `928580e`.
 
@@ -23,4 +25,4 @@ and a receipt still takes two trips through that queue, one for its entry and on
 **It is open.** Overlapping commits remove the bursts, but not the second trip. For that, a record of times would have to overtake the shard's queue, both in the owner's order of confirmation and on the storage nodes. That has not been built.
 Nothing is lost meanwhile, but a send that times out may be stored all the same.
 
-**Tests.** `known_issue_receipts_under_a_time_to_live_keep_coming_while_the_disks_fall_behind` is expected to fail. `receipts_keep_coming_while_the_disks_fall_behind` is the same without a time to live.
+**Tests.** `receipts_under_a_time_to_live_keep_coming_while_the_disks_fall_behind`. `receipts_keep_coming_while_the_disks_fall_behind` is the same without a time to live.

@@ -1,5 +1,7 @@
 # Under a time to live, receipts waited for a snapshot
 
+**Mended by [the broker's time in each entry](../append-time.md).** What follows is from before that.
+
 **How it showed.** We gave one shard 640,000 producer names, and had it write a snapshot of about 150 MB by deleting a topic. Meanwhile Python's client sent one message at a time to another topic of that shard.
 Each figure is one run of `ce8e3e9` on a busy machine.
 
@@ -18,4 +20,4 @@ is unfinished. That changes the format of the state ledger, and has not been bui
 
 **An attempt that failed.** We let commits that somebody waits for overlap, except with a snapshot, in a build in which every topic waits. `all-disks-slow` still had ten seconds without a receipt.
 
-**Test.** `known_issue_a_publish_under_a_time_to_live_waits_for_no_snapshot` is expected to fail.
+**Test.** `a_publish_under_a_time_to_live_waits_for_no_snapshot`.

@@ -1,5 +1,7 @@
 # A message outlived its time to live after a takeover
 
+**Mended by [the broker's time in each entry](../append-time.md).** What follows is from before that.
+
 **How it showed.** Under a limit of 6 s, a message was delivered 47 s after its receipt. Its broker had died just after sending that.
 
 **Cause.** An entry's time is saved up to 80 ms after it is confirmed. A successor dates the entries whose times are not saved by the takeover, which may be
@@ -45,4 +47,4 @@ We then let a commit that somebody waits for begin while earlier ones are in fli
 We judge the new bug to be the worse one. A send that times out may be stored all the same, so an application that repeats it has it twice, and that would reach users who never set a time to live. The old bug keeps a few messages for too long.
 
 **Test.** `an_acknowledged_entry_is_not_made_younger_by_a_takeover`. The simulator no longer lets a takeover date an acknowledged entry anew.
-`known_issue_a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt` is expected to fail.
+`a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt`.

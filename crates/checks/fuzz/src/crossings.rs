@@ -363,7 +363,9 @@ fn a_seek_that_waits_for_java_to_come_to_rest_goes_to_the_next_owner_as_it_was_a
     scene.lose_shard();
     assert_eq!(scene.heard(), []);
     let (_, request) = scene.rig.server.lane.relays().next().unwrap();
-    assert!(matches!(request.verb, Verb::Relay { request: Relayed::SeekId { id, .. }, .. } if id.entry == 1));
+    assert!(
+        matches!(request.verb, Verb::Relay { request: Relayed::SeekId { id, .. }, .. } if id.entry == scene.ids[1].entry)
+    );
 }
 
 #[test]
@@ -491,7 +493,9 @@ fn the_next_owner_hears_what_pulsar_rs_has_queued_before_that_attaches_again() {
     scene.lose_shard();
     assert!(matches!(scene.answer_eviction()[..], [Command::CloseConsumer(_)]));
     let (id, request) = scene.rig.server.lane.relays().next().unwrap();
-    assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
+    assert!(
+        matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == scene.ids[1].entry)
+    );
     scene.tell(lane::Input::Relayed(id, Outcome::NotNow));
     assert!(matches!(scene.heard()[..], [Command::Success(_)]));
 }
@@ -520,7 +524,9 @@ fn the_next_owner_hears_what_pulsar_rs_has_acked_just_before_a_move() {
     assert!(matches!(scene.answer_eviction()[..], [Command::CloseConsumer(_), ..]));
     let (_, request) =
         scene.rig.server.lane.relays().next().expect("the next owner is told what it has read");
-    assert!(matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == 1));
+    assert!(
+        matches!(request.verb, Verb::Relay { request: Relayed::Queued(last), .. } if last.entry == scene.ids[1].entry)
+    );
 }
 
 #[test]

@@ -7,7 +7,22 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryId, GenerationId, LedgerId};
+use crate::{EntryId, GenerationId, LedgerId, WallTime};
+
+/// When an entry first left its owner for the seats, by that owner's clock. Under one owner it never falls from one ticket
+/// to the next. Every copy of the entry has the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AppendTime(pub u64);
+
+impl AppendTime {
+    /// That of an entry which has not left yet, or is of format 2.
+    pub const NONE: Self = Self(0);
+
+    /// The time, unless it is [none](Self::NONE).
+    pub fn get(self) -> Option<WallTime> {
+        (self != Self::NONE).then_some(WallTime(self.0))
+    }
+}
 
 /// An entry's bytes with their CRC32C. For a message it is the client's own checksum, so one
 /// number guards the whole way from the producer to the disk and on to the consumer.
@@ -16,6 +31,8 @@ pub struct Payload {
     /// Computed once, where the entry was made, and checked at every step after that.
     #[serde(with = "postcard::fixint::le")]
     pub crc: u32,
+    /// The [log](crate::log::Log::append) sets it. Frames and files guard it with checksums of their own.
+    pub time: AppendTime,
     /// A message as its producer sent it, or a record of the state ledger.
     pub bytes: Bytes,
 }
@@ -24,7 +41,13 @@ impl Payload {
     /// Computes the checksum. A message already has one, and does not come this way.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
         let bytes = bytes.into();
-        Self { crc: crc32c::crc32c(&bytes), bytes }
+        Self::with_crc(crc32c::crc32c(&bytes), bytes)
+    }
+
+    /// For bytes that have their checksum already.
+    #[inline]
+    pub fn with_crc(crc: u32, bytes: Bytes) -> Self {
+        Self { crc, time: AppendTime::NONE, bytes }
     }
 
     /// Stands in for an entry that an operator has given up. No real entry is empty.

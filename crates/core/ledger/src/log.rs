@@ -12,8 +12,8 @@ use crate::{ClosedGeneration, GenerationId, LedgerId, Payload, Position};
 
 /// What the topics ask of storage. Every call returns at once, and the results come later as [`LogEvent`]s.
 pub trait Log {
-    /// Adds an entry to a ledger. Its position is known only once it is confirmed, because a roll moves unconfirmed
-    /// entries to the next generation.
+    /// Adds an entry to a ledger. Its position and its [time](Payload::time) are known only once it is confirmed, because a
+    /// roll writes unconfirmed entries afresh in the next generation.
     fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket;
 
     /// A ticket whose confirmation shows that this broker owned the shard at some time after this call.

@@ -196,12 +196,6 @@ impl Checker {
         let topic = &mut self.topics[index];
         let ordinal = (receipt.message_id != MessageId::NONE)
             .then(|| topic.expose(self.now, &mut self.ledgers, receipt.message_id));
-        // Under a time to live, no takeover may make an entry younger once its receipt is out.
-        if self.limits_hold_from == 0
-            && self.retention.is_some_and(|retention| retention.ttl_seconds.is_some())
-        {
-            ordinal.into_iter().for_each(|ordinal| topic.note_dated(ordinal));
-        }
         // An entry that was written before a send arrived cannot have been written for that send.
         let is_resend = |sent_at| ordinal.is_none_or(|ordinal| topic.log[ordinal].written_at < sent_at);
         let is_there = |body, sent_at| {

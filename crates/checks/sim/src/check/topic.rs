@@ -31,6 +31,8 @@ pub struct Stored {
     pub logged_at: Step,
     /// A true time by which it was stored, as far as the present owner can know.
     pub dated_millis: u64,
+    /// When its generation was closed, unless the state ledger was known to hold its time by then.
+    pub closed_millis: Option<u64>,
     pub trimmed: bool,
     /// When it was first seen to be deleted. A subscription that skips it for a backlog limit does not show that.
     pub trimmed_at: Step,
@@ -198,14 +200,13 @@ impl Topic {
             self.name
         );
         self.extend(now, ledgers, generation, entries);
-        // A successor dates what its predecessor had not saved by the closing of the generation.
         let closed = self
             .log
             .iter_mut()
             .skip(self.saved)
             .rev()
             .take_while(|stored| stored.position.generation == generation);
-        closed.for_each(|stored| stored.dated_millis = ledgers.wall_millis);
+        closed.for_each(|stored| stored.closed_millis = Some(ledgers.wall_millis));
     }
 
     /// A request that came at `step` has been told that it is durable, and so is all that the shard knew by then.
@@ -213,9 +214,16 @@ impl Topic {
         self.saved = self.saved.max(self.length_at(step));
     }
 
-    /// The entry's time is saved, and so are those of all before it.
-    pub fn note_dated(&mut self, ordinal: Ordinal) {
-        self.saved = self.saved.max(ordinal + 1);
+    /// A producer sends this again. If a takeover has recovered it, that may be for its first receipt. So it counts as
+    /// stored at the takeover, and so do the entries that were recovered behind it.
+    pub fn note_send(&mut self, label: Label) {
+        let is_it = |stored: &Stored| {
+            stored.closed_millis.is_some() && Label::of(&stored.payload.bytes) == Some(label)
+        };
+        let first = self.log.iter().position(is_it).unwrap_or(self.log.len());
+        for stored in &mut self.log[first..] {
+            stored.dated_millis = stored.dated_millis.max(stored.closed_millis.unwrap_or(0));
+        }
     }
 
     fn entries_in(&self, generation: GenerationId) -> u64 {
@@ -265,6 +273,7 @@ impl Topic {
                 written_millis: written.millis,
                 logged_at: now,
                 dated_millis,
+                closed_millis: None,
                 trimmed: false,
                 trimmed_at: Step::MAX,
                 trimmed_by: None,

@@ -13,8 +13,8 @@ use super::{Env, Health, Node};
 use crate::log::{LogEvent, Ticket};
 use crate::protocol::{Append, Refusal};
 use crate::{
-    Entry, EntryId, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position, Replication, RollCallId,
-    Seat, SeatSet, ShardId, Time,
+    AppendTime, Entry, EntryId, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position, Replication,
+    RollCallId, Seat, SeatSet, ShardId, Time,
 };
 
 /// What an entry of this size counts for among the unconfirmed bytes. Keeping any entry takes some hundreds of
@@ -70,6 +70,8 @@ pub(super) struct Writer {
     pending_bytes: usize,
     /// No ticket from here on has left this process.
     never_sent: Ticket,
+    /// What the entries that leave now are dated. It stands still while the clock is behind it.
+    time: AppendTime,
     ledgers: FxHashMap<LedgerId, Ledger>,
     unannounced: Vec<LedgerId>,
     confirmed: Extent,
@@ -108,13 +110,14 @@ impl Writer {
         );
         self.first_pending = old.first_pending;
         self.never_sent = old.never_sent;
+        self.time = old.time;
         for progress in &mut self.progress {
             progress.unsent = old.first_pending;
         }
         for pending in old.pending {
             probe::reached("roll: rewrote an unconfirmed ticket");
             match pending.entry {
-                Some(entry) => self.append(entry.ledger, entry.payload),
+                Some(entry) => self.append(entry.ledger, Payload { time: AppendTime::NONE, ..entry.payload }),
                 None => self.push(None, self.replication.all_seats()),
             };
         }
@@ -147,6 +150,7 @@ impl Writer {
     /// Queues what each connected seat has not been sent. With each heartbeat, and after every so many bytes, it
     /// also *announces* the new confirmed ends, so that a recovery need look only at the entries above them.
     pub fn flush(&mut self, env: &mut Env) {
+        self.time = self.time.max(AppendTime(env.now.wall.0));
         let announce =
             self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= env.tuning.announce_bytes;
         let confirmed_ends = if announce { self.take_unannounced() } else { Vec::new() };
@@ -182,8 +186,14 @@ impl Writer {
             let mut append = self.empty_append(seat, start..start);
             let mut bytes = 0;
             let mut wanted = false;
-            for pending in self.pending.range(self.index_of(start)..) {
+            let first = self.index_of(start);
+            for pending in self.pending.range_mut(first..) {
                 append.tickets.end.0 += 1;
+                if let Some(entry) = &mut pending.entry
+                    && entry.payload.time == AppendTime::NONE
+                {
+                    entry.payload.time = self.time;
+                }
                 if pending.write_set.without(pending.taken_by).contains(seat) {
                     wanted = true;
                     bytes += pending.entry.as_ref().map_or(0, |entry| entry.payload.bytes.len());

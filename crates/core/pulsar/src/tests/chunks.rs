@@ -414,7 +414,7 @@ fn the_retention_keeps_the_first_chunks_that_an_older_build_stored() {
         let ledgers = rig.log.ledgers.iter_mut().filter(|((_, ledger), _)| *ledger == LEDGER);
         for (entry, number) in ledgers.flat_map(|(_, entries)| entries).zip([10, 11, 1, 12]) {
             let Body { crc, bytes } = piece(number).body.unwrap();
-            *entry = Payload { crc, bytes };
+            *entry = Payload::with_crc(crc, bytes);
         }
         rig.crash();
         if has_newer {

@@ -72,21 +72,127 @@ fn an_owner_whose_clock_was_wrong_for_a_while_leaves_the_others_times_to_live_ri
     }
 }
 
-#[test]
-fn an_entry_whose_time_died_with_its_owner_counts_as_stored_at_the_takeover() {
-    let mut rig = rig();
-    let retention = Retention { ttl_seconds: Some(60), ..Retention::default() };
+fn limit(rig: &mut Rig, seconds: u64) {
+    let retention = Retention { ttl_seconds: Some(seconds), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
-    rig.produce(B, producer("p"));
-    rig.tell(B, send("p", 0));
-    rig.confirm_one();
-    assert_eq!(rig.receipts(B), []);
-    rig.now.wall.0 += 2_000;
-    rig.crash();
-    rig.wait(60_000);
-    assert_eq!(rig.unacked(), [0]);
+}
+
+/// The unacked messages stay for exactly so much longer.
+#[track_caller]
+fn assert_live_for(rig: &mut Rig, millis: u64, unacked: &[u64]) {
+    rig.wait(millis);
+    assert_eq!(rig.unacked(), unacked);
     rig.wait(1);
     assert_eq!(rig.unacked(), [0; 0]);
+}
+
+/// Under a limit of a minute, message 0 is acknowledged and 1 is on the disks when the owner dies.
+fn after_an_outage(millis: u64) -> Rig {
+    let mut rig = rig();
+    limit(&mut rig, 60);
+    assert_eq!(rig.unacked(), [0; 0]);
+    rig.produce(B, producer("p"));
+    (0..2).for_each(|number| rig.tell(B, send("p", number)));
+    rig.confirm_one();
+    assert_eq!(rig.receipts(B).len(), 1, "a receipt waits for no commit");
+    rig.now.wall.0 += millis;
+    rig.take_over(|_| true);
+    rig
+}
+
+fn resend(rig: &mut Rig) {
+    rig.produce(B, producer("p"));
+    rig.tell(B, send("p", 1));
+    while rig.receipts(B).is_empty() {
+        assert!(rig.confirm_one());
+    }
+}
+
+#[test]
+fn an_entry_whose_time_was_not_saved_expires_by_the_time_that_it_carries() {
+    for takeovers in 0..3 {
+        let mut rig = after_an_outage(20_000);
+        for _ in 0..takeovers {
+            rig.wait(100);
+            rig.crash();
+        }
+        assert_live_for(&mut rig, 40_000 - 100 * takeovers, &[0, 1]);
+    }
+}
+
+#[test]
+fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_the_takeover() {
+    for (outage, crashes) in [(20_000, false), (20_000, true), (HOUR, false), (HOUR, true)] {
+        let mut rig = after_an_outage(outage);
+        rig.wait(20_000);
+        if outage == HOUR {
+            assert_eq!(rig.unacked(), [0; 0]);
+        }
+        if crashes {
+            rig.crash();
+        }
+        resend(&mut rig);
+        if crashes {
+            rig.crash();
+        }
+        assert_eq!(rig.stored(), [0, 1]);
+        rig.wait(40_000);
+        assert!(rig.unacked().contains(&1));
+        rig.wait(1);
+        assert_eq!(rig.unacked(), [0; 0]);
+    }
+}
+
+#[test]
+fn a_resend_after_a_short_outage_makes_nothing_younger() {
+    let mut rig = after_an_outage(7_000);
+    resend(&mut rig);
+    assert_live_for(&mut rig, 53_000, &[0, 1]);
+}
+
+#[test]
+fn a_new_message_waits_only_briefly_for_the_resend_of_one_that_has_outlived_the_limit() {
+    for is_resent in [false, true] {
+        let mut rig = after_an_outage(HOUR);
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        rig.produce(C, producer("other"));
+        rig.ask(C, send("other", 7));
+        rig.wait(7_000);
+        assert_eq!(rig.received(A), [0; 0]);
+        if is_resent {
+            resend(&mut rig);
+        }
+        rig.wait(1_000);
+        assert_eq!(rig.received(A), if is_resent { vec![1, 7] } else { vec![7] });
+    }
+}
+
+#[test]
+fn a_receipt_that_slow_disks_have_held_up_leaves_the_whole_time_to_live() {
+    let mut rig = rig();
+    limit(&mut rig, 60);
+    rig.produce(B, producer("p"));
+    rig.tell(B, send("p", 0));
+    rig.tick(30_000);
+    rig.confirm_one();
+    assert_eq!(rig.receipts(B), [], "it waits for a newer time to be saved");
+    rig.settle();
+    assert_eq!(rig.receipts(B).len(), 1);
+    // As if this one had been appended with the first, and confirmed after the commit was made.
+    rig.tell(B, send("p", 1));
+    rig.log.unconfirmed.iter_mut().flat_map(|(_, entry)| entry).for_each(|(_, it)| it.time.0 -= 30_000);
+    rig.take_over(|_| true);
+    assert_live_for(&mut rig, 60_000, &[0, 1]);
+}
+
+#[test]
+fn an_entry_of_format_2_whose_time_died_with_its_owner_counts_as_stored_at_the_takeover() {
+    let mut rig = rig();
+    limit(&mut rig, 60);
+    publish_at(&mut rig, 0);
+    rig.now.wall.0 += 2_000;
+    rig.upgrade();
+    assert_live_for(&mut rig, 60_000, &[0]);
 }
 
 #[test]
@@ -101,8 +207,7 @@ fn an_acknowledged_entry_is_not_made_younger_by_a_takeover() {
 }
 
 #[test]
-#[should_panic(expected = "it outlives the limit")]
-fn known_issue_a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt() {
+fn a_time_to_live_that_is_first_set_after_the_owner_died_counts_from_the_receipt() {
     let mut rig = rig();
     publish_at(&mut rig, 0);
     rig.now.wall.0 += 47_000;

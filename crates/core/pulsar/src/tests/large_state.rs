@@ -101,8 +101,7 @@ fn what_changes_while_a_snapshot_is_written_is_kept_whether_or_not_it_had_been_c
 
 /// The receipt waits until its entry's time is saved, and no commit can pass the snapshot.
 #[test]
-#[should_panic(expected = "the receipt waits for the whole snapshot")]
-fn known_issue_a_publish_under_a_time_to_live_waits_for_no_snapshot() {
+fn a_publish_under_a_time_to_live_waits_for_no_snapshot() {
     let mut rig = large();
     let retention = Retention { ttl_seconds: Some(3_600), ..Retention::default() };
     rig.shared.policies.set_retention("public/default".into(), Some(retention));
@@ -143,8 +142,7 @@ fn receipts_keep_coming_while_the_disks_fall_behind() {
 
 /// Each commit is confirmed only after the shard's whole queue, and the next begins only then.
 #[test]
-#[should_panic(expected = "no receipt came for")]
-fn known_issue_receipts_under_a_time_to_live_keep_coming_while_the_disks_fall_behind() {
+fn receipts_under_a_time_to_live_keep_coming_while_the_disks_fall_behind() {
     let longest = longest_silence_millis_under_overload(Some(3_600));
     assert!(longest < 10_000, "no receipt came for {longest} ms");
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use ledger::log::{Log, LogEvent, Ticket};
 use ledger::meta::Cause;
 use ledger::protocol::{Class, ReadId, Span};
-use ledger::{ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position, WallTime};
+use ledger::{AppendTime, ClosedGeneration, Extent, GenerationId, LedgerId, Payload, Position, WallTime};
 
 #[derive(Default)]
 pub struct MemoryLog {
@@ -22,6 +22,8 @@ pub struct MemoryLog {
     pub read_entries_max: Option<usize>,
     /// This ledger's trims do not reach the metadata store.
     pub untrimmed: Option<LedgerId>,
+    /// What the next entries are dated.
+    pub time: AppendTime,
     rolls: u64,
     tickets: u64,
 }
@@ -116,7 +118,7 @@ impl MemoryLog {
 
 impl Log for MemoryLog {
     fn append(&mut self, ledger: LedgerId, payload: Payload) -> Ticket {
-        self.ticket(Some((ledger, payload)))
+        self.ticket(Some((ledger, Payload { time: self.time, ..payload })))
     }
 
     fn barrier(&mut self) -> Ticket {

@@ -108,6 +108,7 @@ impl Rig {
 
     /// Does something to the topics, then flushes them.
     pub fn with(&mut self, act: impl FnOnce(&mut Topics, &mut Context<MemoryLog, Wire<Outbox>>)) {
+        self.log.time = ledger::AppendTime(self.now.wall.0);
         let cx = &mut Context {
             now: self.now,
             log: &mut self.log,
@@ -227,6 +228,7 @@ impl Rig {
     pub fn upgrade(&mut self) {
         self.log.recover(self.now.wall, |_| false);
         self.log.closed.iter_mut().for_each(|generation| generation.format = ledger::GenerationFormat::V2);
+        self.log.ledgers.values_mut().flatten().for_each(|entry| entry.time = ledger::AppendTime::NONE);
         self.crash();
     }
 

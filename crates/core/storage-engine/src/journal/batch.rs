@@ -18,7 +18,7 @@ use bytes::{Buf, BufMut};
 use formats::{JOURNAL, Unreadable};
 use ledger::{ClusterId, Entry, Extent, LedgerId};
 
-use super::SegmentId;
+use super::{SegmentId, version_2};
 use crate::Key;
 
 const MAGIC: &[u8; 3] = b"LLJ";
@@ -143,7 +143,8 @@ impl<'a> Found<'a> {
         let mut records = Vec::new();
         let mut rest = self.records;
         while !rest.is_empty() {
-            let (record, after) = JOURNAL.take(rest)?;
+            let (record, after) =
+                if self.version == 2 { version_2::take_record(rest)? } else { JOURNAL.take(rest)? };
             records.push(record);
             rest = after;
         }

@@ -9,6 +9,7 @@ mod replay;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod version_2;
 
 use std::collections::VecDeque;
 

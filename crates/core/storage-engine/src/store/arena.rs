@@ -5,7 +5,7 @@
 //! arena is small enough to search from end to end.
 
 use bytes::Bytes;
-use ledger::{Entry, EntryId, LedgerId, Payload};
+use ledger::{AppendTime, Entry, EntryId, LedgerId, Payload};
 
 const BLOCK_BYTES: usize = 8 << 10;
 /// A payload this large is not worth copying, and is a block by itself.
@@ -17,6 +17,7 @@ pub(crate) struct Slot {
     pub ledger: LedgerId,
     pub id: EntryId,
     pub crc: u32,
+    pub time: AppendTime,
     pub length: u32,
     block: u32,
     /// `None` if the payload has its own block.
@@ -51,8 +52,8 @@ impl Arena {
             self.open_block.extend_from_slice(&payload.bytes);
             (self.full_blocks.len(), Some((self.open_block.len() - length) as u16))
         };
-        let crc = payload.crc;
-        self.slots.push(Slot { ledger, id, crc, length: length as u32, block: block as u32, start });
+        let (crc, time) = (payload.crc, payload.time);
+        self.slots.push(Slot { ledger, id, crc, time, length: length as u32, block: block as u32, start });
     }
 
     /// The sum of its entries' [costs](Self::cost), counted afresh.
@@ -87,7 +88,7 @@ impl Arena {
             Some(_) => Bytes::copy_from_slice(self.bytes(slot)),
             None => self.own_blocks[slot.block as usize].clone(),
         };
-        Entry { ledger: slot.ledger, id: slot.id, payload: Payload { crc: slot.crc, bytes } }
+        Entry { ledger: slot.ledger, id: slot.id, payload: Payload { crc: slot.crc, time: slot.time, bytes } }
     }
 }
 
@@ -110,7 +111,7 @@ mod tests {
         let entry = |id: u64| Entry {
             ledger: LedgerId(1),
             id,
-            payload: Payload::new(vec![id as u8; id as usize * 16]),
+            payload: Payload { time: AppendTime(id), ..Payload::new(vec![id as u8; id as usize * 16]) },
         };
         let arena: Arena = (0..200).rev().chain(50..150).map(entry).collect();
         let sorted: Vec<_> = arena.sorted(|_| true).iter().map(|slot| arena.entry(slot)).collect();

@@ -4,18 +4,20 @@ mod bygone;
 mod chain;
 mod growth;
 mod late;
+mod recovered;
 mod spacing;
 mod timeline;
 mod window;
 
-use ledger::{Position, WallTime};
+use ledger::{AppendTime, Position, WallTime};
 use message::Metadata;
 
 pub use self::bygone::Bygone;
 pub use self::chain::{Chain, Link, Offset, Start, is_stand_in, position_of};
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
-pub use self::timeline::{Candidates, Timeline};
+pub use self::recovered::Recovered;
+pub use self::timeline::{Candidates, Timeline, tolerance_millis};
 pub use self::window::{CachedEntry, Summary, Window, body_of, metadata_of};
 
 /// What a topic knows of its entries. An entry that is not confirmed yet is in none of these.
@@ -25,6 +27,8 @@ pub struct Entries {
     pub chain: Chain,
     /// When they were stored.
     pub timeline: Timeline,
+    /// Those that it dates by a takeover, and that may be older.
+    pub recovered: Recovered,
     /// The newest, for consumers that keep up.
     pub tail: Window,
     /// The batch size of the last whole message, which the last message id needs.
@@ -61,9 +65,21 @@ impl Entries {
     }
 
     /// Notes an entry that a takeover has found beyond the checkpoint.
-    pub fn replay(&mut self, offset: Offset, metadata: &Metadata) {
-        // Its time died with its owner, but it was stored by the time that its ledger was closed.
-        self.timeline.record(offset + 1, self.chain.link_of(offset).newest, WallTime(metadata.publish_time));
+    pub fn replay(&mut self, offset: Offset, appended: AppendTime, metadata: &Metadata) {
+        // The time of its confirmation died with its owner, but that was by the time that its ledger was closed.
+        let closed = self.chain.link_of(offset).newest;
+        // An earlier entry may have been confirmed late, and must not expire with this one.
+        let earliest = self.checkpoint.checked_sub(1).and_then(|saved| self.timeline.stored_by(saved));
+        let appended = appended.get().map(|it| it.max(earliest.unwrap_or(it))).filter(|&it| it < closed);
+        self.timeline.record_between(
+            offset + 1,
+            appended.unwrap_or(closed),
+            closed,
+            WallTime(metadata.publish_time),
+        );
+        if let Some(appended) = appended {
+            self.recovered.push(offset, appended);
+        }
         if !is_early_chunk(metadata) {
             self.last_batch_size = metadata.batch_size;
         }
@@ -82,6 +98,11 @@ impl Entries {
     /// Gives back what traffic has left allocated and empty, and thins the timeline.
     pub fn shrink(&mut self, now: WallTime) {
         self.timeline.thin(self.chain.start().offset, now);
+        self.recovered.retain(|end, appended| {
+            let stored_by = self.timeline.stored_by(end.saturating_sub(1)).unwrap_or(appended);
+            let tolerance = tolerance_millis(now.0.saturating_sub(stored_by.0));
+            end > self.chain.start().offset && stored_by.0.saturating_sub(appended.0) > tolerance
+        });
         self.tail.shrink();
     }
 

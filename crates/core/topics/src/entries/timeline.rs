@@ -1,7 +1,7 @@
 //! When a topic's entries were stored, by the brokers' clocks.
 //!
-//! An entry carries only its producer's time, which may be hours off. So each topic keeps a sparse index from offsets
-//! to times, which answers for a time to live, an expiry and the age of a backlog without a read.
+//! A producer's time may be hours off, and the broker's that an entry carries takes a read. So each topic keeps a sparse
+//! index from offsets to times, which answers for a time to live, an expiry and the age of a backlog without a read.
 //!
 //! The index is a list of *spans* of consecutive entries. Old spans are merged, as long as none covers more than an
 //! eighth of its own age. So the list grows with the logarithm of the topic's age, and ten years take about 200 spans.
@@ -16,12 +16,17 @@ use super::growth::reserve_sparingly;
 use crate::stored::SavedSpan;
 
 /// Entries that are stored within this many milliseconds share a span from the start.
-const FINEST_MILLIS: u64 = 250;
+pub(super) const FINEST_MILLIS: u64 = 250;
 /// A span may cover its age divided by this. `docs/concepts/promises.md` states the bound that follows.
 const AGE_DIVISOR: u64 = 8;
 /// A publish time that is further ahead of the broker's clock is a mistake, such as a wrong unit. Were it believed,
 /// every later seek by time would go back to that message.
 const AHEAD_MILLIS_MAX: u64 = 30 * 24 * 3600 * 1000;
+
+/// By how much the time of an entry that is so old may be off.
+pub fn tolerance_millis(age_millis: u64) -> u64 {
+    FINEST_MILLIS.max(age_millis / AGE_DIVISOR)
+}
 
 /// The entries from the end of the previous span up to `end`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,7 +65,13 @@ impl Timeline {
     }
 
     /// Notes that the entries up to `end` are stored by `now`, and the time that their producer gave them.
+    #[inline]
     pub fn record(&mut self, end: Offset, now: WallTime, published: WallTime) {
+        self.record_between(end, now, now, published);
+    }
+
+    /// The same, if all that is known is that they were stored between `from` and `now`.
+    pub fn record_between(&mut self, end: Offset, from: WallTime, now: WallTime, published: WallTime) {
         let last = self.last();
         if end <= last.end {
             return;
@@ -69,9 +80,15 @@ impl Timeline {
         let published = if is_believable { published.0 } else { now.0 };
         // A clock that is behind the previous owner's must not make older entries expire.
         let stored_by = now.0.max(last.stored_by);
+        let stored_from = match from < now {
+            true if stored_by == last.stored_by => last.stored_from,
+            // It must not take over the last span, which would make those entries younger.
+            true => from.0.max(last.stored_by + 1),
+            false => stored_by,
+        };
         self.push(Span {
             end,
-            stored_from: stored_by,
+            stored_from,
             stored_by,
             published_max: published.max(last.published_max),
             disorder: last.published_max.saturating_sub(published),
@@ -81,6 +98,12 @@ impl Timeline {
     /// Every entry before the offset that this returns was stored before `time`.
     pub fn stored_before(&self, time: WallTime) -> Offset {
         self.start_of(self.spans.partition_point(|span| span.stored_by < time.0))
+    }
+
+    /// When the entry was stored, or a little later. `None` if it is not stored yet.
+    pub fn stored_by(&self, offset: Offset) -> Option<WallTime> {
+        let index = self.spans.partition_point(|span| span.end <= offset);
+        self.spans.get(index).map(|span| WallTime(span.stored_by))
     }
 
     /// When the entry was stored, or a little earlier. `None` if it is not stored yet.
@@ -110,7 +133,7 @@ impl Timeline {
         let trimmed = self.spans.partition_point(|span| span.end <= start);
         self.spans.drain(..trimmed.min(self.spans.len().saturating_sub(1)));
         self.spans.dedup_by(|later, earlier| {
-            let width_max = FINEST_MILLIS.max(now.0.saturating_sub(later.stored_by) / AGE_DIVISOR);
+            let width_max = tolerance_millis(now.0.saturating_sub(later.stored_by));
             let fits = later.stored_by - earlier.stored_from <= width_max;
             if fits {
                 earlier.absorb(*later);

@@ -1,22 +1,42 @@
-//! Under a time to live, a receipt waits until its entry's time is saved.
+//! Receipts that must wait for a commit, so that a message has nearly all of its time to live ahead when it is acknowledged.
 //!
-//! Otherwise that time could die with the owner. A successor can date such an entry only by the takeover, since it cannot
-//! tell whether the receipt was sent, and an entry whose receipt comes only now must have its whole life ahead. A producer
-//! relies on the order of what it is told, so all that follows such a receipt waits too.
+//! An entry carries the time of its append, and a successor that knows no later one goes by that. So an ordinary receipt
+//! waits for nothing. One that comes much later, through slow disks or for a resend, waits until a newer time is saved. A
+//! producer relies on the order of what it is told, so all that follows such a receipt waits too.
 
-use ledger::LedgerId;
+use ledger::log::Log;
+use ledger::{AppendTime, LedgerId};
 
-use crate::api::Address;
-use crate::log::Action;
+use crate::api::{Address, Events};
+use crate::entries::Offset;
+use crate::log::{Action, Publish};
 use crate::shard::Shard;
-use crate::shared::Policies;
+use crate::shared::{Context, Policies};
 
-/// Whether a receipt of this topic to this producer must wait.
+/// Whether the receipt must wait for an entry that has just been confirmed.
 #[inline]
-pub fn must_wait(shard: &mut Shard, ledger: LedgerId, address: Address, policies: &Policies) -> bool {
+pub fn must_wait(
+    shard: &mut Shard,
+    publish: &Publish,
+    appended: AppendTime,
+    cx: &Context<impl Log, impl Events>,
+) -> bool {
+    let topic = &mut shard.table[publish.ledger];
+    topic.review_ttl(&cx.shared.policies);
+    topic.stale_before(cx.now.wall).is_some_and(|stale| appended.get() < Some(stale))
+        || shard.undated.contains_key(&publish.address)
+}
+
+/// A producer resends the entry at `offset`, so this may be its first receipt.
+pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &Context<impl Log, impl Events>) {
     let topic = &mut shard.table[ledger];
-    topic.review_ttl(policies);
-    topic.ttl_seconds.is_some() || shard.undated.contains_key(&address)
+    topic.review_ttl(&cx.shared.policies);
+    if topic.stale_before(cx.now.wall).is_some_and(|stale| topic.entries.recovered.strike_off(offset, stale))
+    {
+        probe::reached("publish: a resend dates its entry by the takeover");
+        shard.writer.touch(ledger, cx.now);
+        shard.agenda.wake(ledger);
+    }
 }
 
 /// Runs the action once all that the shard knows now is saved.
@@ -37,7 +57,11 @@ pub fn admit(shard: &mut Shard, action: Action, policies: &Policies) -> Option<A
         return Some(*action);
     }
     let waiter = action.addressee().filter(|&address| match &action {
-        Action::Resent(resend) => must_wait(shard, resend.ledger, address, policies),
+        Action::Resent(resend) => {
+            let topic = &mut shard.table[resend.ledger];
+            topic.review_ttl(policies);
+            topic.ttl_seconds.is_some() || shard.undated.contains_key(&address)
+        }
         Action::AwaitCommit(_) => true,
         // A receipt for the name's earlier producer must not be taken for one that this producer has been sent.
         Action::ProducerAttached { .. } => !shard.undated.is_empty(),

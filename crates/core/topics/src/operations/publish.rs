@@ -124,6 +124,7 @@ pub fn publish(
                 topic.producers.uploads.get_or_insert_default();
             }
             topic.producers.names.postpone_receipt(name);
+            dating::note_resend(shard, ledger, offset, cx);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));
@@ -263,7 +264,7 @@ fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl
     if probe::planted(Bug::DeliverBeforeConfirmed) {
         deliver_early(shard, ledger, &body, cx);
     }
-    let ticket = cx.log.append(ledger, Payload { crc: body.crc, bytes: body.bytes });
+    let ticket = cx.log.append(ledger, Payload::with_crc(body.crc, body.bytes));
     shard.pending.push(ticket, Action::Publish(publish));
 }
 
@@ -275,7 +276,7 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let must_wait = dating::must_wait(shard, publish.ledger, publish.address, &cx.shared.policies);
+    let must_wait = dating::must_wait(shard, publish, payload.time, cx);
     cx.shared.latencies.record(cx.now.time - publish.arrived.time);
 
     let body = body_of(payload);

@@ -55,7 +55,8 @@ impl Tails {
         self.resume_at = None;
         while let Some((ledger, offset, payloads)) = self.waiting.front_mut() {
             let topic = &mut shard.table[*ledger];
-            while let Some(body) = payloads.front().cloned().map(body_of) {
+            while let Some(payload) = payloads.front() {
+                let (appended, body) = (payload.time, body_of(payload.clone()));
                 let metadata = metadata_of(&body);
                 if metadata.compression != 0
                     && metadata.message_count() > 1
@@ -67,7 +68,7 @@ impl Tails {
                     self.resume_at = Some(cx.now.time + TIMER_RESOLUTION);
                     return;
                 }
-                topic.entries.replay(*offset, &metadata);
+                topic.entries.replay(*offset, appended, &metadata);
                 topic.sizes.push(Size::new(metadata.batch_size.unwrap_or(1), body.bytes.len()));
                 topic.producers.names.replay(*offset, &metadata, &body);
                 topic.note_chunk(*offset, &metadata);

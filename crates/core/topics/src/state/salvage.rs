@@ -11,7 +11,7 @@ use records::TopicName;
 use smol_str::SmolStr;
 
 use super::format::StateError;
-use crate::entries::Timeline;
+use crate::entries::{Recovered, Timeline};
 use crate::stored::{Header, Record, SubscriptionId};
 use crate::subscription::Subscription;
 use crate::topic::{Table, Topic};
@@ -282,6 +282,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.anchor = None;
         topic.sizes = Default::default();
         topic.entries.timeline = Timeline::default();
+        topic.entries.recovered = Recovered::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);
         topic.producers.uploads.iter_mut().for_each(|uploads| uploads.forget_progress());

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ledger::WallTime;
 use serde::{Deserialize, Serialize};
 
 /// A record's place in this list is its number.
@@ -9,6 +10,13 @@ use serde::{Deserialize, Serialize};
 pub enum EntriesRecord {
     /// The deleted ledgers whose entries may yet be resent. It replaces the last such list.
     Bygone(Vec<SavedLedger>),
+    /// The entries that `Stored` dates by a takeover, and that expire by their own times. It replaces the last such list.
+    Recovered {
+        /// The offset of the first that the latest such takeover found.
+        first: u64,
+        /// The entries before each offset were appended by that time.
+        marks: Vec<(u64, WallTime)>,
+    },
 }
 
 /// All that the ids of one ledger's entries are made from.

@@ -1,5 +1,6 @@
 //! One topic. Each of its parts owns its state, and this holds them together.
 
+mod expiry;
 mod meter;
 mod obstacle;
 mod places;
@@ -14,7 +15,7 @@ use std::ops::Range;
 
 use budget::Limit;
 use ledger::meta::LimitsVersion;
-use ledger::{GenerationId, LedgerId, ShardId, Time, WallTime};
+use ledger::{GenerationId, LedgerId, ShardId, Time};
 use message::Metadata;
 use records::TopicName;
 use records::intents::IntentId;
@@ -37,7 +38,7 @@ use crate::attendance::Attendance;
 use crate::backlog::Sizes;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
-use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Policies, Shared, SubscriptionKey, TopTen};
+use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -198,21 +199,6 @@ impl Topic {
                 });
             }
         }
-    }
-
-    /// Call it before anything is expired, since a limit that has been lifted must drop nothing more.
-    #[inline]
-    pub fn review_ttl(&mut self, policies: &Policies) {
-        if std::mem::replace(&mut self.ttl_edition, policies.edition()) != policies.edition() {
-            self.ttl_seconds = policies.retention_of(&self.name).and_then(|policy| policy.ttl_seconds);
-        }
-    }
-
-    /// The entries before this have outlived the time to live.
-    pub fn expired_end(&self, now: WallTime) -> Offset {
-        self.ttl_seconds.map_or(0, |ttl| {
-            self.entries.stored_before(WallTime(now.0.saturating_sub(ttl.saturating_mul(1000))), now)
-        })
     }
 
     pub fn subscription_keys(&self) -> Vec<SubscriptionKey> {

@@ -4,10 +4,10 @@
 //!
 //! | bytes | header | | bytes | entry |
 //! |---|---|---|---|---|
-//! | 4 | `LLC`, and the version counted from ASCII `0` | | 4 | length |
-//! | 4 | length of the fields | | 4 | the payload's CRC32C, xor a hash of the entry's whole name |
-//! | 4 | CRC32C of the cluster, the key, the version and the fields | | | payload |
-//! | | fields ([`Header`]) | | | |
+//! | 4 | `LLC`, and the version counted from ASCII `0` | | 4 | length, with the top bit set if there is a time |
+//! | 4 | length of the fields | | 4 | the payload's CRC32C, xor a hash of the entry's whole name and its time |
+//! | 4 | CRC32C of the cluster, the key, the version and the fields | 8 or 0 | the time, which no entry of format 2 has |
+//! | | fields ([`Header`]) | | | payload |
 //!
 //! Every version keeps the header's first twelve bytes, so that any build can tell another version's chunk
 //! from a damaged one.
@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use formats::{CHUNK, Unreadable};
-use ledger::{ClusterId, Entry, EntryId, Extent, LedgerId, Payload};
+use ledger::{AppendTime, ClusterId, Entry, EntryId, Extent, LedgerId, Payload};
 use serde::{Deserialize, Serialize};
 
 use crate::Key;
@@ -28,6 +28,8 @@ use crate::store::arena::{Arena, Slot};
 pub(super) const MAGIC: &[u8; 3] = b"LLC";
 pub(super) const PREFIX_BYTES: usize = 12;
 const ENTRY_PREFIX_BYTES: u32 = 8;
+const TIME_BYTES: u32 = 8;
+const HAS_TIME: u32 = 1 << 31;
 /// Far beyond any generation, and within what file systems allow.
 const FILE_BYTES_MAX: u64 = 1 << 43;
 /// Bounds the search for the runs that cover an entry.
@@ -80,9 +82,10 @@ impl Binding {
         Self(parts.into_iter().fold(0, |mixed, part| mix(mixed ^ part)))
     }
 
-    fn of_entry(self, ledger: LedgerId, id: EntryId) -> u32 {
+    fn of_entry(self, ledger: LedgerId, id: EntryId, time: AppendTime) -> u32 {
+        let name = mix(mix(self.0 ^ u64::from(ledger.0)) ^ id);
         // Never zero, or a hole in the file would read as an intact empty entry.
-        (mix(mix(self.0 ^ u64::from(ledger.0)) ^ id) as u32).max(1)
+        (time.get().map_or(name, |time| mix(name ^ time.0)) as u32).max(1)
     }
 
     fn checksum(self, version: u8, fields: &[u8]) -> u32 {
@@ -120,8 +123,12 @@ impl Chunk {
         header.length = bytes.len();
         bytes.reserve_exact((header.end() - offset) as usize - header.length);
         for slot in &slots {
-            bytes.put_u32_le(slot.length);
-            bytes.put_u32_le(slot.crc ^ binding.of_entry(slot.ledger, slot.id));
+            let time = slot.time.get();
+            bytes.put_u32_le(if time.is_some() { slot.length | HAS_TIME } else { slot.length });
+            bytes.put_u32_le(slot.crc ^ binding.of_entry(slot.ledger, slot.id, slot.time));
+            if let Some(time) = time {
+                bytes.put_u64_le(time.0);
+            }
             bytes.put_slice(self.arena.bytes(slot));
         }
         (header, bytes)
@@ -131,7 +138,7 @@ impl Chunk {
 fn list_runs(sorted: &[Slot], run_bytes: u64) -> Vec<ListedRun> {
     let mut runs: Vec<ListedRun> = Vec::new();
     for slot in sorted {
-        let bytes = ENTRY_PREFIX_BYTES + slot.length;
+        let bytes = ENTRY_PREFIX_BYTES + slot.time.get().map_or(0, |_| TIME_BYTES) + slot.length;
         let continues = |run: &&mut ListedRun| {
             let has_room = u64::from(run.bytes) < run_bytes && run.entries < RUN_ENTRIES_MAX;
             has_room && run.ledger == slot.ledger && slot.id - run.first == u64::from(run.entries)
@@ -211,10 +218,17 @@ impl Run {
         from: EntryId,
     ) -> impl Iterator<Item = Entry> + use<> {
         let framed = self.ids().map_while(move |id| {
-            let length = bytes.try_get_u32_le().ok()? as usize;
+            let flagged = bytes.try_get_u32_le().ok()?;
             let stored = bytes.try_get_u32_le().ok()?;
+            let time = if flagged & HAS_TIME == 0 {
+                AppendTime::NONE
+            } else {
+                AppendTime(bytes.try_get_u64_le().ok()?)
+            };
+            let length = (flagged & !HAS_TIME) as usize;
             let bytes = (length <= bytes.len()).then(|| bytes.split_to(length))?;
-            Some(Entry { ledger, id, payload: Payload { crc: stored ^ binding.of_entry(ledger, id), bytes } })
+            let crc = stored ^ binding.of_entry(ledger, id, time);
+            Some(Entry { ledger, id, payload: Payload { crc, time, bytes } })
         });
         framed.filter(move |entry| entry.id >= from && entry.payload.is_intact())
     }
@@ -224,6 +238,35 @@ impl Run {
 mod tests {
     use super::*;
     use crate::store::archive::{File, State};
+
+    fn dated(id: EntryId) -> Entry {
+        Entry {
+            ledger: LedgerId(1),
+            id,
+            payload: Payload { time: AppendTime(1_800_000_000_000), ..Payload::new("a") },
+        }
+    }
+
+    #[test]
+    fn an_entry_keeps_its_time_or_its_lack_of_one_and_no_flipped_bit_changes_that() {
+        let binding = Binding::new(ClusterId(1), golden::sample());
+        let entries = [dated(0), Entry { payload: Payload::new("old"), ..dated(1) }, dated(2)];
+        let (header, bytes) = Chunk::from_iter(entries.clone()).encode(binding, 0, 0, 1024);
+        let (ledger, run) = header.runs().next().unwrap();
+        let decode = |bytes: &[u8]| -> Vec<_> {
+            run.decode(binding, ledger, Bytes::copy_from_slice(&bytes[header.length..]), 0).collect()
+        };
+        assert_eq!(decode(&bytes), entries);
+        for bit in 8 * header.length..8 * bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            let found = decode(&damaged);
+            assert!(
+                found.len() < entries.len() && found.iter().all(|entry| entries.contains(entry)),
+                "bit {bit}"
+            );
+        }
+    }
 
     #[test]
     fn golden_chunk() {
@@ -241,6 +284,8 @@ mod tests {
         let chunk = Chunk::from_iter([entry(2, 7, "c"), entry(1, 0, "a"), entry(1, 1, "bb")]);
         let (_, bytes) = chunk.encode(binding, 64, 64, 1024);
         golden.bytes("At offset 64: ledger 1 has 0 = a and 1 = bb, and ledger 2 has 7 = c", &bytes);
+        let (_, bytes) = Chunk::from_iter([dated(0)]).encode(binding, 64, 64, 1024);
+        golden.bytes("At offset 64: ledger 1 has 0 = a, appended at 1,800,000,000,000", &bytes);
         golden.heading("Limits that a reader relies on, and file names");
         golden.value("entries in a run", RUN_ENTRIES_MAX);
         let file = File::new(ClusterId(1), key, State::default());

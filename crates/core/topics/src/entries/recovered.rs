@@ -1,0 +1,83 @@
+//! The entries that a takeover found beyond a checkpoint, with the times that they carry themselves.
+//!
+//! Their owner may have acknowledged them, and then their life began at those times. Or it died first, and a resend will
+//! be acknowledged now, which must not be for a message that has expired undelivered. The disks are the same either way.
+//! So the [timeline](super::Timeline) dates them by the takeover, and this list has them expire sooner unless a resend
+//! strikes them off. See `journal/append-time.md`.
+
+use ledger::WallTime;
+
+use super::chain::Offset;
+use super::growth::reserve_sparingly;
+use super::timeline::FINEST_MILLIS;
+use crate::stored::{EntriesRecord, Record};
+
+/// Marks in the order of their offsets. Each says that the entries before its offset were appended by its time.
+#[derive(Debug, Default)]
+pub struct Recovered {
+    marks: Vec<(Offset, WallTime)>,
+    /// The first entry that the latest takeover with any has found. A resend of an earlier one strikes nothing off.
+    first: Offset,
+    is_unsaved: bool,
+}
+
+impl Recovered {
+    /// Adds the entry at `offset`, which follows all that is here.
+    pub fn push(&mut self, offset: Offset, appended: WallTime) {
+        let last = self.marks.last().copied();
+        if last.is_none_or(|(end, _)| end != offset) {
+            self.first = offset;
+        }
+        let time = last.map_or(appended, |(_, time)| time.max(appended));
+        if last.is_some_and(|(_, earlier)| earlier.0 / FINEST_MILLIS == time.0 / FINEST_MILLIS) {
+            self.marks.pop();
+        }
+        reserve_sparingly(&mut self.marks);
+        self.marks.push((offset + 1, time));
+        self.is_unsaved = true;
+    }
+
+    /// Every entry before the offset that this returns was appended before `time`.
+    #[inline]
+    pub fn appended_before(&self, time: WallTime) -> Offset {
+        self.marks.iter().take_while(|(_, appended)| *appended < time).last().map_or(0, |&(end, _)| end)
+    }
+
+    /// Strikes off the entry at `offset`, if it is here and was appended before `time`. The later ones go with it: if it
+    /// was never confirmed, nor were they. Returns whether anything has changed.
+    pub fn strike_off(&mut self, offset: Offset, time: WallTime) -> bool {
+        let index = self.marks.partition_point(|&(end, _)| end <= offset);
+        let mark = self.marks.get(index).filter(|(_, appended)| offset >= self.first && *appended < time);
+        let Some(&(_, appended)) = mark else { return false };
+        self.marks.truncate(index);
+        if self.marks.last().map_or(0, |&(end, _)| end) < offset {
+            self.marks.push((offset, appended));
+        }
+        self.is_unsaved = true;
+        true
+    }
+
+    /// Forgets the marks that are no longer `wanted`. A successor that still has them is no worse off.
+    pub fn retain(&mut self, wanted: impl Fn(Offset, WallTime) -> bool) {
+        self.marks.retain(|&(end, appended)| wanted(end, appended));
+        self.marks.shrink_to_fit();
+    }
+
+    /// The record of it, if it has changed since the last call.
+    pub fn take_change(&mut self) -> Option<Record> {
+        std::mem::take(&mut self.is_unsaved).then(|| self.record())
+    }
+
+    /// The record for a snapshot.
+    pub fn save(&self) -> Option<Record> {
+        (!self.marks.is_empty()).then(|| self.record())
+    }
+
+    pub fn load(first: Offset, marks: Vec<(Offset, WallTime)>) -> Self {
+        Self { marks, first, is_unsaved: false }
+    }
+
+    fn record(&self) -> Record {
+        Record::Entries(EntriesRecord::Recovered { first: self.first, marks: self.marks.clone() })
+    }
+}

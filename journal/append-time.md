@@ -1,0 +1,48 @@
+# The broker's time in each entry
+
+**Verdict: the ledger's writer dates each entry as it first leaves for the seats, and storage keeps that time. A receipt under a time to live waits for nothing, unless it is late. This stands.**
+`cargo test -p pulsar clocks::` shows it. [The timeline](stored-time.md) still answers every question about times without a read.
+
+## The problem
+
+The timeline is saved up to 80 ms after an entry is confirmed, and a successor could date the rest only by its takeover. So under a time to live every receipt waited for a commit.
+That took two or three trips to storage, [waited for snapshots](bugs/receipts-waited-for-a-snapshot.md) and [came in bursts](bugs/receipts-came-in-bursts.md). A limit that was first set after a crash
+[was not applied](bugs/younger-after-a-takeover.md) to the last messages.
+
+## Where the time goes
+
+| Option | Outcome |
+|---|---|
+| In the message's metadata | Not built. It costs a copy and a second checksum for every publish. |
+| A small entry in the state ledger ahead of each turn's messages | Not built. Most turns of a shard have one message, so it doubles the entries. |
+| Set by the topic when the send arrives | Rejected. A roll or an absent seat can hold an entry for seconds, and a frame could not have one time for all its entries. |
+| **A field beside the checksum, set by the writer** | Chosen. No copy and no allocation: 8 bytes in memory, 6 in a frame and in the journal, 8 in a generation's file. |
+
+All that leaves in one turn has one time, so a later frame can carry it once. It never falls under one owner; across owners the timeline clamps it. A roll dates its unconfirmed entries afresh.
+
+In a file, the top bit of an entry's length says whether a time follows, and the time is mixed into the stored checksum. So a chunk of version 2 is a valid one of version 3, repair can copy undated
+entries into it, and the index needs no flag. Only the journal has a second decoder.
+
+## The entries that a successor finds
+
+An owner that dies just before a receipt and one that dies just after leave the same disks. In the first case a resend is acknowledged after the outage, and must not be for a message that has expired unseen.
+In the second the message must expire on time.
+
+The review proposed that the resend's receipt wait for a commit with a newer time. That alone loses the message: after an outage longer than the limit, the successor expires it before any producer is back.
+
+So the timeline dates these entries by the takeover as before, and a short list beside it (`entries/recovered.rs`) has their own times.
+
+- Once its own time has run out, such an entry is not delivered. It is dropped only when a later message has waited behind it, and an eighth of the limit has passed since the takeover.
+- A resend that finds more than an eighth of the life gone strikes its entry off the list, and waits until that is saved. The entry then has the takeover's date.
+- A receipt that slow disks have delayed by more than an eighth of the limit waits for a commit too. Under a limit of an hour, that is 7.5 minutes.
+
+## What is given up
+
+- A message's life may begin up to an eighth of the limit before its receipt. It used to begin at its confirmation.
+- A resend strikes off the later recovered entries too, since a cursor's floor moves only over a prefix. If another producer's among them had been acknowledged, it lives on by the length of the outage.
+  Striking off single entries needs a subscription to drop around them, and then to wait for a pipeline of resends that come one by one. We preferred a late message to a lost one.
+- If the outage was longer than the limit, another producer has published since, and the resend comes later than that eighth, it is acknowledged although it has expired. Before, it had the whole limit to come in.
+
+## A wrong guess
+
+The first version let a recovered entry's time speak for all before it. But an earlier entry may have been confirmed late, and been acknowledged under a newer time. The list now never goes below the last saved time.
