@@ -203,6 +203,31 @@ def last_of_its_rack(folder):
         return is_drained and verifies(stage) and "only two racks" in operate(stage, "cluster verify")[1], said
 
 
+def await_report(stage, count):
+    """A lane reports all of its counts together, now and then."""
+    require(wait_until(lambda: (stage.metric(count, "broker") or 0) >= len(TOPICS), 30), f"{count} stays too low")
+
+
+def own_zone(folder):
+    """Catching up and draining read nothing from another zone, and two copies of three are counted as crossing."""
+    with Stage(folder, SMALL_JOURNAL, brokers=3, storage=6, racks=3) as stage:
+        stage.up()
+        text = "x" * 50_000
+        require(publish(stage, text, 60) == TOPICS, "the publishes failed")
+        await_report(stage, "broker_published_messages_total")
+        crossed = stage.metric("broker_cross_rack_written_bytes_total", "broker") / (len(text) * len(TOPICS))
+        stage.kill("broker")
+        stage.up("broker")
+        require(all(client(stage, "consume", it, "-n", 1, seconds=30)[1] == text for it in TOPICS), "the reads failed")
+        require(operate(stage, "storage drain storage-0")[0], "the drain failed")
+        await_report(stage, "broker_delivered_messages_total")
+        read = stage.metric("broker_cross_rack_read_bytes_total", "broker")
+        require(wait_until(lambda: stage.metric("storage_pulled_bytes_total", "storage"), 10), "nothing was copied")
+        pulled = stage.metric("storage_cross_rack_pulled_bytes_total", "storage")
+        return 2 <= crossed < 2.1 and read == pulled == 0, f"{crossed:.2f} copies crossed; then {read} bytes by reads, {pulled} by repair"
+
+
 CASES = by_name(
-    after_restart, after_outage, striped, second_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack
+    after_restart, after_outage, striped, second_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
+    own_zone,
 )

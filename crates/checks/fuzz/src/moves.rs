@@ -111,6 +111,7 @@ fn shards_owned_after_each_tick(is_leaving: bool, repeats: usize, held: Option<S
         http_port: 0,
         leaving: is_leaving,
         build: "".into(),
+        rack: None,
     };
     let epoch = record.value.epoch;
     let mut moves = Vec::from_iter((!is_leaving).then_some(Move { shard: SHARD, epoch, to: me }));

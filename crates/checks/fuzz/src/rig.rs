@@ -100,6 +100,7 @@ impl Rig {
             http_port: 0,
             leaving: false,
             build: "".into(),
+            rack: None,
         };
         self.meta.put_broker(BROKER, record);
         self.server = Pulsar::alone(self.config.clone(), None, self.now);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::meta::Move;
-use ledger::{Revision, ShardId, ShardRecord};
+use ledger::{NodeName, Revision, ShardId, ShardRecord};
 use records::Change;
 
 use crate::check::ensure;
@@ -28,12 +28,13 @@ const fn within(millis: u64, fault: Fault) -> Drill {
     Drill::Failure(fault, Duration::from_millis(millis))
 }
 
-pub const DRILLS: [Drill; 10] = [
+pub const DRILLS: [Drill; 11] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
     within(2_500, Fault::PauseBroker),
     within(2_500, Fault::PowerOffBroker),
     within(2_500, Fault::MaroonBroker),
+    within(2_500, Fault::PowerOffRack),
     within(1_200, Fault::KillStorage),
     within(2_000, Fault::PauseStorage),
     within(2_000, Fault::PowerOffStorage),
@@ -66,11 +67,26 @@ impl World {
         };
         let hits_storage = matches!(fault, Fault::KillStorage | Fault::PauseStorage | Fault::PowerOffStorage);
         let victim = if hits_storage { Host::named(&seat.node) } else { owner };
+        let mut victims = vec![victim];
+        if fault == Fault::PowerOffRack {
+            let layout = self.scenario.layout;
+            let rack = layout.rack_of_broker(owner.number());
+            victims = (0..self.brokers.len())
+                .filter(|&it| layout.rack_of_broker(it) == rack)
+                .map(Host::Broker)
+                .collect();
+            let nodes: Vec<_> =
+                self.storage.iter().filter(|node| node.rack == rack).map(|node| node.host()).collect();
+            nodes.into_iter().for_each(|node| self.stop(node, true));
+        }
+        let is_victim = |name: &NodeName| victims.contains(&Host::named(name));
         note!(self.env, "DRILL {fault:?} of {victim}");
         probe::reached("fault: one alone, as a drill with a deadline");
         match fault {
             Fault::KillBroker | Fault::KillStorage => self.stop(victim, false),
-            Fault::PowerOffBroker | Fault::PowerOffStorage => self.stop(victim, true),
+            Fault::PowerOffBroker | Fault::PowerOffStorage | Fault::PowerOffRack => {
+                victims.iter().for_each(|&victim| self.stop(victim, true));
+            }
             Fault::PauseBroker | Fault::PauseStorage => drop(self.paused.insert(victim, Vec::new())),
             Fault::RetireBroker => _ = self.retire(victim.number()),
             Fault::MaroonBroker => {
@@ -91,7 +107,7 @@ impl World {
                 let is_recovering =
                     old.is_some_and(|old| old.epoch < record.epoch && old.open == record.open);
                 ensure!(
-                    old.is_none() || !(is_recovering || names.any(|name| *name == victim.name())),
+                    old.is_none() || !(is_recovering || names.any(is_victim)),
                     Detection,
                     "{deadline:?} after {fault:?} of {victim}, shard {shard} is still {record:?}"
                 );
@@ -120,7 +136,7 @@ impl World {
         }
         for (shard, old) in before {
             let claims = self.metadata.shard(shard).map_or(0, |record| record.epoch.0) - old.epoch.0;
-            let needed = u64::from(old.owner.name == victim.name() && fault != Fault::CutMetadata);
+            let needed = u64::from(is_victim(&old.owner.name) && fault != Fault::CutMetadata);
             ensure!(
                 claims == needed,
                 Detection,

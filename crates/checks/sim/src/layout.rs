@@ -20,6 +20,10 @@ impl Layout {
         Self { racks, is_uneven: dice.chance(0.2), has_stray: racks > 0 && dice.chance(0.1) }
     }
 
+    pub fn rack_of_broker(self, broker: usize) -> Option<usize> {
+        broker.checked_rem(self.racks)
+    }
+
     /// The rack of this one of so many storage `nodes`.
     pub fn rack_of(self, node: usize, nodes: usize) -> Option<usize> {
         if self.racks == 0 || (self.has_stray && node + 1 == nodes) {

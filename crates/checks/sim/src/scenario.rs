@@ -138,10 +138,14 @@ impl Scenario {
             self.settings.shards = 16;
             self.topics = topics(6 + STEADY_PRODUCERS.len());
         }
+        let hits_rack = matches!(drill, Drill::Failure(Fault::PowerOffRack, _));
+        if hits_rack {
+            (self.layout.racks, self.settings.shards, self.topics) = (3, 16, topics(6));
+        }
         let replication = Replication::new(dice.within(3..=5), 3, 2).expect("these are in order");
         Self {
             settings: ClusterSettings { replication, ..self.settings },
-            brokers: dice.within(2..=4),
+            brokers: if hits_rack { dice.pick(&[6, 9]) } else { dice.within(2..=4) },
             // Any seat can be replaced, which takes a spare node in every rack.
             storage_nodes: (replication.seats() + 1).max(2 * self.layout.racks),
             layout: Layout { is_uneven: false, ..self.layout },

@@ -11,6 +11,7 @@ use ledger::meta::Move;
 use ledger::owner::Rank;
 use ledger::{BrokerRecord, NodeName, Owner, ShardId, ShardRecord, Time, Versioned};
 use rustc_hash::FxBuildHasher;
+use smol_str::SmolStr;
 
 /// How many successors listen to the witnesses. Later ones act when the owner's lease runs out.
 const WATCHERS: usize = 3;
@@ -51,6 +52,8 @@ pub struct Directory {
     /// Indexed by shard.
     shards: Vec<Option<KnownShard>>,
     members: BTreeMap<NodeName, Member>,
+    /// The rack that has over half of them, if one has.
+    main_rack: Option<SmolStr>,
     /// When each broker's record vanished, until it returns.
     departed: BTreeMap<NodeName, Time>,
     /// Since when the watch on the metadata store has been unbroken.
@@ -76,6 +79,7 @@ impl Directory {
             shun_for,
             shards: (0..shards).map(|_| None).collect(),
             members: BTreeMap::new(),
+            main_rack: None,
             departed: BTreeMap::new(),
             following_since: None,
             moves: Vec::new(),
@@ -205,6 +209,10 @@ impl Directory {
                 }
             }
         }
+        let mut racks: Vec<_> = self.members.values().map(|member| member.record.rack.as_ref()).collect();
+        racks.sort_unstable();
+        let main = racks.chunk_by(|one, other| one == other).find(|rack| 2 * rack.len() > racks.len());
+        self.main_rack = main.and_then(|rack| rack[0].cloned());
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -276,20 +284,29 @@ impl Directory {
 
     /// Every broker can work out a shard's order of succession by itself: it is by a hash of the shard
     /// and the broker's name, so that a dead broker's shards spread over all the others.
-    fn successors(&self, shard: ShardId, above: u64) -> impl Iterator<Item = (u64, &Member)> {
+    ///
+    /// The owner's own rack comes last, since it may have died with the owner, and each successor waits for those before
+    /// it. That is not so if the rack has most of the brokers: the few others would get all that any of them loses.
+    fn precedence_in(&self, shard: ShardId) -> impl Fn(&Member) -> (bool, u64) {
+        let owner = self.shard(shard).and_then(|known| self.member(&known.record.value.owner));
+        let rack =
+            owner.map(|owner| &owner.record.rack).filter(|&rack| rack.is_some() && *rack != self.main_rack);
+        move |member| (rack != Some(&member.record.rack), member.precedence(shard))
+    }
+
+    fn successors(&self, shard: ShardId) -> impl Iterator<Item = &Member> {
         let owner = self.shard(shard).map(|known| &known.record.value.owner);
-        self.available()
-            .filter(move |(_, member)| member.precedence(shard) > above)
-            .filter(move |(name, member)| {
-                owner.is_none_or(|owner| {
-                    owner.incarnation != member.record.incarnation || owner.name != **name
-                })
+        let is_owner = move |member: &Member| {
+            owner.is_some_and(|owner| {
+                owner.incarnation == member.record.incarnation && owner.name == member.name
             })
-            .map(move |(_, member)| (member.precedence(shard), member))
+        };
+        self.available().map(|(_, member)| member).filter(move |member| !is_owner(member))
     }
 
     pub fn first_successor(&self, shard: ShardId) -> Option<&Member> {
-        self.successors(shard, 0).max_by_key(|&(precedence, _)| precedence).map(|(_, member)| member)
+        let precedence = self.precedence_in(shard);
+        self.successors(shard).max_by_key(|member| precedence(member))
     }
 
     /// The broker after this one in the shard's order, unless this is among the last. The owner keeps its place here,
@@ -311,8 +328,9 @@ impl Directory {
 
     /// How many successors come before this broker, counting no further than `limit`.
     pub fn rank(&self, shard: ShardId, limit: usize) -> usize {
-        let mine = self.member(&self.me).map_or(0, |me| me.precedence(shard));
-        self.successors(shard, mine).take(limit).count()
+        let precedence = self.precedence_in(shard);
+        let mine = self.member(&self.me).map(&precedence);
+        self.successors(shard).filter(|member| Some(precedence(member)) > mine).take(limit).count()
     }
 }
 
@@ -323,5 +341,48 @@ impl Member {
         mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
         mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
         mixed ^ (mixed >> 31)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Incarnation, Revision};
+
+    use super::*;
+
+    /// How many of its 1,200 shards each broker would get from the first. A name begins with its rack.
+    fn heirs(names: &[&str]) -> Vec<usize> {
+        let owner = |name: &str| Owner { name: name.into(), incarnation: Incarnation(1) };
+        let share = |me: &&str| {
+            let mut directory = Directory::new(owner(me), 1200, Duration::ZERO);
+            for &name in names {
+                let (host, port, http_port, leaving, build) = Default::default();
+                let (incarnation, rack) = (Incarnation(1), Some(name[..1].into()));
+                let record =
+                    BrokerRecord { incarnation, host, port, lanes: 1, http_port, leaving, build, rack };
+                directory.set_broker(name.into(), Some(record), Time(0));
+            }
+            let is_first = |&shard: &ShardId| {
+                let value = ShardRecord::unused(owner(names[0]));
+                directory.set_shard(shard, Versioned { revision: Revision(1), value }, Time(0));
+                let is_first = directory.rank(shard, 1) == 0;
+                assert_eq!(is_first, directory.first_successor(shard).unwrap().name == *me);
+                is_first
+            };
+            (0..1200).map(ShardId).filter(is_first).count()
+        };
+        names[1..].iter().map(share).collect()
+    }
+
+    #[test]
+    fn a_brokers_shards_go_evenly_to_the_other_racks() {
+        let heirs = heirs(&["a1", "a2", "b1", "b2", "c1", "c2"]);
+        assert!(heirs[0] == 0 && heirs[1..].iter().all(|share| (260..340).contains(share)), "{heirs:?}");
+    }
+
+    #[test]
+    fn a_rack_with_most_of_the_brokers_succeeds_its_own() {
+        let heirs = heirs(&["a1", "a2", "a3", "a4", "b1"]);
+        assert!(heirs.iter().all(|share| (260..340).contains(share)), "{heirs:?}");
     }
 }

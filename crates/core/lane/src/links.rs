@@ -49,6 +49,16 @@ pub struct Links {
     /// pinged then. This is not repeated at once, because the cause may be an overload.
     alarmed_at: Time,
     opened: u64,
+    pub crossings: Crossings,
+}
+
+/// The payload bytes that have gone between this lane and storage nodes in other racks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Crossings {
+    /// By appends and by recoveries.
+    pub written_bytes: u64,
+    /// By reads.
+    pub read_bytes: u64,
 }
 
 impl Links {
@@ -61,6 +71,7 @@ impl Links {
             reconnect_at: Time::NEVER,
             alarmed_at: Time::default(),
             opened: 0,
+            crossings: Crossings::default(),
         }
     }
 
@@ -103,6 +114,12 @@ impl Links {
     ) -> Option<(NodeName, Reply)> {
         let link = self.by_id.get_mut(&id)?;
         link.waiting_since = None;
+        if let Reply::Read(results) = &reply
+            && env.is_far(&link.node)
+        {
+            let payloads = results.iter().flat_map(|result| &result.payloads);
+            self.crossings.read_bytes += payloads.map(|payload| payload.bytes.len() as u64).sum::<u64>();
+        }
         match (&reply, env.nodes.get_mut(&link.node)) {
             (Reply::Read(results), Some(node)) => node.reads_ended(link.class, results.len(), env.now.time),
             (Reply::CopiedPart(_, copied), Some(node)) => node.copy_ended(copied.fence.shard),
@@ -224,8 +241,12 @@ impl Links {
                 self.open(name, node, Class::Write, now, out);
             }
         }
+        let rack = env.rack.as_ref();
         env.nodes.send_outgoing(|name, node, outgoing| {
             let Some(incarnation) = node.occupant().map(|seat| seat.incarnation) else { return };
+            if ledger::racks::are_apart(rack, node.record.rack.as_ref()) {
+                self.crossings.written_bytes += outgoing.payload_bytes();
+            }
             let write = self.open(name, node, Class::Write, now, out);
             if !outgoing.fences.is_empty() {
                 self.send(write, Request::FenceInParts(outgoing.fences), now, out);

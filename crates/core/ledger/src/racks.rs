@@ -182,6 +182,11 @@ impl Spread {
     }
 }
 
+/// Whether traffic between nodes in these racks is known to leave one, for which clouds charge.
+pub fn are_apart(one: Rack, other: Rack) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
 /// In how many racks these nodes are, counting no further than `enough`. One that names none is in one of its own.
 pub(crate) fn distinct<'a>(nodes: impl IntoIterator<Item = Rack<'a>>, enough: usize) -> usize {
     let mut seen = SmallVec::<[Rack; 8]>::new();

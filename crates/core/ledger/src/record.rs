@@ -171,6 +171,8 @@ pub struct BrokerRecord {
     pub leaving: bool,
     /// The commit of its build. A broker that cannot read a shard hands it to one of another build.
     pub build: SmolStr,
+    /// The rack, among those of the storage nodes, with which it may fail.
+    pub rack: Option<SmolStr>,
 }
 
 /// A storage node, alive or not. Whether it answers is for each of its peers to find out.
@@ -376,6 +378,7 @@ mod tests {
             http_port: 8080,
             leaving: false,
             build: "".into(),
+            rack: None,
         };
         assert_eq!(broker.address_for(ShardId(6)), "broker-0:6652");
     }

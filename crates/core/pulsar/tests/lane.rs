@@ -93,6 +93,7 @@ fn server(port: &mut Port) -> Server<Pulsar> {
         http_port: 0,
         leaving: false,
         build: "".into(),
+        rack: None,
     };
     let state = StorageState::Active;
     let standing = ledger::Standing { is_member: true, ..Default::default() };

@@ -83,6 +83,7 @@ impl Broker {
                 http_port: 0,
                 leaving: false,
                 build,
+                rack: None,
             };
             broker.hear(Change::Broker(name.into(), Some(record)));
         }

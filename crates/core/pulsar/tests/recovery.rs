@@ -92,6 +92,7 @@ fn records() -> Vec<Change> {
         http_port: 0,
         leaving: false,
         build: "".into(),
+        rack: None,
     };
     let seats = NODES.map(|node| Some(seat(node, RECORDED))).into();
     let value = ShardRecord {

@@ -37,6 +37,9 @@ pub struct Config {
     /// The client URLs of the etcd members.
     #[schemars(with = "Vec<String>")]
     pub etcd: metadata::Location,
+    /// The `rack` of the storage nodes with which it may fail. It reads from those, and brokers in other racks are the
+    /// first to take over from it.
+    pub rack: Option<String>,
 
     /// How many threads serve topics. Each needs a core and a port. By default there is one for each core, up to 8.
     threads: Option<NonZeroU16>,

@@ -109,6 +109,7 @@ async fn start(
         http_port,
         leaving: false,
         build: transport::build::commit().into(),
+        rack: config.rack.as_deref().map(Into::into),
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;

@@ -208,8 +208,16 @@ mod tests {
         let overview = Overview::new("b".into());
         let hear = |name: &str, leaving: Option<bool>| {
             let (incarnation, host, build) = (Incarnation(1), "".into(), "".into());
-            let record =
-                |leaving| BrokerRecord { incarnation, host, port: 1, lanes: 1, http_port: 2, leaving, build };
+            let record = |leaving| BrokerRecord {
+                incarnation,
+                host,
+                port: 1,
+                lanes: 1,
+                http_port: 2,
+                leaving,
+                build,
+                rack: None,
+            };
             overview.observe(&[Change::Broker(name.into(), leaving.map(record))]);
             [false, true].map(|is_aside| overview.can_be_spared(is_aside))
         };

@@ -18,6 +18,7 @@ use crate::clock::Clock;
 use crate::dice::Dice;
 use crate::env::{Env, Event};
 use crate::host::{Address, Host};
+use crate::layout::rack_name;
 use crate::metadata::{self, Caller, METADATA};
 use crate::network::{Packet, Socket};
 use crate::scenario::Scenario;
@@ -71,6 +72,7 @@ impl Broker {
             http_port: 0,
             leaving: false,
             build: "".into(),
+            rack: scenario.layout.rack_of_broker(self.host.number()).map(rack_name),
         })
     }
 

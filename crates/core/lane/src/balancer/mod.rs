@@ -202,8 +202,16 @@ mod tests {
         let mut directory = Directory::new(owner.clone(), 8, Duration::ZERO);
         for name in ["empty", "full"] {
             let (host, build) = (name.into(), "".into());
-            let record =
-                BrokerRecord { incarnation, host, port: 1, lanes: 1, http_port: 0, leaving: false, build };
+            let record = BrokerRecord {
+                incarnation,
+                host,
+                port: 1,
+                lanes: 1,
+                http_port: 0,
+                leaving: false,
+                build,
+                rack: None,
+            };
             directory.set_broker(name.into(), Some(record), now.time);
         }
         for shard in (0..8).map(ShardId) {

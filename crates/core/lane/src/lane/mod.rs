@@ -419,6 +419,9 @@ impl Lane {
             Change::Broker(name, record) => {
                 cluster.directory.set_broker(name, record, now);
                 cluster.env.rank = cluster.directory.rank_of_lane(cluster.lane);
+                if let Some(me) = cluster.directory.member(cluster.directory.me()) {
+                    cluster.env.rack.clone_from(&me.record.rack);
+                }
             }
             Change::Storage(name, record) => {
                 self.links.set_record(name, record, &mut cluster.env, out.peers())

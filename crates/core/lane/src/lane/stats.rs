@@ -7,6 +7,7 @@ use topics::admin::{Outcome, RequestId};
 use topics::{BudgetStats, DropCounts, Latencies, TopTen, TopicStats};
 
 use super::Lane;
+use crate::links::Crossings;
 use crate::shards::{Counters, Fatal, OUT_OF_ROOM, Timeline};
 
 /// A lane's gauges and counters.
@@ -46,6 +47,8 @@ pub struct LaneStats {
     pub failover_delay: Duration,
     /// Its takeovers, losses and rolls.
     pub counters: Counters,
+    /// Its traffic with storage nodes in other racks.
+    pub crossings: Crossings,
     /// Its topics' traffic and memory.
     pub topics: TopicStats,
     /// What clients have made it keep.
@@ -86,6 +89,7 @@ impl Lane {
             following: self.cluster.directory.is_following(),
             failover_delay: self.failover.slowness.allowance(self.cluster.env.now.time),
             counters: shards.history.counters,
+            crossings: self.links.crossings,
             topics: self.topic_stats(),
             budgets: shards.shared.budgets.stats(),
             latencies: shards.shared.latencies,

@@ -2,11 +2,12 @@
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use smol_str::SmolStr;
 
 use super::{Nodes, Rank};
 use crate::meta::{MetaId, MetaRequest};
 use crate::roll_call::RollCall;
-use crate::{Now, Replication, ShardId, Timeouts};
+use crate::{Now, Replication, ShardId, Timeouts, racks};
 
 /// The settings of the writer: when it rolls, and how much it sends at once.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +44,8 @@ pub struct Env {
     pub roll_call: RollCall,
     /// Decides which nodes this lane prefers for its seats.
     pub rank: Rank,
+    /// Its broker's. Reads prefer a holder there.
+    pub rack: Option<SmolStr>,
     /// The only source of randomness, so that a simulation replays exactly.
     pub rng: SmallRng,
     /// Requests yet to be sent, each with the shard that waits for its reply.
@@ -62,6 +65,7 @@ impl Env {
             nodes: Nodes::new(timeouts),
             roll_call: RollCall::default(),
             rank: Rank::ALONE,
+            rack: None,
             rng,
             meta_requests: Vec::new(),
             next_id: 0,
@@ -74,6 +78,11 @@ impl Env {
         let id = MetaId(self.fresh_id());
         self.meta_requests.push((id, shard, request));
         id
+    }
+
+    /// Whether the storage node is known to be in another rack than this broker.
+    pub fn is_far(&self, node: &str) -> bool {
+        self.rack.is_some() && racks::are_apart(self.rack.as_ref(), self.nodes.rack_of(node))
     }
 
     /// A number that this thread has not used before.

@@ -81,6 +81,15 @@ pub struct Nodes {
 }
 
 impl Outgoing {
+    /// The size of the entries in it.
+    pub fn payload_bytes(&self) -> u64 {
+        let appended = self.appends.iter().map(|append| &append.entries);
+        appended
+            .chain(self.copies.iter().map(|(_, copy)| &copy.entries))
+            .map(|it| crate::payload_bytes(it))
+            .sum()
+    }
+
     /// Whether there is nothing to send to the node.
     pub fn is_empty(&self) -> bool {
         let no_reads = self.tail_reads.is_empty() && self.backlog_reads.is_empty();

@@ -190,7 +190,8 @@ impl Reader {
         };
         // The record may go on naming a lost disk long after repair, since it is read again only when no holder is left.
         let has_lost_it = |name: &NodeName| holders.iter().any(|it| it.node == *name && is_lost(it));
-        let best = unasked.min_by_key(|name| (Reverse(read_health(name, env)), has_lost_it(name)));
+        let best =
+            unasked.min_by_key(|name| (Reverse(read_health(name, env)), has_lost_it(name), env.is_far(name)));
         if let Some(name) = best.filter(|name| read_health(name, env) != Health::Down) {
             let now = env.now.time;
             let is_backlog = read.class == Class::Backlog;

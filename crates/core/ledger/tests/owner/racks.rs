@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ledger::StorageState;
 use ledger::protocol::{Room, Status};
 
-use crate::cluster::{COPIES, Cluster, META, Name};
+use crate::cluster::{COPIES, Cluster, META, Name, READS};
 
 const FIVE: [Name; 5] = ["x/1", "x/2", "y/1", "y/2", "z/1"];
 
@@ -182,4 +182,21 @@ fn a_recovered_entry_is_copied_to_a_second_rack() {
     assert_eq!(substitutes(&["z/1"]), [""; 0], "it waits");
     probe::plant(Some(probe::Bug::CopyWithinRack));
     assert_eq!(substitutes(&["z/1"]), ["x/2"]);
+}
+
+#[test]
+fn a_read_goes_to_the_brokers_own_rack_while_that_runs() {
+    let nodes = ["x/1", "y/1", "z/1"];
+    for own in nodes {
+        let mut cluster = claimed(3, &nodes);
+        cluster.broker("old").env.rack = Some(own[..1].into());
+        cluster.append("old", "a");
+        cluster.hold_only(READS, "old", &nodes);
+        cluster.read("old", 1, 0);
+        assert_eq!(cluster.held(READS), [own]);
+        cluster.kill(own);
+        cluster.release("old", &nodes);
+        cluster.wait(100);
+        assert_eq!(cluster.take_read("old"), ["a"]);
+    }
 }

@@ -33,6 +33,11 @@ impl Context {
         self.outputs.push(Output::Maintenance(task));
     }
 
+    /// Whether that node is known to be in another rack than this one.
+    pub fn is_far(&self, node: &str) -> bool {
+        ledger::racks::are_apart(self.roster.rack(&self.me.node), self.roster.rack(node))
+    }
+
     /// The state of a generation that has a question or some work under way.
     pub fn state(&mut self, key: Key) -> &mut GenerationState {
         self.generations.get_mut(&key).expect("a generation is remembered while anything is under way for it")

@@ -59,6 +59,8 @@ pub struct Progress {
     pub foreign: u64,
     /// Payload bytes fetched from other nodes since the process started.
     pub pulled_bytes: u64,
+    /// Those of them that came from another rack.
+    pub pulled_cross_rack_bytes: u64,
     /// Generations deleted from this disk since the process started.
     pub dropped: u64,
     /// How many times since the start every closed generation has been read and checksummed.

@@ -83,7 +83,7 @@ impl Reconciler {
                 self.scheduler.on_result(key, result, &mut self.scrubber, &mut self.sweeper, &mut self.cx);
             }
             Input::Maintenance(None, result) => self.on_node_result(result),
-            Input::Read(results) => self.scheduler.on_read(results),
+            Input::Read(results) => self.scheduler.on_read(results, &mut self.cx),
             Input::Unreachable(node) => self.scheduler.on_unreachable(&node),
         }
     }

@@ -123,6 +123,9 @@ impl Pull {
             if sources.iter().any(|holder| cx.roster.is_readable(holder)) {
                 sources.retain(|holder| cx.roster.is_readable(holder));
             }
+            if !sources.iter().all(|holder| cx.is_far(&holder.node)) {
+                sources.retain(|holder| !cx.is_far(&holder.node));
+            }
             let Some(source) = sources.get(self.rounds % sources.len().max(1)) else {
                 self.skip(want);
                 continue;
@@ -162,13 +165,16 @@ impl Pull {
         self.asked.contains_key(&id)
     }
 
-    pub fn on_read(&mut self, result: ReadResult) {
+    pub fn on_read(&mut self, result: ReadResult, cx: &mut Context) {
         let Some((source, mut want)) = self.asked.remove(&result.id) else { return };
         self.was_answered = true;
         let Gap { ledger, entries } = want.gap.clone();
         let intact = result.payloads.into_iter().take_while(|payload| payload.is_intact());
         let before = self.gathered.len();
         self.gathered.extend(entries.clone().zip(intact).map(|(id, payload)| Entry { ledger, id, payload }));
+        if cx.is_far(&source) {
+            cx.counts.pulled_cross_rack_bytes += ledger::payload_bytes(&self.gathered[before..]);
+        }
         let next = entries.start + (self.gathered.len() - before) as u64;
         if next == entries.start {
             want.denied.push(source);

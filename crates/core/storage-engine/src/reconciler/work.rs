@@ -139,10 +139,10 @@ impl Scheduler {
         }
     }
 
-    pub fn on_read(&mut self, results: Vec<ReadResult>) {
+    pub fn on_read(&mut self, results: Vec<ReadResult>, cx: &mut Context) {
         for result in results {
             if let Some(pull) = self.pulls.values_mut().find(|pull| pull.awaits(result.id)) {
-                pull.on_read(result);
+                pull.on_read(result, cx);
             }
         }
     }

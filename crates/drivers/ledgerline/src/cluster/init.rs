@@ -56,7 +56,7 @@ pub struct Args {
     /// How many of those must have synced it before it is acknowledged (Qa).
     #[arg(long, value_name = "N", default_value_t = 2)]
     ack_quorum: u8,
-    /// Spreads the storage nodes over this many racks. With three or more, the cluster outlives any one.
+    /// Spreads the storage nodes and the brokers over this many racks. With three or more, the cluster outlives any one.
     #[arg(long, value_name = "N")]
     racks: Option<std::num::NonZeroUsize>,
     /// Separate machines, as JSON: {"meta": ["a"], "storage": ["b", "c", "d"], "broker": ["e"]}
@@ -229,6 +229,9 @@ impl Args {
         } else if self.insecure {
             put("insecure", true.into());
         }
+        if let Some(racks) = self.racks.filter(|_| place.role != Role::Meta) {
+            put("rack", format!("rack-{}", place.index % racks).into());
+        }
         match place.role {
             Role::Meta => {
                 put("peer_listen", address(place.peer_port()));
@@ -240,9 +243,6 @@ impl Args {
             }
             Role::Storage => {
                 put("etcd", layout.etcd_endpoints().into());
-                if let Some(racks) = self.racks {
-                    put("rack", format!("rack-{}", place.index % racks).into());
-                }
             }
             Role::Broker => {
                 put("etcd", layout.etcd_endpoints().into());

@@ -275,6 +275,7 @@ async fn a_lift_is_not_read_back_while_a_broker_that_has_not_heard_of_it_may_hol
         http_port: 0,
         leaving: false,
         build: "".into(),
+        rack: None,
     };
     store.transact(Txn::of([Op::put(crate::key::broker("cut-off"), &broker)])).await.unwrap();
     for ttl in [Some(1), None] {

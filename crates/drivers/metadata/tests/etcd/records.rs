@@ -60,5 +60,6 @@ pub fn broker_record() -> BrokerRecord {
         http_port: 2,
         leaving: false,
         build: "".into(),
+        rack: None,
     }
 }

@@ -287,6 +287,11 @@ impl Reconciling {
         );
         let mut counter = |name, help, value| metrics.counter(&format!("storage_{name}"), help, value);
         counter("pulled_bytes", "Payload bytes pulled from other nodes", progress.pulled_bytes);
+        counter(
+            "cross_rack_pulled_bytes",
+            "Those of them from other racks",
+            progress.pulled_cross_rack_bytes,
+        );
         counter("generations_dropped", "Generations deleted because no record names it", progress.dropped);
         counter("scrub_passes", "Finished passes over all its closed generations", progress.scrub_passes);
     }
