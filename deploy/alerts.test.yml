@@ -23,6 +23,11 @@ tests:
       - {series: ledgerline_storage_racks, values: 2x70}
       - {series: ledgerline_storage_lacks_rack, values: 0x70}
       - {series: ledgerline_storage_damaged_runs_total, values: 0x70}
+      - {series: 'ledgerline_certificate_expiry_seconds{file="node.pem"}', values: 40000x70}
+      - {series: 'ledgerline_certificate_lifetime_seconds{file="node.pem"}', values: 86400x70}
+      - {series: 'ledgerline_certificate_expiry_seconds{file="server.pem"}', values: 0x70}
+      - {series: 'ledgerline_certificate_lifetime_seconds{file="server.pem"}', values: 0x70}
+      - {series: ledgerline_credentials_unusable, values: 0x67 1x2}
       - {series: ledgerline_storage_journal_gaps_total, values: 0x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.002"}', values: 0+100x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
@@ -48,9 +53,12 @@ tests:
       - {series: ledgerline_storage_generations_badly_spread, values: 9x70}
       - {series: ledgerline_storage_racks, values: 3x40 2x29}
       - {series: ledgerline_storage_damaged_runs_total, values: 0x40 1x29}
+      - {series: 'ledgerline_certificate_expiry_seconds{file="node.pem"}', values: 5000x70}
+      - {series: 'ledgerline_certificate_lifetime_seconds{file="node.pem"}', values: 86400x70}
+      - {series: ledgerline_credentials_unusable, values: 1x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="0.1"}', values: 0+100x70}
       - {series: 'ledgerline_storage_journal_sync_seconds_bucket{le="+Inf"}', values: 0+100x70}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 17}]
+        exp_samples: [{value: 20}]

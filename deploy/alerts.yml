@@ -118,3 +118,27 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "etcd on {{ $labels.instance }} holds over 4 GiB"
+
+      # Renewers act when a third of the lifetime is left.
+      - alert: CertificateExpiring
+        expr: >
+          ledgerline_certificate_expiry_seconds - time() < clamp_max(ledgerline_certificate_lifetime_seconds / 5, 30 * 86400)
+          and ledgerline_certificate_lifetime_seconds > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.file }} on {{ $labels.instance }} has not been renewed"
+
+      - alert: CertificateAboutToExpire
+        expr: >
+          ledgerline_certificate_expiry_seconds - time() < clamp_max(ledgerline_certificate_lifetime_seconds / 20, 3 * 86400)
+          and ledgerline_certificate_lifetime_seconds > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} will take no new connection once {{ $labels.file }} expires"
+
+      - alert: CredentialsUnusable
+        expr: ledgerline_credentials_unusable > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a certificate, a key or its provider; its log says which"

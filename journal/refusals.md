@@ -58,6 +58,8 @@ whose cure would have been `--allowed-hosts '*'`, which lets in the whole intern
 only on a node that listens beyond loopback fails `host.docker.internal` and sidecars, which arrive on loopback. Passing them only for callers that
 are not browsers relies on a header that a rebound page may set.
 
+That overlooked `Origin`, which a page cannot leave off a request that changes anything. So such a name is now refused with that header or with a browser's agent. A page that hides its agent can still read.
+
 `/ready` answers to any name, since it tells a page only that a node is there and what it waits for. `/metrics` does not: it names the
 exact build and shows the traffic, and scrapers use addresses or the names that now pass.
 

@@ -9,6 +9,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import credentials
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -305,6 +306,7 @@ def relayed_question(_):
 
 SECONDS = 300
 CASES = by_name(
+    *credentials.CASES,
     crossed_id_skips,
     crossed_id_publishes,
     crossed_id_crashes,

@@ -68,11 +68,11 @@ def topic_in(shard, prefix, shards=SHARDS):
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, *settings, brokers=1, shards=SHARDS):
+    def __init__(self, *settings, brokers=1, meta=1, shards=SHARDS):
         self.folder = Path(tempfile.mkdtemp(prefix="cluster-"))
         self.vault, self.running, self.shards = self.folder / "vault", {}, shards
         ledgerline("security", "init", "--dir", self.vault)
-        options = ["--meta", 1, "--brokers", brokers, "--shards", shards, "--credentials", self.vault]
+        options = ["--meta", meta, "--brokers", brokers, "--shards", shards, "--credentials", self.vault]
         settings = ("storage:journal_bytes=67108864", *settings)
         options += [word for setting in settings for word in ("--set", setting)]
         ledgerline("cluster", "init", "--dir", self.folder / "cluster", *options)

@@ -79,7 +79,7 @@ impl Authorisation {
 
     /// Call it every second or so. A connection ends with its token, unless it brings a new one.
     pub fn review(&mut self, keys: &TokenKeys, now: WallTime) -> Judgement {
-        if let Err(error) = keys.recheck(&self.pass, now) {
+        if let Err(error) = keys.recheck(&mut self.pass, now) {
             return Judgement::AnswerAndClose(unauthenticated(error));
         }
         let expires_soon = self.pass.expires.0 - now.0 <= RENEW_AHEAD_MILLIS;
@@ -166,12 +166,17 @@ impl Authorisation {
 
     /// A name that does not parse is in no namespace, and the broker refuses it with a better reason.
     fn lack(&self, topic: &str, rights: &[Right]) -> Option<String> {
-        self.lack_in(TopicName::parse(topic).ok()?.namespace(), rights)
+        let (topic, subject) = (TopicName::parse(topic).ok()?, &self.pass.subject);
+        (!self.pass.rights.allow_on(&topic, rights))
+            .then(|| format!("the token of {subject} has none of the rights {rights:?} on {topic}"))
     }
 
     fn lack_in(&self, namespace: &str, rights: &[Right]) -> Option<String> {
         let subject = &self.pass.subject;
-        (!self.pass.rights.allow(namespace, rights))
+        // Anything else would pass for a topic's name, or for a prefix.
+        let scope =
+            if namespace.matches('/').count() == 1 && !namespace.contains('*') { namespace } else { "*" };
+        (!self.pass.rights.allow(scope, rights))
             .then(|| format!("the token of {subject} has none of the rights {rights:?} in {namespace}"))
     }
 }

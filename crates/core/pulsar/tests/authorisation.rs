@@ -21,7 +21,7 @@ impl Issuer {
 
     fn keys(&self) -> TokenKeys {
         let mut keys = TokenKeys::default();
-        keys.trust("1", self.0.public.as_bytes()).unwrap();
+        keys.trust("1", &self.0.public).unwrap();
         keys
     }
 

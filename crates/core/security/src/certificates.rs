@@ -1,9 +1,87 @@
-//! Making the cluster's certificates and token keys.
+//! Making and reading the cluster's certificates and token keys.
 
+use std::net::IpAddr;
+
+use ledger::WallTime;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyUsagePurpose,
     PKCS_ED25519,
 };
+use time::OffsetDateTime;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Name};
+
+const AUTHORITY_NAME: &str = "Ledgerline cluster authority";
+
+/// From when until when a certificate is good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Validity {
+    /// Its first moment.
+    pub from: WallTime,
+    /// Its last moment.
+    pub until: WallTime,
+}
+
+impl Validity {
+    fn apply(self, params: &mut CertificateParams) -> Result<(), rcgen::Error> {
+        let date = |time: WallTime| {
+            OffsetDateTime::from_unix_timestamp((time.0 / 1000) as i64).or(Err(rcgen::Error::Time))
+        };
+        (params.not_before, params.not_after) = (date(self.from)?, date(self.until)?);
+        Ok(())
+    }
+}
+
+/// What a certificate says of itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// When it is good.
+    pub validity: Validity,
+    /// The host names and addresses that it is for, in order.
+    pub names: Vec<String>,
+    /// Whether it is, or was signed by, an authority that [`Authority::create`] made, which signs only nodes.
+    pub is_of_a_cluster: bool,
+}
+
+impl Description {
+    /// `None` if this is no certificate in DER.
+    pub fn of(der: &[u8]) -> Option<Self> {
+        let (_, certificate) = X509Certificate::from_der(der).ok()?;
+        let [from, until] = [certificate.validity().not_before, certificate.validity().not_after]
+            .map(|time| WallTime(time.timestamp().max(0) as u64 * 1000));
+        let name = |name: &GeneralName| match *name {
+            GeneralName::DNSName(name) => Some(name.to_ascii_lowercase()),
+            GeneralName::IPAddress(bytes) => {
+                let address = <[u8; 4]>::try_from(bytes)
+                    .map(IpAddr::from)
+                    .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+                address.ok().map(|address| address.to_string())
+            }
+            _ => None,
+        };
+        let listed = certificate.subject_alternative_name().ok()?;
+        let names = listed.iter().flat_map(|listed| &listed.value.general_names).filter_map(name).collect();
+        let is_ours =
+            |issuer: &X509Name| issuer.iter_common_name().any(|name| name.as_str() == Ok(AUTHORITY_NAME));
+        Some(Self {
+            validity: Validity { from, until },
+            names,
+            is_of_a_cluster: is_ours(certificate.issuer()),
+        })
+    }
+
+    /// That of the first certificate in this text.
+    pub fn of_pem(pem: &str) -> Option<Self> {
+        Self::of(&x509_parser::pem::parse_x509_pem(pem.as_bytes()).ok()?.1.contents)
+    }
+
+    /// The name that a caller's certificate must share with this one, to be a node's. A company's authority signs
+    /// other services too, and many of those are also for loopback.
+    pub fn name_of_nodes(&self) -> Option<&str> {
+        let is_loopback =
+            |name: &&String| *name == "localhost" || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        self.names.iter().find(|name| !is_loopback(name)).or(self.names.first()).map(String::as_str)
+    }
+}
 
 /// Both halves as PEM. The public one is a certificate, or a bare key for tokens.
 pub struct KeyPair {
@@ -26,9 +104,10 @@ pub struct Authority(Issuer<'static, rcgen::KeyPair>);
 
 impl Authority {
     /// Makes the key and the self-signed certificate of a new authority.
-    pub fn create() -> Result<KeyPair, rcgen::Error> {
-        let key = rcgen::KeyPair::generate()?;
-        Ok(KeyPair { public: Self::params().self_signed(&key)?.pem(), private: key.serialize_pem() })
+    pub fn create(validity: Validity) -> Result<KeyPair, rcgen::Error> {
+        let (key, mut params) = (rcgen::KeyPair::generate()?, Self::params());
+        validity.apply(&mut params)?;
+        Ok(KeyPair { public: params.self_signed(&key)?.pem(), private: key.serialize_pem() })
     }
 
     /// The authority whose private key [`Self::create`] made earlier.
@@ -36,8 +115,14 @@ impl Authority {
         Ok(Self(Issuer::new(Self::params(), rcgen::KeyPair::from_pem(pem)?)))
     }
 
-    /// A certificate for the nodes of one host, which serve and also call each other.
-    pub fn certify(&self, host: &str) -> Result<KeyPair, rcgen::Error> {
+    /// A certificate for the nodes of one host, which serve and also call each other. It is for the private
+    /// key `kept`, or else for a new one.
+    pub fn certify(
+        &self,
+        host: &str,
+        validity: Validity,
+        kept: Option<&str>,
+    ) -> Result<KeyPair, rcgen::Error> {
         // Nodes and tools on the host itself reach its ports by loopback.
         let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(String::from))?;
         params.distinguished_name.push(DnType::CommonName, host);
@@ -45,13 +130,17 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let key = rcgen::KeyPair::generate()?;
+        validity.apply(&mut params)?;
+        // rcgen would derive it from the key, which a renewal keeps.
+        let seed = ring::digest::digest(&ring::digest::SHA256, format!("{host} {validity:?}").as_bytes());
+        params.serial_number = Some(seed.as_ref()[..16].to_vec().into());
+        let key = kept.map_or_else(rcgen::KeyPair::generate, rcgen::KeyPair::from_pem)?;
         Ok(KeyPair { public: params.signed_by(&key, &self.0)?.pem(), private: key.serialize_pem() })
     }
 
     fn params() -> CertificateParams {
         let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, "Ledgerline cluster authority");
+        params.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         params

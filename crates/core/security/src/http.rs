@@ -1,6 +1,8 @@
 //! What each HTTP request needs. A path that is not listed needs the right to administer the whole
 //! cluster, so a new route is closed until someone opens it here.
 
+use std::fmt;
+
 use percent_encoding::percent_decode_str;
 
 use crate::rights::EVERYWHERE;
@@ -11,8 +13,8 @@ use crate::{Right, Rights};
 pub enum Need {
     /// The request needs no token.
     Nothing,
-    /// Any of these rights in this namespace.
-    Any(String, &'static [Right]),
+    /// Any of these rights, on each of these namespaces or topics.
+    Any(Vec<String>, &'static [Right]),
 }
 
 impl Need {
@@ -20,7 +22,16 @@ impl Need {
     pub fn is_met_by(&self, rights: &Rights) -> bool {
         match self {
             Self::Nothing => true,
-            Self::Any(namespace, any) => rights.allow(namespace, any),
+            Self::Any(scopes, any) => scopes.iter().all(|scope| rights.allow(scope, any)),
+        }
+    }
+}
+
+impl fmt::Display for Need {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Nothing => write!(f, "no right"),
+            Self::Any(scopes, any) => write!(f, "one of the rights {any:?} on {}", scopes.join(" and ")),
         }
     }
 }
@@ -28,42 +39,56 @@ impl Need {
 /// What a request for `path` needs. `only_reads` says that its method changes nothing.
 pub fn need_of(only_reads: bool, path: &str) -> Need {
     const USE: &[Right] = &[Right::Produce, Right::Consume, Right::Admin];
+    const ADMIN: &[Right] = &[Right::Admin];
     // Decoded as the router will, and only after splitting as it does.
-    let segments: Vec<_> =
-        path.split('/').skip(1).map(|part| percent_decode_str(part).decode_utf8_lossy()).collect();
+    let decode = |path: &str| -> Vec<String> {
+        path.split('/').skip(1).map(|part| percent_decode_str(part).decode_utf8_lossy().into()).collect()
+    };
+    let (segments, as_forms) = (decode(path), decode(&path.replace('+', " ")));
     let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
-    let within = |tenant, namespace, rights| Need::Any(format!("{tenant}/{namespace}"), rights);
+    let everywhere = |rights| Need::Any(vec![EVERYWHERE.into()], rights);
+    let need = |tenant: &str, namespace: &str, topics: &[&str], rights| {
+        // Such a name would pass for a longer one.
+        if [tenant, namespace].iter().any(|name| name.contains(['/', '*'])) {
+            return everywhere(rights);
+        }
+        let mut scopes: Vec<_> = topics.iter().map(|topic| format!("{tenant}/{namespace}/{topic}")).collect();
+        scopes.dedup();
+        Need::Any(if topics.is_empty() { vec![format!("{tenant}/{namespace}")] } else { scopes }, rights)
+    };
+    let within = |tenant, namespace, rights| need(tenant, namespace, &[], rights);
+    // Some libraries mean a space by a plus sign, so a right on the topic must hold for both readings.
+    let on_topic =
+        |at: usize, rights| need(segments[at - 2], segments[at - 1], &[segments[at], &as_forms[at]], rights);
     match segments[..] {
         // Load balancers carry no token, and learn only what a refused connection would tell them.
         ["ready"] if only_reads => Need::Nothing,
         ["" | "metrics" | "caught-up"] | ["console", ..] if only_reads => {
-            Need::Any(EVERYWHERE.into(), &[Right::Observe, Right::Admin])
+            everywhere(&[Right::Observe, Right::Admin])
         }
         // What a client with an https:// service URL asks instead of the binary lookups.
-        ["lookup", "v2", "topic", _, tenant, namespace, _]
-        | ["admin", "v2", "persistent" | "non-persistent", tenant, namespace, _, "partitions"]
-        | ["admin", "v2", "namespaces", tenant, namespace, "topics"]
-        | ["admin", "v2", "schemas", tenant, namespace, ..]
+        ["lookup", "v2", "topic", _, _, _, _] if only_reads => on_topic(6, USE),
+        ["admin", "v2", "persistent" | "non-persistent", _, _, _, "partitions"]
+        | ["admin", "v2", "schemas", _, _, _, ..]
             if only_reads =>
         {
+            on_topic(5, USE)
+        }
+        ["admin", "v2", "namespaces", tenant, namespace, "topics"] if only_reads => {
             within(tenant, namespace, USE)
         }
         // A namespace's administrator may see its quota, but only the cluster's may change it.
-        ["admin", "v2", "quotas", tenant, namespace] if only_reads => {
-            within(tenant, namespace, &[Right::Admin])
-        }
+        ["admin", "v2", "quotas", tenant, namespace] if only_reads => within(tenant, namespace, ADMIN),
         // Brokers ask each other here, after the catalogue has had its say. It would be a way round the quota.
-        ["admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"] => {
-            Need::Any(EVERYWHERE.into(), &[Right::Admin])
+        ["admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"] => everywhere(ADMIN),
+        // This lists a namespace's topics, and only looks like one of them.
+        ["admin", "v2", "persistent" | "non-persistent", tenant, namespace, "partitioned"] if only_reads => {
+            within(tenant, namespace, ADMIN)
         }
-        [
-            "admin",
-            "v2",
-            "namespaces" | "persistent" | "non-persistent" | "schemas",
-            tenant,
-            namespace,
-            ..,
-        ] => within(tenant, namespace, &[Right::Admin]),
-        _ => Need::Any(EVERYWHERE.into(), &[Right::Admin]),
+        ["admin", "v2", "persistent" | "non-persistent" | "schemas", _, _, _, ..] => on_topic(5, ADMIN),
+        ["admin", "v2", "namespaces" | "persistent" | "non-persistent", tenant, namespace, ..] => {
+            within(tenant, namespace, ADMIN)
+        }
+        _ => everywhere(ADMIN),
     }
 }

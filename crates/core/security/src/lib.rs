@@ -7,12 +7,14 @@
 #![warn(missing_docs)]
 
 mod certificates;
-mod ed25519;
 mod http;
+mod provider;
 mod rights;
+mod signatures;
 mod token;
 
-pub use certificates::{Authority, KeyPair};
+pub use certificates::{Authority, Description, KeyPair, Validity};
 pub use http::{Need, need_of};
+pub use provider::{Provider, PublishedKeys};
 pub use rights::{Grant, Right, Rights};
-pub use token::{Pass, TokenError, TokenKeys, issue};
+pub use token::{OwnKeys, Pass, TokenError, TokenKeys, bare_token, issue};

@@ -1,9 +1,10 @@
-//! What a token allows, namespace by namespace.
+//! What a token allows, in a namespace, on a topic, or on all whose names begin alike.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use records::TopicName;
+use records::partitions::partition_of;
 use serde::{Deserialize, Serialize};
 
 /// Stands for every namespace, and for the cluster itself.
@@ -13,62 +14,90 @@ pub const EVERYWHERE: &str = "*";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
-    /// Publish to a namespace's topics.
+    /// Publish to topics.
     Produce,
-    /// Subscribe to a namespace's topics.
+    /// Subscribe to topics.
     Consume,
-    /// Use the admin API for a namespace.
+    /// Use the admin API for a namespace or a topic.
     Admin,
     /// Read metrics and the console. It means something only when granted everywhere.
     Observe,
 }
 
-/// Keyed by `tenant/namespace`, or `*`.
+/// Keyed by `tenant/namespace`, by `tenant/namespace/topic`, or by the start of such a name and then `*`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rights(BTreeMap<String, BTreeSet<Right>>);
 
 impl Rights {
-    /// Whether any of `rights` is held in the namespace.
-    pub fn allow(&self, namespace: &str, rights: &[Right]) -> bool {
-        let mut held = [namespace, EVERYWHERE].into_iter().filter_map(|key| self.0.get(key));
-        held.any(|held| rights.iter().any(|right| held.contains(right)))
+    /// Whether any of `rights` is held on all of `scope`, which is written as a key is.
+    pub fn allow(&self, scope: &str, rights: &[Right]) -> bool {
+        let holds =
+            |key: &str| self.0.get(key).is_some_and(|held| rights.iter().any(|right| held.contains(right)));
+        let namespace = scope.match_indices('/').nth(1).map(|(end, _)| &scope[..end]);
+        let parent = namespace.and(partition_of(scope)).map(|(parent, _)| parent);
+        // A namespace is all the names that go on from it after a slash.
+        let start = if namespace.is_none() && !scope.ends_with('*') { &format!("{scope}/") } else { scope };
+        let covers = |key: &&String| key.strip_suffix('*').is_some_and(|prefix| start.starts_with(prefix));
+        [Some(scope), namespace, parent].into_iter().flatten().any(holds)
+            || self.0.keys().filter(covers).any(|key| holds(key))
+    }
+
+    /// The same for one topic. A right on a partitioned topic holds on its partitions.
+    pub fn allow_on(&self, topic: &TopicName, rights: &[Right]) -> bool {
+        self.allow(&format!("{}/{}", topic.namespace(), topic.local_name()), rights)
     }
 
     /// Whether these rights allow all that `other` allows.
     pub fn include(&self, other: &Self) -> bool {
-        other.0.iter().all(|(namespace, rights)| rights.iter().all(|&right| self.allow(namespace, &[right])))
+        other.0.iter().all(|(scope, rights)| rights.iter().all(|&right| self.allow(scope, &[right])))
+    }
+
+    /// Adds all that `other` allows.
+    pub fn add(&mut self, other: &Self) {
+        for (scope, rights) in &other.0 {
+            self.0.entry(scope.clone()).or_default().extend(rights);
+        }
     }
 }
 
-/// Rights in one namespace, written `tenant/namespace=produce,consume`.
+/// Rights in one scope, written `tenant/namespace=produce,consume`.
 #[derive(Clone, Debug)]
-pub struct Grant(String, Vec<Right>);
+pub struct Grant(pub String, pub Vec<Right>);
 
 impl FromStr for Grant {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (namespace, rights) = text.rsplit_once('=').ok_or("write it as TENANT/NAMESPACE=RIGHT,RIGHT")?;
-        if namespace != EVERYWHERE && TopicName::parse(&format!("{namespace}/topic")).is_err() {
-            return Err("name a namespace as TENANT/NAMESPACE, or all of them as *");
+        let (scope, rights) = text.rsplit_once('=').ok_or("write it as TENANT/NAMESPACE=RIGHT,RIGHT")?;
+        let scope = scope.trim().trim_start_matches("persistent://");
+        let example = match (scope.strip_suffix('*'), scope.matches('/').count()) {
+            (Some(""), _) => "any/any/any".to_owned(),
+            (Some(tenant), 1) if tenant.ends_with('/') => format!("{tenant}any/any"),
+            (None, 1) => format!("{scope}/any"),
+            (Some(prefix), 2..) => format!("{prefix}any"),
+            (None, 2..) => scope.to_owned(),
+            _ => String::new(),
+        };
+        if example.contains('*') || TopicName::parse(&example).is_err() {
+            return Err(
+                "name TENANT/NAMESPACE, TENANT/NAMESPACE/TOPIC, TENANT/NAMESPACE/PREFIX*, TENANT/* or *",
+            );
         }
-        let right = |word| match word {
+        let right = |word: &str| match word.trim() {
             "produce" => Ok(Right::Produce),
             "consume" => Ok(Right::Consume),
             "admin" => Ok(Right::Admin),
             "observe" => Ok(Right::Observe),
             _ => Err("the rights are produce, consume, admin and observe"),
         };
-        Ok(Self(namespace.into(), rights.split(',').map(right).collect::<Result<_, _>>()?))
+        Ok(Self(scope.into(), rights.split(',').map(right).collect::<Result<_, _>>()?))
     }
 }
 
 impl FromIterator<Grant> for Rights {
     fn from_iter<I: IntoIterator<Item = Grant>>(grants: I) -> Self {
         let mut all = Self::default();
-        grants
-            .into_iter()
-            .for_each(|Grant(namespace, rights)| all.0.entry(namespace).or_default().extend(rights));
+        grants.into_iter().for_each(|Grant(scope, rights)| all.0.entry(scope).or_default().extend(rights));
         all
     }
 }

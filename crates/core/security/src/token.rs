@@ -1,16 +1,24 @@
-//! JSON Web Tokens, signed with Ed25519.
+//! JSON Web Tokens: the cluster's own, and those of a company's provider.
 //!
 //! Nodes hold only public keys, so no node can make a token. Several keys may be trusted at once, which
 //! is how one is replaced without a moment in which clients are refused.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use formats::TOKEN;
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, EncodingKey, Header, TokenData};
 use ledger::WallTime;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use crate::Rights;
+use crate::signatures::{Fingerprint, PublicKey};
+use crate::{Provider, PublishedKeys, Rights};
+
+/// What `aud` must include, if a token that one of the cluster's own keys has signed has that claim.
+const OWN_AUDIENCE: &str = "ledgerline";
+/// A fresh token may come from a clock that is ahead by this much.
+const EARLY_MILLIS_MAX: u64 = 5_000;
 
 #[derive(Serialize, Deserialize)]
 struct Claims {
@@ -25,12 +33,27 @@ struct Claims {
 
 impl Claims {
     /// The version is checked before any other claim is looked at.
-    fn read(claims: serde_json::Value) -> Result<Self, TokenError> {
+    fn read(mut claims: Value) -> Result<Self, TokenError> {
         if let Some(found) = claims["format"].as_u64() {
             TOKEN.check(found).map_err(|_| TokenError::Format(found))?;
         }
-        serde_json::from_value(claims).map_err(|_| TokenError::Forged)
+        // It may have a fraction.
+        if let Some(expires) = time_in(&claims, "exp")? {
+            claims["exp"] = (expires.0 / 1000).into();
+        }
+        serde_json::from_value(claims).map_err(|_| TokenError::Incomplete)
     }
+}
+
+fn time_in(claims: &Value, name: &str) -> Result<Option<WallTime>, TokenError> {
+    let seconds =
+        claims.get(name).map(|seconds| seconds.as_f64().ok_or(TokenError::Incomplete)).transpose()?;
+    Ok(seconds.map(|seconds| WallTime((seconds * 1000.0) as u64)))
+}
+
+fn is_for(claims: &Value, audience: &str) -> bool {
+    claims["aud"] == audience
+        || claims["aud"].as_array().is_some_and(|all| all.iter().any(|one| one == audience))
 }
 
 /// What a valid token says.
@@ -38,11 +61,22 @@ impl Claims {
 pub struct Pass {
     /// Whom it was issued to.
     pub subject: String,
-    /// What its bearer may do.
+    /// What its bearer may do, by the token and by the grants to its subject.
     pub rights: Rights,
     /// When it stops being valid.
     pub expires: WallTime,
-    key: String,
+    key: Fingerprint,
+    origin: Origin,
+    /// The grants that `rights` includes.
+    granted: Option<Arc<Rights>>,
+}
+
+/// What a pass keeps so that its rights can be worked out again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Origin {
+    Cluster(Rights),
+    /// The rules that were applied, and the claims as JSON, which takes less room than parsed.
+    Provider(Arc<Provider>, Box<str>),
 }
 
 /// None of these repeats the token, so all are safe to log.
@@ -54,9 +88,32 @@ pub enum TokenError {
     /// It cannot be parsed, or no trusted key signed it.
     #[error("the token is malformed, or not signed by a key that this cluster trusts")]
     Forged,
+    /// It has an issuer other than the provider, and none of the cluster's keys signed it.
+    #[error(
+        "the token's issuer (`iss`) is not the one in this cluster's oidc.toml, and no key of its own signed it"
+    )]
+    Issuer,
+    /// It names the provider, and none of the keys that were last fetched signed it.
+    #[error("the token is not signed by a key that its provider has published")]
+    Unpublished,
+    /// It names the provider, whose keys are not known.
+    #[error("this node has not been able to fetch the keys of the token's provider; its log says why")]
+    ProviderAway,
+    /// It is rightly signed, for another service.
+    #[error("the token's audience (`aud`) is not this cluster")]
+    Audience,
+    /// It is rightly signed, and a claim is missing or of another type.
+    #[error("the token lacks a subject or an expiry (`exp`), or has a claim of the wrong type")]
+    Incomplete,
+    /// Its time has not begun.
+    #[error("the token is not valid yet (`nbf`); check the clocks")]
+    Early,
     /// Its time has run out.
     #[error("the token has expired; get a new one")]
     Expired,
+    /// It has lost a right since it was shown.
+    #[error("a right of this connection's has been revoked; connect again")]
+    Revoked,
     /// It is rightly signed, and its claims may mean something that this build does not know.
     #[error(
         "the token is in token format {0}, and this build reads format {ours}; issue one with the build that the \
@@ -64,6 +121,23 @@ pub enum TokenError {
         ours = TOKEN.version
     )]
     Format(u64),
+}
+
+impl TokenError {
+    /// One word for a metric's label.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Missing => "missing",
+            Self::Forged | Self::Unpublished => "signature",
+            Self::Issuer => "issuer",
+            Self::ProviderAway => "provider",
+            Self::Audience => "audience",
+            Self::Incomplete | Self::Format(_) => "claims",
+            Self::Early => "early",
+            Self::Expired => "expired",
+            Self::Revoked => "revoked",
+        }
+    }
 }
 
 /// Signs a token with the private key that nodes know as `key`.
@@ -74,53 +148,129 @@ pub fn issue(
     key: &str,
     private_pem: &str,
 ) -> jsonwebtoken::errors::Result<String> {
-    crate::ed25519::install();
+    crate::signatures::install();
     let header = Header { kid: Some(key.into()), ..Header::new(Algorithm::EdDSA) };
     let claims =
         Claims { format: Some(TOKEN.version.into()), sub: subject.into(), exp: expires.0 / 1000, rights };
     jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ed_pem(private_pem.as_bytes())?)
 }
 
-/// The public keys that are trusted, by name.
-#[derive(Default)]
-pub struct TokenKeys(BTreeMap<String, DecodingKey>);
+/// All that a token is judged by.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct TokenKeys {
+    /// The cluster's own keys.
+    pub own: OwnKeys,
+    /// The company's provider, if there is one.
+    pub provider: Option<Arc<Provider>>,
+    /// `None` while the provider's keys are not known.
+    pub published: Option<PublishedKeys>,
+    /// What administrators have granted to each subject, beyond what its tokens say.
+    pub grants: Arc<BTreeMap<String, Arc<Rights>>>,
+}
+
+/// The public keys that an operator has installed, by name.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct OwnKeys(Vec<(String, PublicKey)>);
 
 impl TokenKeys {
     /// Accepts from now on the tokens that are signed with this key.
-    pub fn trust(&mut self, name: &str, public_pem: &[u8]) -> jsonwebtoken::errors::Result<()> {
-        crate::ed25519::install();
-        self.0.insert(name.into(), DecodingKey::from_ed_pem(public_pem)?);
+    pub fn trust(&mut self, name: &str, public_pem: &str) -> Result<(), &'static str> {
+        let key = PublicKey::from_pem(public_pem).ok_or("it holds no public key of Ed25519, RSA or P-256")?;
+        self.own.0.push((name.into(), key));
         Ok(())
     }
 
-    /// Checks a token's signature, format and expiry, and returns what it says.
+    /// Checks a token's signature, audience, format and times, and returns what it says.
     pub fn verify(&self, token: &[u8], now: WallTime) -> Result<Pass, TokenError> {
-        let token = std::str::from_utf8(token).map_err(|_| TokenError::Forged)?.trim();
+        let token = bare_token(str::from_utf8(token).map_err(|_| TokenError::Forged)?);
         if token.is_empty() {
             return Err(TokenError::Missing);
         }
-        let key = jsonwebtoken::decode_header(token)
-            .ok()
-            .and_then(|header| header.kid)
-            .ok_or(TokenError::Forged)?;
-        // The algorithm is ours to choose, never the token's.
-        let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.validate_exp = false;
-        let decoded =
-            self.0.get(&key).and_then(|public| jsonwebtoken::decode(token, public, &validation).ok());
-        let Claims { sub, exp, rights, .. } = Claims::read(decoded.ok_or(TokenError::Forged)?.claims)?;
-        let pass = Pass { subject: sub, rights, expires: WallTime(exp.saturating_mul(1000)), key };
-        self.recheck(&pass, now).map(|()| pass)
+        let TokenData::<Value> { header, claims } =
+            jsonwebtoken::dangerous::insecure_decode(token).map_err(|_| TokenError::Forged)?;
+        let signer = |keys: &[(String, PublicKey)]| {
+            let mut named = keys.iter().filter(|(name, _)| header.kid.as_ref().is_none_or(|kid| kid == name));
+            named.find(|(_, key)| key.has_signed(token, header.alg)).map(|(_, key)| key.fingerprint)
+        };
+        let (begins, ends) = (time_in(&claims, "nbf"), time_in(&claims, "exp"));
+        let provider = self.provider.as_ref();
+        let (key, subject, origin) = if let Some(provider) = provider.filter(|it| claims["iss"] == *it.issuer)
+        {
+            let published = self.published.as_ref().ok_or(TokenError::ProviderAway)?;
+            let key = signer(&published.0).ok_or(TokenError::Unpublished)?;
+            if !is_for(&claims, &provider.audience) {
+                return Err(TokenError::Audience);
+            }
+            let subject = provider.subject(&claims).ok_or(TokenError::Incomplete)?.to_owned();
+            (key, subject, Origin::Provider(provider.clone(), claims.to_string().into()))
+        } else {
+            let names_issuer = claims["iss"].as_str().is_some_and(|issuer| issuer.starts_with("http"));
+            let key = signer(&self.own.0).ok_or(if names_issuer {
+                TokenError::Issuer
+            } else {
+                TokenError::Forged
+            })?;
+            if claims.get("aud").is_some() && !is_for(&claims, OWN_AUDIENCE) {
+                return Err(TokenError::Audience);
+            }
+            let Claims { sub, rights, .. } = Claims::read(claims)?;
+            (key, sub, Origin::Cluster(rights))
+        };
+        if begins?.is_some_and(|begins| begins.0 > now.0.saturating_add(EARLY_MILLIS_MAX)) {
+            return Err(TokenError::Early);
+        }
+        let expires = ends?.ok_or(TokenError::Incomplete)?;
+        let granted = self.grants.get(&subject).cloned();
+        let mut pass = Pass { subject, rights: Rights::default(), expires, key, origin, granted };
+        pass.rights = pass.work_out_rights();
+        self.recheck(&mut pass, now).map(|()| pass)
     }
 
-    /// Whether a pass is still good: it may have expired, or its key been retired.
-    pub fn recheck(&self, pass: &Pass, now: WallTime) -> Result<(), TokenError> {
-        match self.0.contains_key(&pass.key) {
-            false => Err(TokenError::Forged),
-            true if pass.expires <= now => Err(TokenError::Expired),
-            true => Ok(()),
+    /// Whether a pass is still good: it may have expired, or lost its key or a right. It is given any new rights.
+    pub fn recheck(&self, pass: &mut Pass, now: WallTime) -> Result<(), TokenError> {
+        let granted = self.grants.get(&pass.subject);
+        let mut has_changed = pass.granted.as_ref() != granted;
+        pass.granted = granted.cloned();
+        let keys = match &mut pass.origin {
+            Origin::Cluster(_) => &self.own.0,
+            Origin::Provider(applied, _) => {
+                let provider = self.provider.as_ref().filter(|provider| provider.has_callers_of(applied));
+                let provider = provider.ok_or(TokenError::Revoked)?;
+                if !Arc::ptr_eq(applied, provider) {
+                    (*applied, has_changed) = (provider.clone(), true);
+                }
+                &self.published.as_ref().ok_or(TokenError::ProviderAway)?.0
+            }
+        };
+        if keys.iter().all(|(_, key)| key.fingerprint != pass.key) {
+            return Err(TokenError::Forged);
         }
+        if has_changed {
+            let rights = pass.work_out_rights();
+            pass.rights = Some(rights).filter(|new| new.include(&pass.rights)).ok_or(TokenError::Revoked)?;
+        }
+        if pass.expires <= now { Err(TokenError::Expired) } else { Ok(()) }
     }
+}
+
+impl Pass {
+    fn work_out_rights(&self) -> Rights {
+        let mut rights = match &self.origin {
+            Origin::Cluster(listed) => listed.clone(),
+            Origin::Provider(provider, claims) => {
+                provider.rights(&serde_json::from_str(claims).unwrap_or_default())
+            }
+        };
+        if let Some(granted) = &self.granted {
+            rights.add(granted);
+        }
+        rights
+    }
+}
+
+/// A token without the line's end and the byte-order mark that its file may have had.
+pub fn bare_token(text: &str) -> &str {
+    text.trim_matches(|letter: char| letter.is_whitespace() || letter == '\u{feff}')
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! Tokens, and what they open.
 
 use ledger::WallTime;
-use security::{Grant, KeyPair, Rights, TokenError, TokenKeys, issue, need_of};
+use records::TopicName;
+use security::{Grant, KeyPair, Right, Rights, TokenError, TokenKeys, issue, need_of};
 
 const NOW: WallTime = WallTime(1_000_000);
 const EXPIRY: WallTime = WallTime(2_000_000);
@@ -19,7 +20,7 @@ impl Issuer {
 
     fn keys(&self) -> TokenKeys {
         let mut keys = TokenKeys::default();
-        keys.trust("1", self.0.public.as_bytes()).unwrap();
+        keys.trust("1", &self.0.public).unwrap();
         keys
     }
 
@@ -68,4 +69,58 @@ fn a_namespaces_administrator_can_neither_change_its_quota_nor_go_round_it() {
     for path in ["/admin/v2/quotas/a/b", "/admin/v2/persistent/a/b/t/owner"] {
         assert!(!opens("a/b=admin", false, path) && opens("*=admin", false, path));
     }
+}
+
+#[test]
+fn a_right_can_name_a_topic_a_prefix_or_a_tenant() {
+    let may = |grants, topic| rights(grants).allow_on(&TopicName::parse(topic).unwrap(), &[Right::Produce]);
+    for (grant, within, beyond) in [
+        ("a/b/truck-1=produce", "a/b/truck-1", "a/b/truck-10"),
+        ("a/b/truck-1=produce", "a/b/truck-1-partition-3", "a/b/truck-1-partition-x"),
+        ("persistent://a/b/truck-1=consume,produce", "non-persistent://a/b/truck-1", "a/c/truck-1"),
+        ("a/b/truck-1-partition-0=produce", "a/b/truck-1-partition-0", "a/b/truck-1"),
+        ("a/b/truck-*=produce", "a/b/truck-7", "a/b/trucks"),
+        ("a/b/*=produce", "a/b/any", "a/bb/any"),
+        ("a/*=produce", "a/b/any", "aa/b/any"),
+    ] {
+        assert!(may(grant, within) && !may(grant, beyond), "{grant}");
+    }
+    assert!(
+        ["a", "a*", "a/b*", "a/*/c", "*/b", "a/b/c*d", "/", ""]
+            .iter()
+            .all(|it| format!("{it}=produce").parse::<Grant>().is_err())
+    );
+    let order = ["a/b/truck-1", "a/b/truck-*", "a/b/t*", "a/b", "a/*", "*"]
+        .map(|scope| rights(&format!("{scope}=produce")));
+    assert!(order.windows(2).all(|pair| pair[1].include(&pair[0]) && !pair[0].include(&pair[1])));
+}
+
+#[test]
+fn a_right_on_a_topic_opens_only_that_topics_paths() {
+    let opens = |grants, path: &str| need_of(true, &format!("/admin/v2/{path}")).is_met_by(&rights(grants));
+    for path in ["persistent/a/b/t/stats", "persistent/a/b/%74-partition-1/stats", "schemas/a/b/t/schema"] {
+        assert!(opens("a/b/t=admin", path) && !opens("a/b/u=admin", path), "{path}");
+    }
+    for path in [
+        "persistent/a/b",
+        "persistent/a/b/partitioned",
+        "namespaces/a/b",
+        "namespaces/a/b%2Fp",
+        "namespaces/a/b/topics",
+    ] {
+        assert!(!opens("a/b/p*=admin", path), "{path}");
+    }
+    assert!(
+        opens("a/b/x+y=admin", "persistent/a/b/x%2By/stats")
+            && !opens("a/b/x+y=admin", "persistent/a/b/x+y/stats")
+    );
+    assert!(opens("a/*=admin", "namespaces/a/b") && !opens("a/*=admin", "tenants"));
+}
+
+#[test]
+fn a_pass_ends_when_another_key_takes_its_keys_name() {
+    let (old, new) = (Issuer::new(), Issuer::new());
+    let mut pass = old.keys().verify(old.token("a/b=produce", EXPIRY).as_bytes(), NOW).unwrap();
+    assert_eq!(old.keys().recheck(&mut pass, NOW), Ok(()));
+    assert_eq!(new.keys().recheck(&mut pass, NOW), Err(TokenError::Forged));
 }

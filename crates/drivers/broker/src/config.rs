@@ -28,7 +28,8 @@ pub struct Config {
     /// The address on which it serves clients. Each further thread listens on the next port.
     pub listen: SocketAddr,
     /// The host name by which clients reach this broker.
-    pub advertise: String,
+    #[schemars(with = "String")]
+    pub advertise: transport::Host,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.

@@ -49,7 +49,8 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let relays = Relays::new(admin_thread.clone(), desk.clone());
     let admin = threads::serve_on(admin_thread, admin_api::router(desk.clone()));
     let routes = overview.router().merge(admin);
-    let hosts = Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
+    let hosts =
+        Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]));
     tokio::spawn(transport::status::serve(http, routes.merge(console.router(desk.clone())), hosts));
 
     let (failures, mut failure) = mpsc::channel(1);

@@ -6,8 +6,9 @@ use std::path::PathBuf;
 
 use ledger::{ClusterId, ClusterSettings, Replication};
 use schemars::JsonSchema;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 use serde_inline_default::serde_inline_default;
+use transport::Host;
 use transport::browser::Hosts;
 
 use crate::{Error, Recover};
@@ -24,7 +25,8 @@ pub struct Config {
     /// The address on which etcd serves the other members.
     pub peer_listen: SocketAddr,
     /// The host name by which others reach this member. By default it is the address that it listens on.
-    pub advertise: Option<String>,
+    #[schemars(with = "Option<String>")]
+    pub advertise: Option<Host>,
     /// The address on which it serves `/ready` and `/metrics`, and answers the other members' supervisors.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.
@@ -33,7 +35,7 @@ pub struct Config {
     /// The directory in which etcd keeps its data.
     pub data_dir: PathBuf,
     /// Every member's name, this one's too, with the URL of its `http` port. By default this member is alone.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "urls_by_name")]
     pub members: BTreeMap<String, String>,
     /// The etcd program to run. By default it is searched for.
     pub etcd_binary: Option<PathBuf>,
@@ -62,6 +64,12 @@ pub struct Config {
     pub ack_quorum: u8,
 }
 
+fn urls_by_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<String, String>, D::Error> {
+    let checked =
+        |(name, url): (String, String)| Ok((name, transport::node_url(&url).map_err(de::Error::custom)?));
+    BTreeMap::deserialize(deserializer)?.into_iter().map(checked).collect()
+}
+
 impl Config {
     /// The settings that a cluster gets if this member is the one to create it.
     pub(super) fn new_cluster(&self) -> Result<ClusterSettings, Error> {
@@ -85,7 +93,13 @@ impl Config {
     pub(super) fn hosts(&self) -> Hosts {
         let url = self.members.get(&self.name).map(|url| url.trim_end_matches('/'));
         let as_member = url.and_then(|url| url.split_once("://")).map(|(_, authority)| authority);
-        Hosts::new(self.allowed_hosts.iter().chain(&self.advertise).map(String::as_str).chain(as_member))
+        Hosts::new(
+            self.allowed_hosts
+                .iter()
+                .map(String::as_str)
+                .chain(self.advertise.iter().map(Host::as_str))
+                .chain(as_member),
+        )
     }
 
     /// Members always speak TLS to each other; see `process::keep_web_pages_out`.

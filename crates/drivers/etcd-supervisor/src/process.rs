@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
-use transport::credentials::{self, AUTHORITY, CERTIFICATE, PRIVATE_KEY, secured};
+use transport::credentials::{self, SharedFiles, secured};
 
 use crate::release::Release;
 use crate::{Config, Error};
@@ -126,16 +126,18 @@ impl Program {
             command.arg(format!("--listen-peer-urls=https://{peer_listen}"));
         }
         if let Some(credentials) = credentials::installed() {
-            // Any certificate of the cluster's authority is a node's. Its caller may have several addresses, or NAT.
+            // A node's certificate will do from anywhere. Its caller may have several addresses, or NAT.
             command.arg(self.release.graduated_flag("peer-skip-client-san-verification"));
             let sides: &[&str] = if config.copy { &[""] } else { &["", "peer-"] };
+            let [authority, node] = credentials.share_files(SharedFiles::paths)?;
             for side in sides {
                 command.arg(format!("--{side}client-cert-auth"));
-                for (flag, file) in [("trusted-ca", AUTHORITY), ("cert", CERTIFICATE), ("key", PRIVATE_KEY)] {
-                    command
-                        .arg(format!("--{side}{flag}-file"))
-                        .arg(path::absolute(credentials.dir().join(file))?);
+                for (flag, file) in [("trusted-ca", &authority), ("cert", &node), ("key", &node)] {
+                    command.arg(format!("--{side}{flag}-file")).arg(file);
                 }
+            }
+            if let Some(name) = credentials.certificates().name_of_nodes() {
+                command.args(["client", "peer"].map(|side| format!("--{side}-cert-allowed-hostname={name}")));
             }
         } else {
             keep_web_pages_out(&mut command, config, &dir);

@@ -51,8 +51,7 @@ impl Exposure {
     /// From here on, every port and connection of the process uses the credentials.
     pub fn install(&self) -> Result<()> {
         if let Some(dir) = &self.credentials {
-            let is_node = transport::credentials::install(dir)?.identity.is_some();
-            ensure!(is_node, "{} has no node's certificate; give the host's own folder", dir.display());
+            transport::credentials::install(dir)?.serve()?;
         } else if self.insecure {
             tracing::warn!(
                 "running without security: whoever reaches this node's ports can read or destroy its data"

@@ -34,10 +34,10 @@ impl Manifest {
 
     pub fn read(dir: &Path) -> Result<Self> {
         let path = Self::path(dir);
-        let text = std::fs::read(&path).with_context(|| {
+        let text = transport::text::read(&path).with_context(|| {
             format!("cannot read {}; `ledgerline cluster init` writes it", path.display())
         })?;
-        Self::decode(&text).with_context(|| format!("cannot read the manifest {}", path.display()))
+        Self::decode(text.as_bytes()).with_context(|| format!("cannot read the manifest {}", path.display()))
     }
 
     /// Replaces the file whole or not at all.

@@ -6,17 +6,21 @@
 //! DIR/client/       the authority's certificate, by which clients check the brokers
 //! ```
 
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledger::WallTime;
-use security::{Authority, Grant, KeyPair};
-use transport::Clock;
+use security::{Authority, Description, Grant, KeyPair, Validity};
 use transport::credentials::{AUTHORITY, CERTIFICATE, PRIVATE_KEY, TOKEN_KEYS};
+use transport::{Clock, Host};
+
+const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 86_400);
+/// A certificate begins this long ago, for the hosts whose clocks are behind.
+const CLOCK_SLACK_MILLIS: u64 = 300_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,7 +30,16 @@ pub enum Command {
         vault: Vault,
         /// The names or addresses by which nodes are reached.
         #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = "127.0.0.1")]
-        hosts: Vec<String>,
+        hosts: Vec<Host>,
+        #[command(flatten)]
+        lifetime: Lifetime,
+    },
+    /// Give every host a new certificate for the key that it has. Running nodes take it up within a second.
+    Renew {
+        #[command(flatten)]
+        vault: Vault,
+        #[command(flatten)]
+        lifetime: Lifetime,
     },
     /// Print a token for a client.
     Token {
@@ -35,8 +48,9 @@ pub enum Command {
         /// Who it is for.
         #[arg(long)]
         subject: String,
-        /// The rights are produce, consume, admin and observe; the namespace may be *. Repeatable.
-        #[arg(long, value_name = "TENANT/NAMESPACE=RIGHT,...", required = true)]
+        /// The rights are produce, consume, admin and observe. The scope is TENANT/NAMESPACE, TENANT/NAMESPACE/TOPIC,
+        /// TENANT/NAMESPACE/PREFIX*, TENANT/* or *. Repeatable.
+        #[arg(long, value_name = "SCOPE=RIGHT,...", required = true)]
         allow: Vec<Grant>,
         #[arg(long, value_name = "DURATION", default_value = "90days", value_parser = humantime::parse_duration)]
         valid_for: Duration,
@@ -54,25 +68,37 @@ pub struct Vault {
     dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct Lifetime {
+    /// How long the hosts' certificates are good for.
+    #[arg(long, value_name = "DURATION", default_value = "365days", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+}
+
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Init { vault, hosts } => {
-            vault.init(&hosts)?;
+        Command::Init { vault, hosts, lifetime } => {
+            vault.init(&hosts, lifetime.valid_for)?;
             let dir = vault.dir.display();
             println!(
                 "Copy {dir}/hosts/HOST to each host, and give its nodes --credentials with that folder."
             );
             println!("Clients need {dir}/client/{AUTHORITY} and a token. Keep {dir}/secret off the cluster.");
         }
+        Command::Renew { vault, lifetime } => {
+            vault.renew(lifetime.valid_for)?;
+            println!("Copy each host's {CERTIFICATE} to it again. No node needs a restart.");
+        }
         Command::Token { vault, subject, allow, valid_for } => {
+            let subject = subject.trim();
+            ensure!(!subject.is_empty(), "--subject is empty; name whom the token is for");
             let key =
                 vault.token_keys()?.pop().context("there is no token key; run `ledgerline security init`")?;
-            let expires =
-                WallTime(Clock::start().now().wall.0.saturating_add(valid_for.as_millis().try_into()?));
+            let expires = validity(valid_for)?.until;
             let private = read(&vault.token_key(key, "key"))?;
             println!(
                 "{}",
-                security::issue(&subject, allow.into_iter().collect(), expires, &key.to_string(), &private)?
+                security::issue(subject, allow.into_iter().collect(), expires, &key.to_string(), &private)?
             );
         }
         Command::RotateKey(vault) => {
@@ -81,12 +107,7 @@ pub fn run(command: Command) -> Result<()> {
             println!("Copy each host's {TOKEN_KEYS} folder to it again before handing out new tokens.");
         }
         Command::RetireKeys(vault) => {
-            for &key in vault.token_keys()?.iter().rev().skip(1) {
-                ["key", "pem"]
-                    .into_iter()
-                    .try_for_each(|kind| fs::remove_file(vault.token_key(key, kind)))?;
-            }
-            vault.publish_token_keys()?;
+            vault.retire_token_keys()?;
             println!(
                 "Replace each host's {TOKEN_KEYS} folder; its nodes then drop the old tokens' connections."
             );
@@ -95,36 +116,72 @@ pub fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-pub fn host_dir(vault: &Path, host: &str) -> PathBuf {
-    vault.join("hosts").join(host)
+pub fn host_dir(vault: &Path, host: &Host) -> PathBuf {
+    vault.join("hosts").join(host.bare())
+}
+
+fn validity(lifetime: Duration) -> Result<Validity> {
+    let now = Clock::start().now().wall.0;
+    let until = WallTime(now.saturating_add(lifetime.as_millis().try_into()?));
+    Ok(Validity { from: WallTime(now.saturating_sub(CLOCK_SLACK_MILLIS)), until })
 }
 
 impl Vault {
     /// Never replaces a key that exists.
-    fn init(&self, hosts: &[String]) -> Result<()> {
-        let (authority_key, authority_pem) =
-            (self.dir.join("secret/authority.key"), self.dir.join("client").join(AUTHORITY));
-        if !authority_key.exists() {
-            let authority = Authority::create()?;
+    fn init(&self, hosts: &[Host], lifetime: Duration) -> Result<()> {
+        let authority_pem = self.dir.join("client").join(AUTHORITY);
+        if !self.authority_key().exists() {
+            let authority = Authority::create(validity(AUTHORITY_LIFETIME)?)?;
             write(&authority_pem, &authority.public, PUBLIC)?;
             self.add_token_key()?;
-            write(&authority_key, &authority.private, PRIVATE)?;
+            write(&self.authority_key(), &authority.private, PRIVATE)?;
         }
-        let authority = Authority::from_private_key(&read(&authority_key)?)?;
+        let authority = self.authority()?;
         for host in hosts {
-            ensure!(
-                !host.is_empty() && !host.contains('/') && !host.starts_with('.'),
-                "{host:?} is not a host's name"
-            );
             let dir = host_dir(&self.dir, host);
             if !dir.join(CERTIFICATE).exists() {
-                let node = authority.certify(host)?;
+                let node = authority.certify(host.bare(), validity(lifetime)?, None)?;
                 write(&dir.join(AUTHORITY), &read(&authority_pem)?, PUBLIC)?;
                 write(&dir.join(PRIVATE_KEY), &node.private, PRIVATE)?;
                 write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
             }
         }
         self.publish_token_keys()
+    }
+
+    /// The key stays, so that one file is all that changes.
+    fn renew(&self, lifetime: Duration) -> Result<()> {
+        let authority = self.authority()?;
+        for dir in self.host_dirs()? {
+            if Description::of_pem(&read(&dir.join(CERTIFICATE))?).is_some_and(|it| !it.is_of_a_cluster) {
+                println!(
+                    "{} is left as it is, since another authority has signed it.",
+                    dir.join(CERTIFICATE).display()
+                );
+                continue;
+            }
+            let host: Host = dir.file_name().unwrap_or_default().to_string_lossy().parse()?;
+            let node =
+                authority.certify(host.bare(), validity(lifetime)?, Some(&read(&dir.join(PRIVATE_KEY))?))?;
+            write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
+        }
+        Ok(())
+    }
+
+    fn authority_key(&self) -> PathBuf {
+        self.dir.join("secret/authority.key")
+    }
+
+    fn authority(&self) -> Result<Authority> {
+        Ok(Authority::from_private_key(&read(&self.authority_key())?)?)
+    }
+
+    /// A file manager leaves files of its own among them.
+    fn host_dirs(&self) -> Result<Vec<PathBuf>> {
+        Ok(entries(&self.dir.join("hosts"))?
+            .into_iter()
+            .filter(|dir| dir.join(CERTIFICATE).exists())
+            .collect())
     }
 
     /// Keys are numbered from 1. Oldest first.
@@ -142,29 +199,57 @@ impl Vault {
         write(&self.token_key(key, "pem"), &pair.public, PUBLIC)
     }
 
-    /// Makes every host's public keys the same as the vault's.
+    /// The hosts' copies go first, under whatever name, so that a run that fails can be repeated.
+    fn retire_token_keys(&self) -> Result<()> {
+        let keys = self.token_keys()?;
+        ensure!(
+            !keys.is_empty(),
+            "{} has no token key; give the folder of `security init`",
+            self.dir.display()
+        );
+        for &key in keys.iter().rev().skip(1) {
+            let public = read(&self.token_key(key, "pem"))?;
+            for dir in self.host_dirs()? {
+                let files = entries(&dir.join(TOKEN_KEYS))?;
+                files
+                    .iter()
+                    .filter(|file| read(file).is_ok_and(|it| it == public))
+                    .try_for_each(|file| remove(file))?;
+            }
+            ["key", "pem"].into_iter().try_for_each(|kind| remove(&self.token_key(key, kind)))?;
+        }
+        self.publish_token_keys()
+    }
+
+    /// Makes every host's numbered keys the same as the vault's.
     fn publish_token_keys(&self) -> Result<()> {
         let keys = self.token_keys()?;
-        for host in fs::read_dir(self.dir.join("hosts"))? {
-            let dir = host?.path().join(TOKEN_KEYS);
+        for host in self.host_dirs()? {
+            let dir = host.join(TOKEN_KEYS);
             for &key in &keys {
                 write(&dir.join(format!("{key}.pem")), &read(&self.token_key(key, "pem"))?, PUBLIC)?;
             }
             for retired in numbered_keys(&dir)?.into_iter().filter(|key| !keys.contains(key)) {
-                fs::remove_file(dir.join(format!("{retired}.pem")))?;
+                remove(&dir.join(format!("{retired}.pem")))?;
             }
         }
         Ok(())
     }
 }
 
+/// None if the folder is not there.
+fn entries(dir: &Path) -> Result<Vec<PathBuf>> {
+    let listed = if dir.exists() {
+        fs::read_dir(dir).and_then(|it| it.map(|entry| Ok(entry?.path())).collect())
+    } else {
+        Ok(Vec::new())
+    };
+    listed.with_context(|| format!("cannot read {}", dir.display()))
+}
+
 fn numbered_keys(dir: &Path) -> Result<Vec<u32>> {
-    let mut keys = Vec::new();
-    for entry in fs::read_dir(dir).into_iter().flatten() {
-        keys.extend(
-            entry?.file_name().to_str().and_then(|name| name.strip_suffix(".pem")?.parse::<u32>().ok()),
-        );
-    }
+    let number = |file: &PathBuf| file.file_name()?.to_str()?.strip_suffix(".pem")?.parse::<u32>().ok();
+    let mut keys: Vec<_> = entries(dir)?.iter().filter_map(number).collect();
     keys.sort_unstable();
     Ok(keys)
 }
@@ -175,19 +260,34 @@ const PRIVATE: u32 = 0o600;
 /// In one step, since running nodes read these files.
 fn write(path: &Path, text: &str, mode: u32) -> Result<()> {
     let attempt = || {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o755)
-            .create(path.parent().expect("a file is in a folder"))?;
+        let existing = path.ancestors().position(Path::exists).unwrap_or(usize::MAX);
+        DirBuilder::new().recursive(true).mode(0o755).create(folder_of(path))?;
         let draft = path.with_extension("draft");
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        // One that was left behind would keep its mode.
+        _ = fs::remove_file(&draft);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(draft, path)?;
+        let new_names = path.ancestors().take(existing.max(1)).filter(|name| name.parent().is_some());
+        new_names.map(folder_of).try_for_each(|folder| File::open(folder)?.sync_all())
     };
     attempt().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// For good: a power cut must not bring a retired key back.
+fn remove(path: &Path) -> Result<()> {
+    let attempt = || match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| File::open(folder_of(path))?.sync_all()),
+    };
+    attempt().with_context(|| format!("cannot remove {}", path.display()))
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    transport::text::read_pem(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -57,6 +57,10 @@ impl Sources {
         table.extend(Table::try_from(flags)?);
         table.extend(Table::try_from(self)?);
         self.set.iter().for_each(|setting| setting.apply(&mut table));
+        // A stray space would make one rack count as two.
+        if let Some(Value::String(rack)) = table.get_mut("rack") {
+            *rack = rack.trim().to_owned();
+        }
         Exposure::take(&mut table)?.install()?;
         interpret(table).with_context(|| match &self.config {
             Some(file) => format!("in {} or the flags", file.display()),
@@ -66,7 +70,7 @@ impl Sources {
 }
 
 fn read(file: &Path) -> Result<Table> {
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let text = transport::text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
     text.parse().with_context(|| format!("{} is not valid TOML", file.display()))
 }
 
@@ -88,8 +92,8 @@ impl FromStr for Setting {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
-        let value = value.parse().unwrap_or_else(|_| Value::from(value));
-        Ok(Self { key: key.to_owned(), value })
+        let value = value.trim().parse().unwrap_or_else(|_| Value::from(value.trim()));
+        Ok(Self { key: key.trim().to_owned(), value })
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Args {
     insecure: bool,
     /// The host name by which clients reach this process.
     #[arg(long, value_name = "HOST", default_value = LOOPBACK)]
-    advertise: String,
+    advertise: transport::Host,
     /// Further host names by which the HTTP port is reached. Other names are refused, to keep web pages out.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     allowed_hosts: Vec<String>,

@@ -1,6 +1,7 @@
 //! The hosts of a service URL, which are asked for lookups in rotation.
 
 use anyhow::{Context, Result, ensure};
+use transport::Host;
 
 use crate::clock::{Nanos, SECOND};
 
@@ -18,6 +19,7 @@ pub struct Hosts {
 
 impl Hosts {
     pub fn parse(service_url: &str) -> Result<Self> {
+        let service_url = service_url.trim();
         let advice = || format!("{service_url:?} is not a service URL; write {SCHEME}host:port,host:port");
         let is_secured = transport::credentials::installed().is_some();
         ensure!(
@@ -28,8 +30,12 @@ impl Hosts {
             .strip_prefix(if is_secured { TLS_SCHEME } else { SCHEME })
             .with_context(advice)?
             .split(',');
-        let hosts: Vec<_> = hosts.map(|host| (address(host), 0)).collect();
-        ensure!(hosts.iter().all(|(address, _)| !address.starts_with(':')), advice());
+        let checked = |text: &str| {
+            let (host, port) = Host::with_port(text.trim().trim_end_matches('/')).with_context(advice)?;
+            Ok((format!("{host}:{}", port.unwrap_or(DEFAULT_PORT)), 0))
+        };
+        let hosts =
+            hosts.map(|text| checked(text.trim().trim_start_matches(SCHEME))).collect::<Result<Vec<_>>>()?;
         Ok(Self { current: rand::random_range(0..hosts.len()), hosts })
     }
 

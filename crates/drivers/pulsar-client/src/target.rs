@@ -43,9 +43,9 @@ impl Target {
 }
 
 fn read(path: &Path) -> Result<Manifest> {
-    let text = std::fs::read(path)
+    let text = transport::text::read(path)
         .with_context(|| format!("cannot read {}; `ledgerline cluster init` writes it", path.display()))?;
     let manifest: Manifest =
-        serde_json::from_slice(&text).with_context(|| format!("{} is not a manifest", path.display()))?;
+        serde_json::from_str(&text).with_context(|| format!("{} is not a manifest", path.display()))?;
     Ok(Manifest { dir: path.canonicalize()?.with_file_name(""), ..manifest })
 }

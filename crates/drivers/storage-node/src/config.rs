@@ -25,7 +25,8 @@ pub struct Config {
     /// The address on which it serves brokers and other storage nodes.
     pub listen: SocketAddr,
     /// The host name by which others reach this node.
-    pub advertise: String,
+    #[schemars(with = "String")]
+    pub advertise: transport::Host,
     /// The address on which it serves `/ready`, `/caught-up` and `/metrics`.
     pub http: SocketAddr,
     /// Further host names by which the HTTP port is reached.

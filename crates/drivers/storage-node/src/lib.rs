@@ -63,7 +63,9 @@ pub fn run(config: Config) -> Result<(), Error> {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         let status = Arc::new(NodeStatus::default());
-        let hosts = transport::browser::Hosts::new(config.allowed_hosts.iter().chain([&config.advertise]));
+        let hosts = transport::browser::Hosts::new(
+            config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]),
+        );
         let http_port = http.local_addr()?.port();
         let stop = Notify::new();
         let stopping = async {

@@ -28,10 +28,10 @@ const NOT_FOR_EMBEDDING: [(HeaderName, &str); 2] = [
 ];
 
 /// Names that nobody can register, so that no page on the internet has one. Docker and Kubernetes give them out.
-const PRIVATE_SUFFIXES: [&str; 4] = [".localhost", ".internal", ".svc", ".cluster.local"];
+const PRIVATE_SUFFIXES: [&str; 3] = [".internal", ".svc", ".cluster.local"];
 
-/// The host names that a node answers to. An IP address always passes, since no page can rebind one. So does a name
-/// without a dot, such as a container's, and one with a private suffix.
+/// The host names that a node answers to. An IP address always passes, since no page can rebind one. A name without a
+/// dot, such as a container's, or with a private suffix, passes unless a browser asks: a neighbour can answer for those.
 #[derive(Clone, Debug)]
 pub struct Hosts(Vec<String>);
 
@@ -48,19 +48,25 @@ impl Hosts {
         &self.0
     }
 
-    fn include(&self, authority: &str) -> bool {
+    fn include(&self, authority: &str, is_from_page: bool) -> bool {
         let host = plain_name(authority);
         let matches = |name: &String| match name.strip_prefix('*') {
             Some(suffix) if suffix.is_empty() || suffix.starts_with('.') => host.ends_with(suffix),
             _ => *name == host,
         };
         let is_private = !host.contains('.') || PRIVATE_SUFFIXES.iter().any(|suffix| host.ends_with(suffix));
-        is_private || host.parse::<IpAddr>().is_ok() || self.0.iter().any(matches)
+        // A browser looks no such name up.
+        let is_loopback = host.ends_with(".localhost");
+        (is_private && !is_from_page)
+            || is_loopback
+            || host.parse::<IpAddr>().is_ok()
+            || self.0.iter().any(matches)
     }
 }
 
 /// The port is left out, because a forwarded port need not have our number.
 fn plain_name(authority: &str) -> String {
+    let authority = authority.trim();
     let parsed = authority.parse::<Authority>();
     let host = parsed.as_ref().map_or(authority, Authority::host);
     host.trim_matches(['[', ']']).trim_end_matches('.').to_ascii_lowercase()
@@ -110,8 +116,10 @@ fn text(headers: &HeaderMap, name: &str) -> Option<String> {
 
 /// A request without the header comes from no browser.
 fn check_host(headers: &HeaderMap, hosts: &Hosts) -> Result<(), String> {
+    // A page may set its own agent, but cannot leave its origin off a request that is not a `GET`.
+    let is_from_page = is_browser(headers) || headers.contains_key(header::ORIGIN);
     match text(headers, "host") {
-        Some(host) if !host.is_empty() && !hosts.include(&host) => Err(format!(
+        Some(host) if !host.is_empty() && !hosts.include(&host, is_from_page) => Err(format!(
             "this node does not answer to the host name {}, which could be a web page's (DNS rebinding); if it \
              is yours, add it to the node's setting `allowed_hosts`, or use an IP address",
             plain_name(&host)
@@ -150,21 +158,35 @@ mod tests {
         let own = "10.0.0.7:80 [::1]:9 localhost:9 a.localhost broker1.corp.example.:1 b.lab.example proxy.example \
                    pulsar:8080 host.docker.internal pulsar.prod.svc pulsar.prod.svc.cluster.local.";
         for host in own.split(' ') {
-            assert!(hosts.include(host), "{host}");
+            assert!(hosts.include(host, false), "{host}");
         }
         let foreign = "evil.example localhost.evil.example 127.0.0.1.evil.example evillab.example evil.example. \
                        a.svc.evil.example evilcluster.local printer.local pulsar.prod";
         for host in foreign.split(' ') {
-            assert!(!hosts.include(host), "{host}");
+            assert!(!hosts.include(host, false), "{host}");
         }
-        assert!(Hosts::new(["*"]).include("evil.example"));
+        assert!(Hosts::new(["*"]).include("evil.example", true));
     }
 
     #[test]
-    #[should_panic(expected = "a neighbour's name passes")]
-    fn known_issue_a_private_name_that_nobody_has_given_the_node_is_refused() {
-        let hosts = Hosts::new(["pulsar"]);
-        assert!(!hosts.include("neighbour.internal:8080"), "a neighbour's name passes");
+    fn a_page_may_not_use_a_private_name_that_nobody_has_given_the_node() {
+        let passes = |host, name, value| {
+            let headers = [(header::HOST, host), (name, value)]
+                .map(|(name, value)| (name, HeaderValue::from_static(value)));
+            check_host(&headers.into_iter().collect(), &Hosts::new(["pulsar"])).is_ok()
+        };
+        for host in ["neighbour.internal:8080", "neighbour"] {
+            assert!(passes(host, header::USER_AGENT, "Pulsar-Java-v4.2.4"));
+            assert!(
+                !passes(host, header::USER_AGENT, "Mozilla/5.0")
+                    && !passes(host, header::ORIGIN, "http://neighbour")
+            );
+        }
+        assert!(["pulsar:8080", "a.localhost", "10.0.0.7"].iter().all(|host| passes(
+            host,
+            header::USER_AGENT,
+            "Mozilla/5.0"
+        )));
     }
 
     #[test]

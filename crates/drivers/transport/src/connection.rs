@@ -50,6 +50,13 @@ impl Socket {
         registry.deregister(&mut self.stream)
     }
 
+    /// Ends the conversation in good order, before the socket is dropped.
+    pub(crate) fn take_leave(&mut self) {
+        if let Some(tls) = &mut self.tls {
+            tls.close(&mut self.stream);
+        }
+    }
+
     pub(crate) fn peer(&self) -> io::Result<SocketAddr> {
         self.stream.peer_addr()
     }

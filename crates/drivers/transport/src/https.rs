@@ -36,9 +36,8 @@ pub(crate) async fn serve(
     router: Router,
     credentials: &'static Credentials,
 ) -> io::Result<()> {
-    let acceptor = TlsAcceptor::from(credentials.server(Callers::Anyone)?);
     let clients = Mutex::new(Budget::new(Descriptors::of_process().http_clients));
-    let port = Arc::new(Port { acceptor, router, credentials, clients, place_freed: Notify::new() });
+    let port = Arc::new(Port { router, credentials, clients, place_freed: Notify::new() });
     let mut entrance = Entrance::new();
     loop {
         tokio::select! {
@@ -56,7 +55,6 @@ pub(crate) async fn serve(
 
 /// What all the connections of the port share.
 struct Port {
-    acceptor: TlsAcceptor,
     router: Router,
     credentials: &'static Credentials,
     /// The connections that have shown a token, by its subject.
@@ -117,7 +115,8 @@ async fn attend(stream: TcpStream, place: Place) {
     let converse = async {
         let (reader, writer) = stream.into_split();
         let stream = tokio::io::join(TakingTurns { reader, bytes: 0 }, writer);
-        let Ok(stream) = port.acceptor.accept(stream).await else { return };
+        let Ok(config) = port.credentials.server(Callers::Anyone) else { return };
+        let Ok(stream) = TlsAcceptor::from(config).accept(stream).await else { return };
         let is_node = stream.get_ref().1.peer_certificates().is_some();
         let router = TowerToHyperService::new(port.router.clone());
         let answer = async |request: Request<Incoming>| -> Result<Response, Infallible> {
@@ -160,7 +159,7 @@ fn authorize(request: &Request<Incoming>, need: &Need, credentials: &Credentials
         Ok(pass) if need.is_met_by(&pass.rights) => Ok(pass),
         Ok(pass) => Err((
             StatusCode::FORBIDDEN,
-            format!("the token of {} lacks the right; it needs {need:?}", pass.subject),
+            format!("the token of {} lacks the right; it needs {need}", pass.subject),
         )),
         Err(error) => Err((StatusCode::UNAUTHORIZED, error.to_string())),
     }
@@ -175,10 +174,12 @@ fn refuse((status, reason): Refusal) -> Response {
 
 /// A browser repeats a password to any page that asks, so in that form a token may only read.
 fn token_of(headers: &HeaderMap, method: &Method) -> Option<Vec<u8>> {
-    match headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
-        ("Bearer", token) => Some(token.into()),
-        ("Basic", encoded) if method == Method::GET => {
-            let login = BASE64_STANDARD.decode(encoded).ok()?;
+    let (scheme, token) =
+        str::from_utf8(headers.get(header::AUTHORIZATION)?.as_bytes()).ok()?.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(token.into()),
+        "basic" if method == Method::GET => {
+            let login = BASE64_STANDARD.decode(token.trim()).ok()?;
             login.rsplit(|&byte| byte == b':').next().map(Vec::from)
         }
         _ => None,

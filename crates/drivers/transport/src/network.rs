@@ -145,6 +145,8 @@ impl<T> Network<T> {
         };
         if let Err(error) = connection.transmit() {
             tracing::debug!(%error, "a closing connection lost its last bytes");
+        } else if let Some(socket) = connection.socket.as_mut().filter(|_| connection.output.queued() == 0) {
+            socket.take_leave();
         }
         Some(connection.state)
     }

@@ -20,6 +20,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::browser::{self, Hosts};
+use crate::credentials::{self, AUTHORITY, CERTIFICATE, SERVER_CERTIFICATE};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -89,14 +90,14 @@ pub fn router(status: Arc<dyn Status>) -> Router {
 pub async fn serve(listener: TcpListener, router: Router, hosts: Hosts) -> io::Result<()> {
     let router = browser::guard(router, hosts);
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    match crate::credentials::installed() {
+    match credentials::installed() {
         Some(credentials) => crate::https::serve(listener, router, credentials).await,
         None => axum::serve(listener, router).await,
     }
 }
 
 async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
-    match status.ready() {
+    match credentials::installed().map_or(Ok(()), |it| it.check_expiry()).and_then(|()| status.ready()) {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
@@ -105,6 +106,7 @@ async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
 async fn metrics(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
     let mut metrics = Metrics(Registry::with_prefix("ledgerline"));
     export_build(&mut metrics);
+    export_credentials(&mut metrics);
     status.metrics(&mut metrics);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory cannot fail");
@@ -123,4 +125,24 @@ fn export_build(metrics: &mut Metrics) {
         versions.get_or_create(&vec![("format", format.name)]).set(format.version.into());
     }
     metrics.add("format_version", "The version of each format that this node reads and writes", versions);
+}
+
+/// Adds the metrics about certificates and keys. They are zero for what a node does not have.
+fn export_credentials(metrics: &mut Metrics) {
+    let credentials = credentials::installed();
+    let none = [AUTHORITY, CERTIFICATE, SERVER_CERTIFICATE].map(|file| (file, None));
+    let [expiries, lifetimes] = [(); 2].map(|()| Family::<_, Gauge>::default());
+    for (file, validity) in credentials.map_or(none, |it| it.certificates().validities()) {
+        let (from, until) = validity.map_or((0, 0), |it| (it.from.0 as i64 / 1000, it.until.0 as i64 / 1000));
+        expiries.get_or_create(&vec![("file", file)]).set(until);
+        lifetimes.get_or_create(&vec![("file", file)]).set(until - from);
+    }
+    metrics.add("certificate_expiry_seconds", "When each certificate in use expires, since 1970", expiries);
+    metrics.add(
+        "certificate_lifetime_seconds",
+        "How long each certificate in use is good for in all",
+        lifetimes,
+    );
+    let faults = credentials.map_or(0, |it| it.fault_count() as u64);
+    metrics.gauge("credentials_unusable", "How many files of its credentials it cannot use", faults);
 }

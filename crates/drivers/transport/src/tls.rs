@@ -98,6 +98,12 @@ impl Tls {
         Ok(count)
     }
 
+    /// Tells the peer that nothing was cut off, if the kernel has room for that.
+    pub fn close(&mut self, stream: &mut TcpStream) {
+        self.connection.send_close_notify();
+        self.send(stream).ok();
+    }
+
     /// Returns whether anything came, and adds its bytes to `received`.
     fn receive(&mut self, stream: &mut TcpStream, received: &mut usize) -> io::Result<bool> {
         *received += match self.connection.read_tls(stream) {
@@ -129,17 +135,22 @@ mod tests {
     use std::net::TcpListener;
     use std::sync::Arc;
 
+    use ledger::WallTime;
     use rustls::pki_types::pem::PemObject;
     use rustls::pki_types::{CertificateDer, PrivateKeyDer};
     use rustls::{ClientConfig, RootCertStore, ServerConfig};
-    use security::Authority;
+    use security::{Authority, Validity};
 
     use super::*;
 
     /// A client and a server that have finished their handshake.
     fn pair() -> [(Box<Tls>, TcpStream); 2] {
-        let authority = Authority::create().unwrap();
-        let node = Authority::from_private_key(&authority.private).unwrap().certify("localhost").unwrap();
+        let always = Validity { from: WallTime(0), until: WallTime(1 << 45) };
+        let authority = Authority::create(always).unwrap();
+        let node = Authority::from_private_key(&authority.private)
+            .unwrap()
+            .certify("localhost", always, None)
+            .unwrap();
         let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(certificate(&authority.public)).unwrap();

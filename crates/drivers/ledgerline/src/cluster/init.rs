@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use ledger::Replication;
 use ledger::racks::{RACKS_MIN, Racks};
 use toml::{Table, Value};
+use transport::Host;
 
 use super::layout::{Layout, MOST_BROKER_THREADS, Place};
 use crate::exposure::Exposure;
@@ -122,7 +123,7 @@ fn check_keys(role: Role, mut config: Table) -> Result<()> {
 /// would be another cluster on top of this one's data.
 fn check_same_cluster(dir: &Path, layout: &Layout, configs: &[Table]) -> Result<()> {
     let first_meta = config_file(dir, &layout.places[0]);
-    let Ok(text) = fs::read_to_string(first_meta) else { return Ok(()) };
+    let Ok(text) = transport::text::read(&first_meta) else { return Ok(()) };
     let before: Table = text.parse()?;
     for key in ["members", "shards", "seats", "write_quorum", "ack_quorum"] {
         ensure!(
@@ -162,7 +163,7 @@ impl Args {
         for (role, count) in Role::START_ORDER.into_iter().zip([self.meta, self.storage, self.brokers]) {
             let hosts = match &listed {
                 Some(listed) => listed.get(&role).cloned().unwrap_or_default(),
-                None => vec![LOOPBACK.to_owned(); DEFAULT_NODES_PER_ROLE],
+                None => vec![Host::loopback(); DEFAULT_NODES_PER_ROLE],
             };
             ensure!(!hosts.is_empty(), "the --hosts file must name a host for \"{}\"", role.name());
             ensure!(count != Some(0), "a cluster needs at least one {} node", role.name());
@@ -267,7 +268,7 @@ impl Args {
         Ok(Node {
             name: place.name(),
             role: place.role,
-            host: self.hosts.as_ref().map(|_| place.host.clone()),
+            host: self.hosts.as_ref().map(|_| place.host.to_string()),
             command: vec![program, place.role.name().into(), "--config".into(), config],
             data_dir: data_dir(dir, place),
             ports: place.ports(self.threads),
@@ -277,9 +278,9 @@ impl Args {
     }
 }
 
-fn read_hosts(file: &Path) -> Result<BTreeMap<Role, Vec<String>>> {
-    let text = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    serde_json::from_slice(&text)
+fn read_hosts(file: &Path) -> Result<BTreeMap<Role, Vec<Host>>> {
+    let text = transport::text::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    serde_json::from_str(&text)
         .with_context(|| format!("{} must map each role to a list of host names", file.display()))
 }
 

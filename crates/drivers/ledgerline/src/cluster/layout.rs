@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow};
+use transport::Host;
 
 use crate::manifest::Role;
 
@@ -13,7 +14,7 @@ pub const MOST_BROKER_THREADS: u16 = PORTS_PER_NODE - 1;
 pub struct Place {
     pub role: Role,
     pub index: usize,
-    pub host: String,
+    pub host: Host,
     /// The first of its block, where it serves clients or other nodes.
     pub port: u16,
 }
@@ -59,7 +60,7 @@ impl Layout {
     }
 
     /// Spreads `count` nodes over `hosts`. Each host's ports count up from the base port.
-    pub fn add(&mut self, role: Role, count: usize, hosts: &[String]) -> Result<()> {
+    pub fn add(&mut self, role: Role, count: usize, hosts: &[Host]) -> Result<()> {
         for (index, host) in hosts.iter().cycle().take(count).enumerate() {
             let neighbours = self.places.iter().filter(|place| place.host == *host).count();
             let end = usize::from(self.base_port) + (neighbours + 1) * usize::from(PORTS_PER_NODE);

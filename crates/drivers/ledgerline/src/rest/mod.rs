@@ -48,6 +48,7 @@ impl<Verb: clap::Subcommand> Args<Verb> {
                 brokers.map(|node| node.ready_url.trim_end_matches("/ready").to_owned()).collect()
             }
         };
+        let urls = urls.iter().map(|url| transport::node_url(url)).collect::<Result<_, _>>()?;
         let Shown { json, text } = carry_out(self.verb, &Client::new(urls))?;
         output::print(&if self.json { format!("{json:#}") } else { text })
     }

@@ -9,7 +9,6 @@ mod tests;
 mod text;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -67,8 +66,8 @@ pub struct StepReport {
 
 impl Report {
     pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let report: Self = serde_json::from_slice(&text)
+        let text = transport::text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let report: Self = serde_json::from_str(&text)
             .with_context(|| format!("{} was not written by `bench --json`", path.display()))?;
         ensure!(!report.steps.is_empty(), "{} has no timed step", path.display());
         Ok(report)

@@ -5,12 +5,13 @@
 //! still talks is kept, and given more time: to move costs work, which would slow the next one too.
 
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Certificate, ConnectOptions, Identity, TlsOptions};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
-use transport::credentials;
+use transport::credentials::{self, Certificates};
 
 use crate::{Error, Fatal};
 
@@ -33,7 +34,9 @@ pub enum Size {
 /// Connections to some etcd members. Calls go to one of them until it fails, and then to the next.
 pub struct Endpoints {
     pub(super) urls: Vec<String>,
-    members: Vec<etcd_client::Client>,
+    members: Mutex<Arc<Members>>,
+    /// Where the connections' tasks run.
+    runtime: Handle,
     /// How long a small call may take, before any doubling.
     timeout: Duration,
     /// How often this client has moved on. The member in use is this number modulo the number of members.
@@ -44,33 +47,52 @@ pub struct Endpoints {
     heard_at: Mutex<Option<Instant>>,
 }
 
-impl Endpoints {
-    /// Makes no connection yet.
-    pub async fn new(urls: &[String]) -> Result<Self, Fatal> {
+/// A client for each member.
+struct Members {
+    clients: Vec<etcd_client::Client>,
+    certificates: Option<Arc<Certificates>>,
+}
+
+impl Members {
+    async fn new(urls: Vec<String>) -> Result<Self, Fatal> {
         let mut options = ConnectOptions::new()
             .with_require_leader(true)
             .with_connect_timeout(Duration::from_secs(1))
             .with_keep_alive(Duration::from_secs(10), Duration::from_secs(5));
-        if let Some(credentials) = credentials::installed() {
-            let mut tls = TlsOptions::new().ca_certificate(Certificate::from_pem(&credentials.authority_pem));
-            if let Some(node) = &credentials.identity {
+        let certificates = credentials::installed().map(|credentials| credentials.certificates());
+        if let Some(certificates) = &certificates {
+            let mut tls =
+                TlsOptions::new().ca_certificate(Certificate::from_pem(certificates.authority_pem()));
+            if let Some(node) = &certificates.node {
                 tls = tls.identity(Identity::from_pem(&node.certificate_pem, &node.private_key_pem));
             }
             options = options.with_tls(tls);
         }
-        let mut members = Vec::new();
+        let mut clients = Vec::new();
         for url in urls {
-            let member =
-                etcd_client::Client::connect([credentials::secured(url)], Some(options.clone())).await;
-            members.push(member.map_err(|error| Fatal::Endpoints(format!("{url}: {error}")))?);
+            let client =
+                etcd_client::Client::connect([credentials::secured(&url)], Some(options.clone())).await;
+            clients.push(client.map_err(|error| Fatal::Endpoints(format!("{url}: {error}")))?);
         }
-        if members.is_empty() {
+        Ok(Self { clients, certificates })
+    }
+}
+
+impl Endpoints {
+    /// Makes no connection yet.
+    pub async fn new(urls: &[String]) -> Result<Self, Fatal> {
+        let urls =
+            urls.iter().map(|url| transport::node_url(url).map_err(|bad| Fatal::Endpoints(bad.to_string())));
+        let urls = urls.collect::<Result<Vec<_>, _>>()?;
+        let members = Members::new(urls.clone()).await?;
+        if urls.is_empty() {
             return Err(Fatal::Endpoints("there are none".into()));
         }
-        let attempt = watch::Sender::new(rand::random_range(0..members.len()));
+        let attempt = watch::Sender::new(rand::random_range(0..urls.len()));
         Ok(Self {
-            urls: urls.to_vec(),
-            members,
+            urls,
+            members: Mutex::new(Arc::new(members)),
+            runtime: Handle::current(),
             timeout: TIMEOUT,
             attempt,
             failures_in_a_row: 0.into(),
@@ -85,7 +107,21 @@ impl Endpoints {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.members.len()
+        self.urls.len()
+    }
+
+    /// A client keeps the certificate that it was made with, so it is made anew after a renewal.
+    async fn member(&self, attempt: usize) -> etcd_client::Client {
+        let in_use = || self.members.lock().expect("a panic ends the process");
+        let mut members = Arc::clone(&in_use());
+        if let Some((made_with, credentials)) = members.certificates.as_ref().zip(credentials::installed())
+            && !Arc::ptr_eq(made_with, &credentials.certificates())
+            && let Ok(Ok(renewed)) = self.runtime.spawn(Members::new(self.urls.clone())).await
+        {
+            members = Arc::new(renewed);
+            *in_use() = Arc::clone(&members);
+        }
+        members.clients[attempt % self.len()].clone()
     }
 
     pub(super) fn attempt(&self) -> usize {
@@ -136,8 +172,9 @@ impl Endpoints {
         let rounds = self.failures_in_a_row.load(Ordering::Relaxed) / self.len() as u32;
         let doublings = rounds.max(self.doublings.load(Ordering::Relaxed)).min(DOUBLINGS_MAX);
         let timeout = if size == Size::Bulky { BULKY_TIMEOUT } else { self.timeout * (1 << doublings) };
+        let member = self.member(attempt).await;
         let answer = tokio::select! {
-            answer = tokio::time::timeout(timeout, call(self.members[attempt % self.len()].clone())) => answer,
+            answer = tokio::time::timeout(timeout, call(member)) => answer,
             () = self.given_up(attempt), if size == Size::Bulky => {
                 return Err(Error::Unknown("its member has stopped answering".into()));
             }

@@ -1,0 +1,159 @@
+//! How TLS is spoken with one set of certificates: who is shown which, and who counts as a node.
+
+use std::sync::Arc;
+
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme, SupportedCipherSuite,
+};
+use security::Description;
+
+use super::certificates::{Certificates, provider};
+
+/// A node offers this protocol when it calls, so that it is shown the certificate that it trusts.
+const NODE_PROTOCOL: &[u8] = b"ledgerline-node";
+/// For a proxy that ends TLS, and would refuse a caller with no protocol that it knows.
+const HTTP_PROTOCOL: &[u8] = b"http/1.1";
+
+/// Who may complete a handshake on a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Callers {
+    /// Only holders of a node's certificate.
+    Nodes,
+    /// Anyone. They must then show a token.
+    Anyone,
+}
+
+pub(super) struct Configs {
+    pub certificates: Arc<Certificates>,
+    pub client: Arc<ClientConfig>,
+    /// For nodes, and for anyone.
+    servers: Option<[Arc<ServerConfig>; 2]>,
+}
+
+impl Configs {
+    pub fn new(certificates: Certificates) -> Result<Self, Error> {
+        let provider = Arc::new(preferring_unlimited_ciphers());
+        // This is for the etcd client. It fails only if one is installed already, which serves as well.
+        provider.as_ref().clone().install_default().ok();
+        let client =
+            ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+        let client = client.with_root_certificates(certificates.roots());
+        let Some(node) = &certificates.node else {
+            let client = Arc::new(client.with_no_client_auth());
+            return Ok(Self { certificates: Arc::new(certificates), client, servers: None });
+        };
+        let mut client = client.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(node.key.clone())));
+        client.alpn_protocols = vec![NODE_PROTOCOL.into(), HTTP_PROTOCOL.into()];
+        let server = |callers| {
+            let name = certificates.name_of_nodes().map(String::from);
+            let verifier = NodeVerifier { authorities: certificates.verifier()?, name, callers };
+            let public = certificates.server.as_ref().filter(|_| callers == Callers::Anyone).unwrap_or(node);
+            let mut config = ServerConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(Arc::new(verifier))
+                .with_cert_resolver(Arc::new(Faces {
+                    to_nodes: node.key.clone(),
+                    to_others: public.key.clone(),
+                }));
+            config.ignore_client_order = true;
+            Ok::<_, Error>(Arc::new(config))
+        };
+        let servers = Some([server(Callers::Nodes)?, server(Callers::Anyone)?]);
+        Ok(Self { certificates: Arc::new(certificates), client: Arc::new(client), servers })
+    }
+
+    pub fn server(&self, callers: Callers) -> Option<Arc<ServerConfig>> {
+        self.servers
+            .as_ref()
+            .map(|[nodes, anyone]| if callers == Callers::Nodes { nodes } else { anyone }.clone())
+    }
+}
+
+/// TLS 1.2 cannot change its keys, so with AES a connection is ended after 2^24 records, which a busy one sends in hours.
+/// ChaCha20 has no such limit.
+fn preferring_unlimited_ciphers() -> CryptoProvider {
+    let mut provider = provider();
+    provider.cipher_suites.sort_by_key(|suite| match suite {
+        SupportedCipherSuite::Tls12(suite) => suite.common.confidentiality_limit < u64::MAX,
+        SupportedCipherSuite::Tls13(suite) => {
+            suite.common.suite == CipherSuite::TLS13_CHACHA20_POLY1305_SHA256
+        }
+    });
+    provider
+}
+
+#[derive(Debug)]
+struct Faces {
+    to_nodes: Arc<CertifiedKey>,
+    to_others: Arc<CertifiedKey>,
+}
+
+impl ResolvesServerCert for Faces {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_node =
+            hello.alpn().is_some_and(|mut offered| offered.any(|protocol| protocol == NODE_PROTOCOL));
+        Some(if is_node { &self.to_nodes } else { &self.to_others }.clone())
+    }
+}
+
+/// Lets a caller show a node's certificate, and no other. So whoever has shown one is a node.
+#[derive(Debug)]
+struct NodeVerifier {
+    authorities: Arc<dyn ClientCertVerifier>,
+    name: Option<String>,
+    callers: Callers,
+}
+
+impl ClientCertVerifier for NodeVerifier {
+    fn client_auth_mandatory(&self) -> bool {
+        self.callers == Callers::Nodes
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.authorities.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let verified = self.authorities.verify_client_cert(certificate, intermediates, now)?;
+        match &self.name {
+            Some(name) if !Description::of(certificate).is_some_and(|it| it.names.contains(name)) => {
+                Err(Error::General(format!("the certificate is no node's, since it lacks the name {name}")))
+            }
+            Some(_) | None => Ok(verified),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authorities.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.authorities.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.authorities.supported_verify_schemes()
+    }
+}

@@ -1,0 +1,193 @@
+//! The process's certificates and token keys.
+//!
+//! They are installed once, for the whole process, and every socket in this crate consults them. So with
+//! credentials there is no way to open a port or a connection in the clear by forgetting an argument.
+//!
+//! A node reads its folder again every second. Each file counts by itself, so a bad one keeps no other change from
+//! taking effect.
+
+mod certificates;
+mod configs;
+mod files;
+mod keys;
+mod shared_files;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
+use std::time::Duration;
+use std::{io, thread};
+
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ServerConfig};
+use security::{TokenKeys, Validity};
+
+pub use self::certificates::Certificates;
+pub use self::configs::Callers;
+use self::configs::Configs;
+pub use self::files::*;
+use self::keys::KeyFiles;
+pub use self::shared_files::SharedFiles;
+use crate::Clock;
+
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
+
+static INSTALLED: OnceLock<Credentials> = OnceLock::new();
+
+pub struct Credentials {
+    dir: PathBuf,
+    tls: RwLock<Arc<Configs>>,
+    token_keys: RwLock<Arc<TokenKeys>>,
+    /// What was wrong with the folder when it was last read.
+    faults: Mutex<BTreeSet<String>>,
+    shared_files: Mutex<Option<SharedFiles>>,
+}
+
+/// `None` in a process without security.
+pub fn installed() -> Option<&'static Credentials> {
+    INSTALLED.get()
+}
+
+/// Loads a host's folder, or a client's, which holds only the authority's certificate.
+pub fn install(dir: &Path) -> Result<&'static Credentials, CredentialsError> {
+    if let Some(earlier) = installed() {
+        let reason = format!("this process already uses {}", earlier.dir.display());
+        let is_same = earlier.dir == dir
+            || earlier.dir.canonicalize().is_ok_and(|own| dir.canonicalize().is_ok_and(|it| it == own));
+        return if is_same { Ok(earlier) } else { Err(CredentialsError::new(dir, reason)) };
+    }
+    let certificates = Certificates::read(dir, Clock::start().now().wall)?;
+    let tls =
+        RwLock::new(Arc::new(Configs::new(certificates).map_err(|error| CredentialsError::new(dir, error))?));
+    Ok(INSTALLED.get_or_init(|| Credentials {
+        dir: dir.into(),
+        tls,
+        token_keys: RwLock::default(),
+        faults: Mutex::default(),
+        shared_files: Mutex::default(),
+    }))
+}
+
+/// A command-line client's token. It comes from the environment, since arguments are there for all to see.
+pub fn client_token() -> Option<String> {
+    let token = installed().and_then(|_| std::env::var("LEDGERLINE_TOKEN").ok())?;
+    Some(security::bare_token(&token).to_owned())
+}
+
+/// `url`, with `https` for `http` in a process that has credentials.
+pub fn secured(url: &str) -> String {
+    match url.strip_prefix("http://").filter(|_| installed().is_some()) {
+        Some(rest) => format!("https://{rest}"),
+        None => url.to_owned(),
+    }
+}
+
+impl Credentials {
+    /// Makes this process a node: it loads the token keys, and follows the folder from now on.
+    pub fn serve(&'static self) -> Result<(), CredentialsError> {
+        static IS_SERVING: OnceLock<()> = OnceLock::new();
+        if !self.certificates().is_node() {
+            return Err(CredentialsError::new(
+                &self.dir,
+                "it has no node's certificate; give the host's own folder",
+            ));
+        }
+        if IS_SERVING.set(()).is_err() {
+            return Ok(());
+        }
+        let mut files = KeyFiles::open(&self.dir)?;
+        self.reload(&mut files);
+        thread::spawn(move || {
+            loop {
+                thread::sleep(RELOAD_EVERY);
+                self.reload(&mut files);
+            }
+        });
+        Ok(())
+    }
+
+    fn reload(&self, files: &mut KeyFiles) {
+        let mut faults = Vec::new();
+        let own = files.reload(&mut faults).own;
+        self.change_token_keys(|keys| keys.own = own);
+        let in_use = self.certificates();
+        let certificates = in_use.reload(&self.dir, Clock::start().now().wall, &mut faults);
+        if certificates != *in_use
+            && let Err(error) = self.take_up(certificates)
+        {
+            faults.push(CredentialsError::new(&self.dir, error));
+        }
+        let faults: BTreeSet<_> = faults.iter().map(ToString::to_string).collect();
+        let mut known = lock(&self.faults);
+        for fault in faults.difference(&known) {
+            tracing::warn!("{fault}");
+        }
+        *known = faults;
+    }
+
+    fn take_up(&self, certificates: Certificates) -> io::Result<()> {
+        let configs = Arc::new(Configs::new(certificates).map_err(io::Error::other)?);
+        if let Some(files) = &mut *lock(&self.shared_files) {
+            files.update(&configs.certificates)?;
+        }
+        *self.tls.write().expect("a panic ends the process") = configs;
+        tracing::info!("new connections use the certificates that are now in {}", self.dir.display());
+        Ok(())
+    }
+
+    /// The certificates in use. It is another `Arc` once any has been renewed.
+    pub fn certificates(&self) -> Arc<Certificates> {
+        self.configs().certificates.clone()
+    }
+
+    /// Files for a child process, which always hold the certificates in use.
+    pub fn share_files<T>(&self, use_them: impl FnOnce(&SharedFiles) -> T) -> io::Result<T> {
+        let mut files = lock(&self.shared_files);
+        Ok(use_them(match &mut *files {
+            Some(files) => files,
+            none => none.insert(SharedFiles::new(&self.certificates())?),
+        }))
+    }
+
+    pub fn token_keys(&self) -> Arc<TokenKeys> {
+        self.token_keys.read().expect("a panic ends the process").clone()
+    }
+
+    /// Changes what tokens are judged by, for new connections and for those that are open.
+    pub fn change_token_keys(&self, change: impl FnOnce(&mut TokenKeys)) {
+        change(Arc::make_mut(&mut self.token_keys.write().expect("a panic ends the process")));
+    }
+
+    /// How many files of the folder cannot be used.
+    pub(crate) fn fault_count(&self) -> usize {
+        lock(&self.faults).len()
+    }
+
+    /// Fails once callers would refuse this node's certificate for its age.
+    pub(crate) fn check_expiry(&self) -> Result<(), String> {
+        let now = Clock::start().now().wall;
+        let has_expired = |(_, validity): &(_, Option<Validity>)| validity.is_some_and(|it| it.until < now);
+        match self.certificates().validities().into_iter().find(has_expired) {
+            Some((file, _)) => Err(format!("{} has expired; renew it", self.dir.join(file).display())),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn server(&self, callers: Callers) -> io::Result<Arc<ServerConfig>> {
+        self.configs().server(callers).ok_or_else(|| io::Error::other("a server needs a node's certificate"))
+    }
+
+    /// How to call `host:port`, and the name that its certificate must have.
+    pub(crate) fn client(&self, address: &str) -> io::Result<(Arc<ClientConfig>, ServerName<'static>)> {
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+        Ok((self.configs().client.clone(), ServerName::try_from(host.to_owned()).map_err(io::Error::other)?))
+    }
+
+    fn configs(&self) -> Arc<Configs> {
+        self.tls.read().expect("a panic ends the process").clone()
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}

@@ -1,0 +1,52 @@
+//! The certificates in use, as files for etcd.
+//!
+//! etcd reads its certificate at every handshake. From the folder itself it would pass over a block behind a byte-order
+//! mark, and meet a renewal half done. These files are in memory, so that no key is copied to a disk.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{DupFlags, dup3};
+
+use super::certificates::Certificates;
+
+pub struct SharedFiles {
+    /// This process's folder in /proc.
+    process: PathBuf,
+    /// The authorities, and then the certificate together with its key.
+    files: [OwnedFd; 2],
+}
+
+impl SharedFiles {
+    pub(super) fn new(certificates: &Certificates) -> io::Result<Self> {
+        Ok(Self { process: std::fs::canonicalize("/proc/self")?, files: files_of(certificates)? })
+    }
+
+    /// Each path leads to its new contents in one step.
+    pub(super) fn update(&mut self, certificates: &Certificates) -> io::Result<()> {
+        for (new, old) in files_of(certificates)?.iter().zip(&mut self.files) {
+            dup3(new, old, DupFlags::CLOEXEC)?;
+        }
+        Ok(())
+    }
+
+    /// Those of the authorities, and of the certificate with its key.
+    pub fn paths(&self) -> [PathBuf; 2] {
+        self.files.each_ref().map(|file| self.process.join(format!("fd/{}", file.as_raw_fd())))
+    }
+}
+
+fn files_of(certificates: &Certificates) -> io::Result<[OwnedFd; 2]> {
+    let node = certificates.node.as_ref().ok_or_else(|| io::Error::other("only a node has a certificate"))?;
+    let file_with = |text: String| {
+        let mut file = File::from(memfd_create("certificates", MemfdFlags::CLOEXEC)?);
+        file.write_all(text.as_bytes()).map(|()| OwnedFd::from(file))
+    };
+    Ok([
+        file_with(certificates.authority_pem())?,
+        file_with(format!("{}{}", node.certificate_pem, node.private_key_pem))?,
+    ])
+}
