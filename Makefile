@@ -1,6 +1,7 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build check test long lint rust-tests ci-cases cases known-issues drills promises soak fingerprint replay model fuzz
+.PHONY: build check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
+.PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
 .PHONY: fuzz-guided mutants golden settings fixture demo bench audit client-suites pulsar peers yardstick plots advisories help tools
 
 # A command whose output is filtered must still be able to fail.
@@ -17,20 +18,29 @@ check: tools
 	cargo run --quiet --profile soak --locked -p sim -- --first 0 --seeds 300 | grep -vE '^(\||never reached)'
 
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
-test: lint rust-tests ci-cases
+test: tools
+	scripts/provide java python go chromium promtool strace network haproxy linters python-linters
+	scripts/together 'make lint' 'make test-programs' 'tests/cases/build'
+	scripts/together 'make scenarios' 'make crate-tests' 'make ci-cases'
 
 ## Judge answers at length: every case, the promise check, and 100,000 fresh seeds. It takes half an hour on 32 cores.
-long:
-	$(MAKE) --keep-going cases promises soak PROMISES_FLAGS=--answers-only
+long: build
+	$(MAKE) --keep-going cases promises promises-self-test soak PROMISES_FLAGS=--answers-only
 
-## Run the Rust tests: unit, simulated, and real processes under stock clients.
-rust-tests: tools
-	scripts/provide java python go chromium promtool strace
-	scripts/total cargo test --workspace --locked --no-fail-fast
+# The next three share this one build, which any other choice of packages would repeat with other features.
+test-programs: tools
+	cargo test --workspace --locked --no-run
 
-## Run the cases that tests/cases/ci.txt lists, on the build that the Rust tests make anyway.
-ci-cases: tools
-	cargo test --quiet --workspace --locked --no-run
+## Run the Rust tests that break real processes under stock clients.
+scenarios: tools
+	scripts/total cargo test --workspace --locked --no-fail-fast --test cluster
+
+## Run all the other Rust tests.
+crate-tests: tools
+	scripts/total cargo test --workspace --locked --no-fail-fast -- --skip scenarios::
+
+## Run the cases that tests/cases/ci.txt lists, on the debug build.
+ci-cases: test-programs
 	tests/cases/run target/debug/ledgerline --ci
 
 ## Run the black-box cases, each of which once showed a bug: make cases CASES='topics admin/late-skip'.
@@ -119,6 +129,10 @@ MINUTES ?= 2
 promises: $(if $(BINARY),,build)
 	tools/promises/check $(or $(BINARY),target/release/ledgerline) $(if $(SEED),--seed $(SEED)) --minutes $(MINUTES) $(PROMISES_FLAGS) $(SCENARIOS)
 
+## Show that each check of the promise check can fail, and that no excuse covers what merely looks alike.
+promises-self-test: build
+	tools/promises/check target/release/ledgerline --self-test
+
 ## Run five clients' own test suites against standalone: make client-suites SUITES='go node'. See tools/client-suites.
 client-suites: build
 	@scripts/provide python3 go client-suites
@@ -159,13 +173,14 @@ advisories:
 help:
 	@awk '/^## / { text = substr($$0, 4) } /^[a-z-]+:/ && text { sub(/:.*/, ""); printf "%-14s %s\n", $$0, text; text = "" }' Makefile
 
+# In a folder of its own, it need not wait for a build.
 ## Check the formatting, and deny every warning of clippy, rustdoc, ruff and mypy.
 lint: tools
 	scripts/provide linters
 	scripts/lint-python
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked
+	cargo clippy --target-dir target/lint --workspace --all-targets --locked -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --target-dir target/lint --workspace --no-deps --locked
 
 tools:
 	@scripts/provide compiler etcd

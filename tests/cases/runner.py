@@ -21,7 +21,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 FAMILIES = sorted(path.parent.name for path in HERE.glob("*/cases.py"))
-CORES_PER_CASE = 4
+CORES_PER_CASE = 2
 JVM_FILES = "/tmp/hsperfdata_root"
 
 Expectation = namedtuple("Expectation", "is_certain message")
@@ -117,7 +117,7 @@ def main(words):
     names = list(dict.fromkeys(name for word in words for name in chosen(word)) if words else cases)
     if os.environ.get("CONTROL") == "1":
         expected = {}
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))) as pool:
+    with ThreadPoolExecutor(int(os.environ.get("JOBS", max(2, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))) as pool:
         passes = list(pool.map(lambda name: run_apart(name, cases[name], expected.get(name)), names))
     print(f"Cases: {sum(passes)} passed, {len(passes) - sum(passes)} failed")
     return not all(passes)

@@ -12,6 +12,8 @@ use rustix::fs::{FlockOperation, flock};
 /// All slots lie below 32768, where Linux starts picking ports for outgoing connections.
 const FIRST_PORT: u16 = 28000;
 const PORTS_PER_SLOT: u16 = 160;
+/// A cluster under test mostly waits, and with one at a time a small machine would take over an hour.
+const FEWEST_SLOTS: usize = 2;
 const MOST_SLOTS: usize = 24;
 const CORES_PER_SLOT: usize = 2;
 
@@ -24,7 +26,7 @@ impl Slot {
     /// Waits its turn, however long the other tests take.
     pub fn acquire() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let wanted = (cores / CORES_PER_SLOT).clamp(1, MOST_SLOTS);
+        let wanted = (cores / CORES_PER_SLOT).clamp(FEWEST_SLOTS, MOST_SLOTS);
         loop {
             let mut held_by_tests = 0;
             for base_port in (FIRST_PORT..).step_by(PORTS_PER_SLOT.into()).take(MOST_SLOTS) {
