@@ -180,7 +180,7 @@ lint: tools
 	scripts/lint-python
 	cargo fmt --all --check
 	cargo clippy --target-dir target/lint --workspace --all-targets --locked -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc --target-dir target/lint --workspace --no-deps --locked
+	RUSTDOCFLAGS="-D warnings" cargo doc --target-dir target/lint --workspace --no-deps --locked --keep-going
 
 tools:
 	@scripts/provide compiler etcd

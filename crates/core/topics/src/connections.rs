@@ -121,7 +121,7 @@ impl Connections {
         self.by_client.entry(client).or_default().host = Host(SipHasher13::new().hash(address) as u32);
     }
 
-    /// The client's host, if its consumers [can skip messages](crate::quirks::SkipWatch) when they reconnect.
+    /// The client's host, if its consumers can skip messages (`SkipWatch`) when they reconnect.
     pub fn host_that_sorts(&self, client: ClientId) -> Option<Host> {
         let connection = self.by_client.get(&client)?;
         connection.habits.needs_quiet_before_eviction.then_some(connection.host)
