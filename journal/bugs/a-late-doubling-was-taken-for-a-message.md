@@ -6,7 +6,7 @@ during its first ten messages, and its topic was unloaded after the next. That h
 **Cause.** Such a queue starts at one, and doubles when a message is handed over, but not while three quarters of the client's memory are in use. That doubling grants one permit, as a message does. The broker watched for it only
 during the first two entries. A later one was counted for the next entry if that had been sent in between, so the client held two, and discarded one when it reconnected.
 
-**Fix.** A queue of one is watched for as long as it stays one (`subscription/pace.rs`). The client grants the doubling right after the message that brings it about, so beyond the first two entries the broker waits only 10 ms.
+**Fix.** A queue of one is watched for as long as it stays one (`quirks/empty_queue.rs`). The client grants the doubling right after the message that brings it about, so beyond the first two entries the broker waits only 10 ms.
 
 **Cost.** A consumer that has sought to an ID, and has a fixed queue of one or none at all, gets at most 100 entries a second unless its acks come sooner.
 Release 0.21 got about 85, where it had got over 300. No reader and no other consumer is affected.

@@ -10,7 +10,7 @@ once it had acked that entry. An entry that is nacked is not acked until it has 
 - A grant as large as the queue, after another large one, is taken for a doubling. The simulator's client grants for a whole batch at once, and so brought that about with a queue of four. The real client counts the messages that it hands over
   one by one. From its source, it can do the same only with a queue of two or three, when two of its threads count at the same moment. So the simulator's client is coarser than the real one, but it was left as it is.
 
-**Fix.** Housekeeping has two more signs of a wrong count (`subscription/pace.rs`). If either holds at two looks while permits are still owed, the consumer is sent away. That resets its count, and loses nothing, since its queue is empty.
+**Fix.** Housekeeping has two more signs of a wrong count (`quirks/empty_queue.rs`). If either holds at two looks while permits are still owed, the consumer is sent away. That resets its count, and loses nothing, since its queue is empty.
 
 - It has given back an entry of one message, so it has handed over all of it.
 - It has made a grant that is smaller than a step, so its queue is shorter than the broker believes.

@@ -11,7 +11,7 @@
 
 **Cause.** Dispatch treated each chunk as a message, but for keeping those of a Shared subscription with one consumer.
 
-**Fix.** A chunked message has its place at its last chunk (`subscription/send_chunks.rs`). Earlier chunks count as acked once they are passed. When
+**Fix.** A chunked message has its place at its last chunk (`subscription/dispatcher/send_chunks.rs`). Earlier chunks count as acked once they are passed. When
 the last is sent, they all go with it, in a row, and may overdraw the consumer's permits as a batch does. If their places are not remembered, as
 after a takeover, a seek or a nack, they are searched for backwards. So it does not matter how producers interleave, an unfinished message is
 never shown, and a client's ack of a part does no harm. The retention keeps a message's first chunks until its last is acked

@@ -9,7 +9,7 @@ network healed it read those old answers, took the entries for new, and delivere
 
 **Fix.** A durable subscription of a topic with a time to live sends nothing unless its broker is known to have owned the shard within that time. Every
 confirmed publish shows that anyway. Otherwise the subscription waits for a barrier, which a deposed owner cannot pass (`waits_for_renewal` in
-`topics/src/subscription/dispatch.rs`).
+`topics/src/subscription/dispatcher/dispatch.rs`).
 
 Our first fix measured that time by the lane's own clock, which stands still while the process is paused. So an owner that was paused, and not cut off,
 still delivered late, in 1 of 40,000 seeds. It now uses the wall clock, as the time to live itself does.

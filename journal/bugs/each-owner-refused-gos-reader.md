@@ -6,7 +6,7 @@
 moves before the reader asks again, the next owner refuses it too. Every refusal doubles the client's backoff, up to a minute, and so makes another move in between more likely. One reader was refused by
 four owners in a row.
 
-**Fix.** The refusal is saved with the reader's place (`was_refused` in `topic/places.rs`). It does not wait for that, since a note that is lost costs only one more refusal. The next attach withdraws the note, and is
+**Fix.** The refusal is saved with the reader's place (`was_refused` in `places.rs`). It does not wait for that, since a note that is lost costs only one more refusal. The next attach withdraws the note, and is
 answered only once that is durable, or the reconnection after it would skip an entry. A seek also empties the reader's queue, but that is not saved: if the owner dies, the reader may never hear that it has sought.
 
 **Cost.** One more byte in a reader's place, and up to two more commits at each reconnection of a Go reader.

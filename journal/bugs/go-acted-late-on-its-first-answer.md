@@ -7,14 +7,14 @@ entry 18 went to another consumer 11 s later. A cumulative ack would have lost i
 The dispatcher then drops the entry in its hand, and grants a whole queue of permits. The owner counted on the first grant coming before the second answer. Here it came 65 ms after that,
 and 203 ms after its own answer. The owner took it for the second and delivered. The second grant came 100 ms later, and the entry in hand was gone.
 
-**Fix.** The owner counts its answers to a consumer's subscribes in a row, and delivers only once each has had its grant (`subscription/second_attach.rs`). Only one of those grants counts, since a queue that is granted twice overflows (`topics/go-grants-twice`). That holds also if
+**Fix.** The owner counts its answers to a consumer's subscribes in a row, and delivers only once each has had its grant (`quirks/second_attach.rs`). Only one of those grants counts, since a queue that is granted twice overflows (`topics/go-grants-twice`). That holds also if
 the client subscribes twice by itself, on a Shared subscription too.
 
 A consumer without a queue grants nothing for an answer, but one permit for each call, and so looks like one whose queue is one long. So a wait that began with a grant of one permit ends after a second, and any other
 after 20 s. In both cases the client must first answer a ping, so that a pause of its process does not use the time up.
 
 The first form of this fix counted only on one connection, and a client whose goroutines were delayed by up to 400 ms still skipped a message in 8 of 48 consumers, against 33 before. The client closes a connection on which
-any subscribe is told to try again, as a reader's is, and a grant then came on the next one. So the lane remembers a consumer that leaves with answers unheeded (`shared/unheeded.rs`). Those grants may have been lost, so they too are awaited for only a second.
+any subscribe is told to try again, as a reader's is, and a grant then came on the next one. So the lane remembers a consumer that leaves with answers unheeded (`quirks/unheeded_answers.rs`). Those grants may have been lost, so they too are awaited for only a second.
 The same client then skipped nothing in one run of 48 consumers.
 
 **What the fix broke at first.** Three waits were for grants that could not come, and stock clients met each.

@@ -7,7 +7,7 @@ queue's first entry. So it discards the entry that it held apart from the queue,
 
 No broker can undo that. Nothing that it sends lowers a consumer's start ID, and a message could pass only under another ID. The start ID stays put only if the queue is empty at each reconnection, which a crash can bring at any moment.
 
-**Fix.** The broker keeps that queue empty (`subscription/pace.rs`). It sends such a consumer an entry only once the client has handed the last one over. Acks cannot show that: they are grouped for 100 ms, and an application
+**Fix.** The broker keeps that queue empty (`quirks/empty_queue.rs`). It sends such a consumer an entry only once the client has handed the last one over. Acks cannot show that: they are grouped for 100 ms, and an application
 may ack much later. Permits can. The client counts each message that it hands over or passes over, and grants the count when that reaches half of its queue. So each entry follows a batch of empty messages, all marked as acked, which is just
 so long that the entry's last message completes a grant. The client passes over them before any interceptor sees them, and they have no ID that could be acked.
 
@@ -21,7 +21,7 @@ A queue of over 131,072 would need too much padding, so that consumer's seek to 
 A client that cannot read an entry does not count it. Once it has acked that entry, or given back an encrypted one, and still owes permits at two looks of housekeeping, it is sent away, which resets its count.
 So is one [whose queue has shrunk](a-paced-consumer-stalled-after-a-nack.md).
 
-The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/seekers.rs`). So every later owner knows, and a restarted application
+The broker learns of the start ID at the seek, and saves it until the consumer has been given [a mark](a-go-restart-was-taken-for-a-return.md) that holds it (`operations/kept_start.rs`). So every later owner knows, and a restarted application
 is not slowed. The consumer's own seek to a time before that ID fails with an error, and it goes on where it was. An operator's request to go back there is refused, and names the consumer
 (`topics/go-is-rewound-after-a-seek`). At first it was carried out, which closed the consumer for good. The refusal also holds while the consumer is awaited after an eviction or a takeover, for which the subscription saves that ID.
 If another consumer takes the subscription back there, or an operator does while its connection is broken, it is refused with an error that says to create it anew.

@@ -8,7 +8,7 @@ whatever comes before that. In the second form, deliveries of the first attach w
 
 **Fix.** A returning reader is turned away once. Its queue is then empty, so it names the last message that its application took. If that is
 none, it would repeat the wrong ID. So at each attach it gets one entry at a time until an ack shows that its application has taken one
-(`subscription/opening.rs`). That also leaves nothing on the way when two attaches follow each other.
+(`quirks/first_deliveries.rs`). That also leaves nothing on the way when two attaches follow each other.
 
 At first a reader stalled for good if it could not decrypt its first entry, which it gives back and never acks. Giving an entry back now ends the single
 deliveries, so such a reader goes on after its client's minute of delay.

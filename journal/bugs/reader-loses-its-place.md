@@ -7,7 +7,7 @@ unload. `ledgerline consume --latest` skipped too. A reader that was behind the 
 **Cause.** A reader's place was only in its broker's memory, and the reader was trusted to name it again. But the protocol tells a client no place
 until it has had a message, and pulsar-rs always repeats its first subscribe. A new owner also knew of no reader, and trimmed at its first flush.
 
-**Fix.** The state ledger has a place for each reader (`topic/places.rs`, `operations/readers.rs`), which is durable before its attach or its seek is
+**Fix.** The state ledger has a place for each reader (`places.rs`, `operations/readers.rs`), which is durable before its attach or its seek is
 answered. A reader that asks for the same start again goes on from there. Retention waits two minutes for one that is away.
 
 No client says that it is returning, so a place belongs to the token's subject, the two names and the consumer's id together. Its reader must

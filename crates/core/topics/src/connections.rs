@@ -13,7 +13,8 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use siphasher::sip::SipHasher13;
 use smol_str::SmolStr;
 
-use crate::api::{Address, Attachment, ClientId, Events, Habits};
+use crate::api::{Address, Attach, Attachment, ClientId, ConsumerOptions, Events, Habits, PingNumber};
+use crate::quirks::{self, Client, ConsumerQuirks};
 use crate::stored::Host;
 
 const VERSION_CHARS_MAX: usize = 128;
@@ -24,19 +25,11 @@ const LOOKED_UP_MAX: usize = 1024;
 /// The attach may come on another connection, or never. So a lookup is given up after this time and a round trip.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Counts the pings on one connection, from 1.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PingNumber(u64);
-
 #[derive(Debug, Default)]
 struct Connection {
     /// What the client calls itself.
     version: SmolStr,
-    /// The subject of its token. It is empty in a cluster without authentication.
-    subject: SmolStr,
-    habits: Habits,
-    host: Host,
-    serial: u64,
+    client: Client,
     pings_sent: PingNumber,
     pings_answered: PingNumber,
     /// How many other commands came before its latest pong.
@@ -86,7 +79,7 @@ impl Connection {
         if self.absent.len() == DETACHED_MAX && !self.absent.contains_key(&producer) {
             self.absent.pop_first();
         }
-        self.habits.sends_before_answer.then(|| self.absent.entry(producer).or_default())
+        self.client.habits.sends_before_answer.then(|| self.absent.entry(producer).or_default())
     }
 }
 
@@ -113,32 +106,32 @@ impl Connections {
 
     /// A number that no other connection to any lane has had.
     pub(crate) fn serial(&self, client: ClientId) -> u64 {
-        self.by_client.get(&client).map_or(0, |connection| connection.serial)
+        self.by_client.get(&client).map_or(0, |connection| connection.client.serial)
     }
 
     /// The connection comes from the IP address with these bytes.
     pub fn on_located(&mut self, client: ClientId, address: &[u8]) {
-        self.by_client.entry(client).or_default().host = Host(SipHasher13::new().hash(address) as u32);
+        self.by_client.entry(client).or_default().client.host = Host(SipHasher13::new().hash(address) as u32);
     }
 
-    /// The client's host, if its consumers can skip messages (`SkipWatch`) when they reconnect.
+    /// The client's host, if its consumers can skip messages when they reconnect.
     pub fn host_that_sorts(&self, client: ClientId) -> Option<Host> {
         let connection = self.by_client.get(&client)?;
-        connection.habits.needs_quiet_before_eviction.then_some(connection.host)
+        quirks::sorts_apart(connection.client.habits).then_some(connection.client.host)
     }
 
     /// The client has shown a token of this subject.
     pub fn on_authenticated(&mut self, client: ClientId, subject: SmolStr) {
-        self.by_client.entry(client).or_default().subject = subject;
+        self.by_client.entry(client).or_default().client.subject = subject;
     }
 
     /// The client has said what it is.
     pub fn on_connected(&mut self, client: ClientId, version: &str, habits: Habits) {
         let connection = self.by_client.entry(client).or_default();
         connection.version = version.chars().take(VERSION_CHARS_MAX).collect();
-        connection.habits = habits;
+        connection.client.habits = habits;
         self.last_serial = self.last_serial.wrapping_add(1);
-        connection.serial = self.last_serial;
+        connection.client.serial = self.last_serial;
     }
 
     /// Counts a pong, which follows so many other `commands`. One that nothing asked for must not answer a later ping.
@@ -169,7 +162,7 @@ impl Connections {
     /// Notes that a producer which was allowed to send has been detached. If it did send, `sent_at` counts its reconnections.
     pub(crate) fn on_detached(&mut self, producer: Address, sent_at: Option<u64>, was_paused: bool) {
         let Some(connection) = self.by_client.get_mut(&producer.client) else { return };
-        if connection.habits.overtakes_sends && connection.detached.len() < DETACHED_MAX {
+        if connection.client.habits.overtakes_sends && connection.detached.len() < DETACHED_MAX {
             connection.detached.insert(producer.attachment);
         }
         if let Some(absence) = connection.absence(producer.attachment) {
@@ -193,7 +186,7 @@ impl Connections {
     pub(crate) fn take_patience(&mut self, producer: Address, reconnections: u64) -> Patience {
         let Some(connection) = self.by_client.get_mut(&producer.client) else { return Patience::Certain };
         let absence = connection.absent.remove(&producer.attachment).unwrap_or_default();
-        match reconnections.checked_sub(1).filter(|_| connection.habits.sends_before_answer) {
+        match reconnections.checked_sub(1).filter(|_| connection.client.habits.sends_before_answer) {
             Some(last) if absence.sent_at != Some(last) && absence.stray.is_some() => Patience::Lost,
             Some(last) if absence.sent_at != Some(last) || !absence.was_paused => {
                 Patience::Doubtful { stray: absence.stray }
@@ -232,7 +225,8 @@ impl Connections {
 
     /// The client is being told to attach to this topic here.
     pub fn on_lookup(&mut self, client: ClientId, topic: &TopicName, now: Time) {
-        let Some(connection) = self.by_client.get_mut(&client).filter(|it| it.habits.attaches_twice) else {
+        let Some(connection) = self.by_client.get_mut(&client).filter(|it| it.client.habits.attaches_twice)
+        else {
             return;
         };
         if connection.looked_up.len() == LOOKED_UP_MAX {
@@ -297,6 +291,13 @@ impl Connections {
         connection.pings_sent
     }
 
+    /// Pings a consumer's client, and has the consumer resumed at the answer.
+    pub(crate) fn pause(&mut self, address: Address, events: &mut impl Events) -> PingNumber {
+        let ping = self.ping(address.client, events);
+        self.await_pong(address, ping);
+        ping
+    }
+
     /// Notes that a paused producer or consumer waits for the answer to `ping`.
     pub(crate) fn await_pong(&mut self, address: Address, ping: PingNumber) {
         self.by_client.entry(address.client).or_default().paused.insert(ping, address);
@@ -328,12 +329,18 @@ impl Connections {
     }
 
     pub(crate) fn subject(&self, client: ClientId) -> SmolStr {
-        self.by_client.get(&client).map(|connection| connection.subject.clone()).unwrap_or_default()
+        self.by_client.get(&client).map(|connection| connection.client.subject.clone()).unwrap_or_default()
+    }
+
+    /// The workarounds for a consumer that asks to attach.
+    pub(crate) fn quirks_of(&self, attach: &Attach, request: &ConsumerOptions) -> ConsumerQuirks {
+        let (connection, unknown) = (self.by_client.get(&attach.address.client), Client::default());
+        ConsumerQuirks::new(attach, request, connection.map_or(&unknown, |connection| &connection.client))
     }
 
     /// What may be assumed of a connection's client.
     pub fn habits(&self, client: ClientId) -> Habits {
-        self.by_client.get(&client).map(|connection| connection.habits).unwrap_or_default()
+        self.by_client.get(&client).map(|connection| connection.client.habits).unwrap_or_default()
     }
 }
 

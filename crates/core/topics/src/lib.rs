@@ -15,10 +15,12 @@
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.
 //! - `backlog/` weighs what a subscription has not acked.
-//! - `subscription/` is one subscription, with its cursor, its consumers and their dispatch.
+//! - `subscription/` is one subscription, with its consumers, its dispatcher and its seek.
 //! - `log/` is what waits for the log.
 //! - `shared/` is what all the shards of a lane have in common.
 //! - `deduplication/` tells a resend from a new message, with the help of `connections.rs`.
+//! - `quirks/` has the workarounds for stock clients, one in each file.
+//! - `cursor/` is what a subscription has acked, and `places.rs` where each reader is.
 //! - `entries/` knows where a topic's entries are and when they were stored.
 //! - `api/`, `settings.rs` and `stored.rs` are plain values.
 
@@ -29,6 +31,7 @@ mod api;
 mod attendance;
 mod backlog;
 mod connections;
+mod cursor;
 mod deduplication;
 mod entries;
 #[cfg(test)]
@@ -36,6 +39,7 @@ mod golden;
 mod ledger_list;
 mod log;
 mod operations;
+mod places;
 mod quirks;
 mod settings;
 mod shard;

@@ -14,11 +14,6 @@ pub const MEMORY_POLL: Duration = Duration::from_millis(500);
 pub const CLOCK_POLL: Duration = Duration::from_secs(10);
 /// What a slow consumer has not taken from the tail cache is dropped after once or twice this time.
 pub const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A client that attaches a consumer twice in a row needs only a lookup in between, which usually takes far less than this.
-pub const SECOND_ATTACH: Duration = Duration::from_millis(100);
-/// A client that is still sorting messages into its queue when it is sent on can lose their order. So before an eviction
-/// that is planned, it is sent nothing for this long.
-pub const QUIET: Duration = Duration::from_millis(400);
 /// The longest that a client waits before it reconnects. A consumer that is further behind is reading a backlog.
 pub const CLIENT_BACKOFF: Duration = Duration::from_secs(60);
 /// How long after a takeover the last owner's clients are awaited. Stock clients take up to 90 s to find that a broker is silent.

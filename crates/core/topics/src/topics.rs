@@ -13,8 +13,8 @@ use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    acknowledge, attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, errands, handover,
-    invariants, log_events, operator, publish, report, requests, retention,
+    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, errands, handover, invariants,
+    log_events, operator, permits, publish, report, requests, retention,
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -200,7 +200,7 @@ impl Topics {
 
     /// Goes on delivering to a connection that was congested.
     pub fn client_drained(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Events>) {
-        acknowledge::client_drained(&mut self.shard, client, cx);
+        permits::client_drained(&mut self.shard, client, cx);
     }
 
     /// Carries out an operator's request, whose outcome appears in [`Shared::outcomes`]. The shard must be ready.

@@ -8,6 +8,7 @@ mod habits;
 mod labels;
 mod message_id;
 mod options;
+mod ping;
 mod refusal;
 mod request;
 
@@ -20,5 +21,6 @@ pub use self::message_id::MessageId;
 pub use self::options::{
     Access, Attach, ConsumerOptions, Mark, NAME_BYTES_MAX, ProducerOptions, Role, StartAt, SubscriptionKind,
 };
+pub use self::ping::PingNumber;
 pub use self::refusal::{Refusal, RefusalKind};
 pub use self::request::{Ack, BatchIndex, EntryPart, Redeliver, Request, SeekTarget};

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use super::span::{Detail, Size, Span, Sum, overlap, weigh_each};
 use crate::api::Weight;
+use crate::cursor::Cursor;
 use crate::entries::{Chain, Offset, Window};
-use crate::subscription::Cursor;
 
 #[derive(Debug, Default)]
 pub struct Sizes {

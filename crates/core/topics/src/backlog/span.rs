@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crate::api::Weight;
+use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset};
-use crate::subscription::Cursor;
 
 /// A cursor answers for this many entries at once, from a multiple of it.
 pub const WORD: u64 = u64::BITS as u64;

@@ -7,8 +7,9 @@ use std::ops::Range;
 use super::sizes::{Sizes, Standing};
 use super::span::{Detail, Size, Span, Sum, WORD, overlap, total_of, total_where};
 use crate::api::Weight;
+use crate::cursor::Cursor;
 use crate::entries::{Entries, Offset};
-use crate::subscription::{Cursor, Subscription};
+use crate::subscription::Subscription;
 
 /// A span may misjudge this part of the bytes that follow it, which a cursor inside it has yet to ack.
 const ERROR_DIVISOR: u64 = 16;
@@ -41,8 +42,9 @@ impl Sizes {
         }
         let durable = || subscriptions.iter().filter(|subscription| subscription.durable);
         let needs = Needs::of(durable().map(AsRef::as_ref), entries);
-        let held =
-            LazyCell::new(|| durable().flat_map(|each| each.held()).map(|offset| offset / WORD).collect());
+        let held = LazyCell::new(|| {
+            durable().flat_map(|each| each.dispatcher.held()).map(|offset| offset / WORD).collect()
+        });
         let old = std::mem::take(&mut self.spans);
         let left = old.iter().map(Span::total).sum::<Weight>() + total_of(&self.fresh);
         let mut tidier = Tidier { spans: Vec::new(), needs, held, left: left.bytes, gapped_words: 0 };
@@ -79,7 +81,8 @@ impl<'a> Needs<'a> {
         for subscription in subscriptions {
             let (cursor, frontier) = (&subscription.cursor, subscription.cursor.acked_end());
             needs.frontiers.push(frontier);
-            let in_flight = frontier..subscription.read_end().min(frontier + IN_FLIGHT_ENTRIES_MAX);
+            let in_flight =
+                frontier..subscription.dispatcher.read_end().min(frontier + IN_FLIGHT_ENTRIES_MAX);
             if !in_flight.is_empty() {
                 needs.in_flight.push(in_flight);
             }

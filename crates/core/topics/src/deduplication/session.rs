@@ -7,8 +7,8 @@ use super::naming::Naming;
 use super::numbers::Numbers;
 use super::quirks::SessionQuirks;
 use super::tally::Tally;
-use crate::api::{Address, Events};
-use crate::connections::{Connections, PingNumber};
+use crate::api::{Address, Events, PingNumber};
+use crate::connections::Connections;
 use crate::entries::Offset;
 
 /// Beyond this many fingerprints in doubt, a pong no longer counts receipts as read. That is twice a watch for stragglers.

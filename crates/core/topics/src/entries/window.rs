@@ -44,6 +44,11 @@ pub struct CachedEntry {
 }
 
 impl CachedEntry {
+    /// Whether it is a chunk that others of its message follow.
+    pub fn is_early_chunk(&self) -> bool {
+        self.summary.is_chunk && metadata_of(&self.body).chunk.is_some_and(|chunk| !chunk.is_last())
+    }
+
     pub fn parse(payload: Payload) -> Self {
         let body = body_of(payload);
         let summary = Summary::of(&metadata_of(&body));

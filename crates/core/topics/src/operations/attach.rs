@@ -3,7 +3,6 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::readers::Arrival;
 use super::{attach_consumer, attach_producer, detach, holds, rivals};
 use crate::api::{
     Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
@@ -11,6 +10,7 @@ use crate::api::{
 use crate::attendance::Clients;
 use crate::deduplication::Naming;
 use crate::log::Action;
+use crate::quirks::ArrivingReader;
 use crate::settings::RIVAL_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
@@ -48,10 +48,13 @@ pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
     }
     renew_name(shard, attach, cx.shared);
     if let Role::Consumer(options) = &attach.role
-        && let Some(reader) = Arrival::of(attach, options, cx.shared)
+        && let Some(reader) =
+            ArrivingReader::of(attach, options, &cx.shared.connections.quirks_of(attach, options))
         && let Some(ledger) = shard.table.find(&attach.topic)
+        && let topic = &mut shard.table[ledger]
+        && reader.renew(&mut topic.places, &topic.entries.chain)
     {
-        reader.renew(shard, ledger, cx.now);
+        shard.writer.touch(ledger, cx.now);
     }
     let bytes = ATTACHMENT_BYTES + attach.kept_bytes();
     let namespace = attach.topic.namespace();
@@ -195,9 +198,12 @@ fn count_steps(shard: &Shard, attach: &Attach, cx: &mut Context<impl Log, impl E
         }
         (Some(topic), Role::Consumer(options)) => {
             let asked = options.key_ranges.as_ref().map_or(0, Vec::len);
-            let rivals =
-                topic.subscriptions.named(&options.subscription).into_iter().flat_map(|it| &it.consumers);
-            asked + rivals.map(|rival| 4 + 4 * rival.ranges.len()).sum::<usize>() / VISITS_PER_STEP
+            let rivals = topic
+                .subscriptions
+                .named(&options.subscription)
+                .into_iter()
+                .flat_map(|it| it.consumers.iter());
+            asked + rivals.map(|rival| 4 + 4 * rival.keys.ranges().len()).sum::<usize>() / VISITS_PER_STEP
         }
     };
     cx.shared.budgets.effort.spend(|| attach.topic.namespace(), ATTACH_STEPS + steps);

@@ -7,7 +7,6 @@
 //! that nobody comes for costs nothing for long.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use ledger::log::Log;
 use ledger::{LedgerId, Now};
@@ -15,10 +14,11 @@ use siphasher::sip::SipHasher13;
 
 use crate::api::{Attach, Events, Refusal, Role, StartAt};
 use crate::entries::Offset;
+use crate::places::{PLACE_BYTES, Place};
 use crate::shard::Shard;
 use crate::shared::{Context, Demand};
 use crate::stored::{ReaderKey, Record, StartReason};
-use crate::topic::{PLACE_BYTES, Place, Topic};
+use crate::topic::Topic;
 
 /// Adds to the partitions that need bookmarks.
 pub fn note_growth(shard: &mut Shard, ledger: LedgerId, added: Range<u32>, now: Now) {
@@ -57,28 +57,8 @@ pub fn set(
         cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
         cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
-    let place = Place {
-        asked: None,
-        request_id: 0,
-        origin: floor,
-        floor,
-        away: Duration::ZERO,
-        was_closed: false,
-        began_at_id: false,
-        index: None,
-        sought_index: None,
-        is_at_its_seek: false,
-        own_seek: None,
-        reason: StartReason::Chosen,
-        subscription: None,
-        client: None,
-        is_drained: false,
-        was_refused: false,
-        drained_at: None,
-        discards_since: None,
-        nacks: Default::default(),
-        charge: Some(cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES)),
-    };
+    let charge = cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES);
+    let place = Place::at(floor, StartReason::Chosen, Some(charge));
     topic.places.insert(key, place, true);
     shard.writer.touch(ledger, cx.now);
     Ok(())

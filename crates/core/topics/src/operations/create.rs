@@ -5,9 +5,8 @@ use ledger::log::Log;
 use records::TopicName;
 
 use super::bookmarks;
-use crate::api::RefusalKind;
 use crate::api::admin::Outcome;
-use crate::api::{Event, Events, Refusal};
+use crate::api::{Event, Events, Refusal, RefusalKind};
 use crate::entries::Offset;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
@@ -61,7 +60,7 @@ pub fn create_subscription(
         if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.end()) };
     let mut subscription = Subscription::new(id, name.into(), durable);
     subscription.reset(start);
-    subscription.has_lost_consumer = false;
+    subscription.quirks.on_creation();
     subscription.changed_at = shard.changes.note();
     subscription.charge_to(topic.name.namespace(), &mut cx.shared.budgets);
     topic.subscriptions.add(subscription);
@@ -103,8 +102,8 @@ pub fn set_properties(
 /// Removes a subscription that has no consumers, if it is still there.
 pub fn remove_subscription(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, impl Events>) {
     let Some(mut subscription) = shard.table[key.ledger].subscriptions.remove(key.id) else { return };
-    subscription.fetcher.cancel(&mut shard.reads, cx);
-    match subscription.search.and_then(|search| search.asker) {
+    subscription.dispatcher.fetcher().cancel(&mut shard.reads, cx);
+    match subscription.seek.asker() {
         Some(Asker::Client(address, request_id)) => {
             cx.events.emit(address, Event::Refused(request_id, Refusal::not_attached()))
         }

@@ -8,7 +8,7 @@ use crate::api::{Address, Attachment, ClientId, Event, Events, RefusalKind};
 use crate::log::{Action, Confirmation};
 use crate::settings::RETURN_AFTER_EVICTION;
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Party, Shared, SubscriptionKey};
+use crate::shared::{Attached, Context, Identity, Party, Shared, SubscriptionKey};
 use crate::subscription::Consumer;
 use crate::topic::Topic;
 
@@ -103,21 +103,18 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
     }
     if let Some(handle) = shard.roster.get(address)
         && let Some(key) = cx.shared.attachments.subscription_of(handle)
-        && shard.table.subscription(key).0.consumer(handle).has_begun
+        && shard.table.subscription(key).0.consumers.with_handle(handle).quirks.has_begun()
     {
         readers::note_close(shard, key, handle, cx);
     }
     let key = shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle));
     let kept = key.map(|key| (key, shard.table.subscription(key).0)).filter(|(_, it)| it.durable);
-    let others_lost = kept.map(|(key, it)| (key, it.has_lost_consumer && it.consumers.len() > 1));
+    let had_lost_another = kept.map(|(key, it)| (key, it.quirks.has_lost_consumer()));
     if detach(shard, address, cx)
-        && let Some((key, others_lost)) = others_lost
+        && let Some((key, had_lost_another)) = had_lost_another
     {
         let subscription = shard.table.subscription(key).0;
-        subscription.has_lost_consumer = others_lost;
-        if subscription.consumers.is_empty() {
-            subscription.skip_watch.on_last_close();
-        }
+        subscription.quirks.on_close(had_lost_another, !subscription.consumers.is_empty());
     }
     if is_final {
         cx.shared.connections.on_producer_closed(address);
@@ -182,7 +179,7 @@ pub fn evict_some(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let name = shard.table.subscription(key).0.name.clone();
-    if shard.table.subscription(key).0.addresses().any(&leaves) {
+    if shard.table.subscription(key).0.consumers.addresses().any(&leaves) {
         let attendance = shard.table[key.ledger].attendance_of(Party::Consumer(key.id));
         attendance.await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
@@ -191,7 +188,7 @@ pub fn evict_some(
     for consumer in remove_consumers(shard, key, leaves, cx) {
         let Consumer { address, welcomed, .. } = consumer;
         detach(shard, address, cx);
-        let mut identity = consumer.identity(&shard.table[key.ledger].name, &name);
+        let mut identity = Identity::new(&shard.table[key.ledger].name, name.clone(), &consumer.quirks);
         identity.queued = queued
             .filter(|&(holder, _)| holder == address)
             .map(|(_, last)| (last, cx.shared.connections.ping(address.client, cx.events)));
@@ -209,21 +206,20 @@ fn remove_consumers(
     leaves: impl Fn(Address) -> bool,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Vec<Consumer> {
-    if !shard.table.subscription(key).0.addresses().any(&leaves) {
+    if !shard.table.subscription(key).0.consumers.addresses().any(&leaves) {
         return Vec::new();
     }
     readers::note_departure(shard, key, |consumer| leaves(consumer.address), cx);
     let subscription = shard.table.subscription(key).0;
-    let was_active = subscription.active();
-    if subscription.addresses().all(&leaves) {
-        subscription.note_postponed(&cx.shared.tuning);
+    let was_active = subscription.consumers.active();
+    if subscription.consumers.addresses().all(&leaves) {
+        subscription.dispatcher.note_postponed(&subscription.cursor, &cx.shared.tuning);
     }
     let gone = subscription.detach(leaves);
-    subscription.has_lost_consumer = true;
     cx.shared.stats.consumers -= gone.len();
-    for consumer in gone.iter().filter(|consumer| consumer.unheeded_answers > 0) {
+    for consumer in gone.iter().filter(|consumer| consumer.quirks.earlier_answers().unheeded > 0) {
         let who = (consumer.address.attachment, subscription.name.as_str(), consumer.name.as_str());
-        cx.shared.unheeded.note(consumer.address, who, consumer.unheeded_answers);
+        cx.shared.unheeded.note(consumer.address, who, consumer.quirks.earlier_answers().unheeded);
     }
     for consumer in &gone {
         let attached =
@@ -233,11 +229,10 @@ fn remove_consumers(
         }
     }
     let subscription = shard.table.subscription(key).0;
-    subscription.announce_change(was_active, cx.events);
+    subscription.consumers.announce_change(was_active, cx.events);
     if subscription.consumers.is_empty() {
-        subscription.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
-        subscription.drop_delays(&mut cx.shared.stats);
-        subscription.drop_chunks();
+        subscription.dispatcher.fetchers_mut().for_each(|fetcher| fetcher.cancel(&mut shard.reads, cx));
+        subscription.rest(&mut cx.shared.stats);
         shard.writer.touch(key.ledger, cx.now);
         if !subscription.durable && subscription.kept_until <= cx.now.time {
             create::remove_subscription(shard, key, cx);

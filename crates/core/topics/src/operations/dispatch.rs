@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
-use super::{retention, seek, unload};
+use super::{quiet_eviction, retention, seek};
 use crate::api::Events;
 use crate::settings::SWEEP_INTERVAL;
 use crate::shard::Shard;
@@ -19,7 +19,7 @@ const STEPS_MIN: usize = 64;
 /// Serves every topic that is awake. A search that finishes wakes its topic again.
 pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     while let Some(ledger) = shard.agenda.next_awake() {
-        unload::finish_if_due(shard, ledger, cx);
+        quiet_eviction::finish_if_due(shard, ledger, cx);
         serve_topic(shard, ledger, cx);
     }
 }
@@ -53,6 +53,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         alarm: Time::NEVER,
         deliveries: 0,
         has_expired_any: false,
+        lost: 0,
         passed_chunk: None,
         has_full_window: false,
         backlog: 0,
@@ -93,7 +94,7 @@ pub fn sweep(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     for ledger in shard.agenda.take_sweep() {
         let topic = &mut shard.table[ledger];
         topic.entries.tail.sweep(true, &mut stats.tail_cache_bytes);
-        for fetcher in topic.subscriptions.iter_mut().flat_map(|each| each.fetchers_mut()) {
+        for fetcher in topic.subscriptions.iter_mut().flat_map(|each| each.dispatcher.fetchers_mut()) {
             fetcher.window.sweep(budget_is_tight, &mut stats.read_bytes);
         }
         if topic.has_cached_entries() {

@@ -3,14 +3,15 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{acknowledge, create, detach, readers, seek, seekers};
+use super::{create, detach, kept_start, questions, readers, seek};
 use crate::api::admin::{Outcome, Relayed, RequestId};
 use crate::api::{Ack, Address, EntryPart, Events, Request, SubscriptionKind};
+use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
-use crate::subscription::{ACK_SET_WORDS_MAX, Asker};
+use crate::subscription::{AbsentSeeker, Asker};
 
 /// `None` if a seek will answer later. The error is the outcome of a request that was not carried out.
 pub fn carry_out(
@@ -32,13 +33,13 @@ pub fn carry_out(
     let floor = subscription.map(|it| it.cursor.floor()).or(place.map(|it| it.floor));
     if request == Relayed::LastId {
         let floor = floor.unwrap_or(topic.entries.chain.end());
-        return Ok(Some(Outcome::LastId(acknowledge::last_id_of(topic, floor, reader, cx.log))));
+        return Ok(Some(Outcome::LastId(questions::last_id_of(topic, floor, reader, cx.log))));
     }
-    seekers::check_room(topic, reader, cx.shared)?;
+    kept_start::check_room(topic, reader, cx.shared)?;
     let key = match (subscription, floor) {
         (Some(it), _)
-            if it.search.is_some()
-                || (it.kind == SubscriptionKind::Exclusive && !it.consumers.is_empty()) =>
+            if it.seek.is_under_way()
+                || (it.consumers.kind() == SubscriptionKind::Exclusive && !it.consumers.is_empty()) =>
         {
             return Err(Outcome::Refused("another consumer has the subscription".into()));
         }
@@ -61,13 +62,16 @@ pub fn carry_out(
     subscription.kept_until = cx.now.time + RECONNECTION;
     match request {
         Relayed::SeekTime(time) => {
-            subscription.absent_seeker = reader.map(|reader| (reader, false));
+            subscription
+                .seek
+                .replace_absent_seeker(reader.map(|place| AbsentSeeker { place, will_name_it: false }));
             seek::search_for(shard, key, time, Asker::Operator(id));
         }
         Relayed::SeekId { id: target, unacked, will_name_it, index }
-            if unacked.is_empty() || (unacked.len() <= ACK_SET_WORDS_MAX && !subscription.is_overdrawn()) =>
+            if unacked.is_empty()
+                || (unacked.len() <= ACK_SET_WORDS_MAX && !subscription.dispatcher.is_overdrawn()) =>
         {
-            subscription.absent_seeker = reader.map(|reader| (reader, will_name_it));
+            subscription.seek.replace_absent_seeker(reader.map(|place| AbsentSeeker { place, will_name_it }));
             seek::seek_entry(shard, key, &EntryPart { id: target, unacked }, index, Asker::Operator(id), cx);
         }
         Relayed::SeekId { .. } | Relayed::LastId | Relayed::Queued(_) => {
@@ -111,7 +115,9 @@ fn sought_alone(
         .filter(|_| shared.connections.habits(address.client).waits_for_its_seek)?;
     let ledger = shard.table.find(&identity.topic)?;
     let subscription = shard.table[ledger].subscriptions.named(&identity.subscription)?;
-    (subscription.lone_seeker.as_deref() == Some(&address))
+    subscription
+        .seek
+        .is_lone_seeker(address)
         .then_some((SubscriptionKey { ledger, id: subscription.id }, identity.place))
 }
 

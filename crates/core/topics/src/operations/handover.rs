@@ -6,7 +6,7 @@ use crate::api::admin::Outcome;
 use crate::api::{Address, Event, Events, Refusal, RefusalKind, Request, SeekTarget};
 use crate::log::Action;
 use crate::shard::Shard;
-use crate::shared::{Party, Shared};
+use crate::shared::{Identity, Party, Shared};
 use crate::subscription::Asker;
 
 /// Stops the deliveries that must not come just before an eviction, or lets them go on if the move is off.
@@ -29,8 +29,8 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     for topic in shard.table.iter_mut() {
         for subscription in topic.subscriptions.iter() {
             let queued = subscription.queued(&topic.entries.chain, true);
-            for consumer in &subscription.consumers {
-                let mut identity = consumer.identity(&topic.name, &subscription.name);
+            for consumer in subscription.consumers.iter() {
+                let mut identity = Identity::new(&topic.name, subscription.name.clone(), &consumer.quirks);
                 identity.queued = queued
                     .filter(|&(holder, _)| holder == consumer.address)
                     .map(|(holder, last)| (last, shared.connections.ping(holder.client, events)));
@@ -61,12 +61,13 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
     for topic in shard.table.iter_mut() {
         topic.entries.tail.clear(&mut shared.stats.tail_cache_bytes);
         for subscription in topic.subscriptions.iter_mut() {
-            for fetcher in subscription.fetchers_mut() {
+            for fetcher in subscription.dispatcher.fetchers_mut() {
                 fetcher.release(&mut shared.stats.read_bytes);
             }
-            subscription.drop_delays(&mut shared.stats);
-            let read_at = subscription.search.as_ref().map(|search| search.read_at).unwrap_or_default();
-            match subscription.search.take().and_then(|search| search.into_request()) {
+            subscription.dispatcher.drop_delays(&mut shared.stats);
+            let search = subscription.seek.end();
+            let read_at = search.as_ref().map(|search| search.read_at).unwrap_or_default();
+            match search.and_then(|search| search.into_request()) {
                 Some((Asker::Client(address, request_id), target)) => {
                     pass_on(address, request_id, (target, read_at), events, shared)
                 }
@@ -74,11 +75,10 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 None => {}
             }
             // Without the next owner's address a client backs off first, which adds to the quiet.
-            let hint = next_address.filter(|_| subscription.durable && !subscription.needs_quiet());
+            let hint = next_address.filter(|_| subscription.durable && !subscription.consumers.need_quiet());
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
                 if !shared.errands.withhold_eviction(consumer.address) {
-                    // With an address, a second attach would come without the warning of a lookup.
-                    let hint = hint.filter(|_| consumer.second_attach.is_none());
+                    let hint = hint.filter(|_| !consumer.quirks.must_look_up());
                     shared.announce_eviction(consumer.address, hint, events);
                 }
             }

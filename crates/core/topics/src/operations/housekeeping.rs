@@ -7,14 +7,13 @@ use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
-use super::{create, epochs, readers, retention, seekers};
-use crate::api::{Events, SubscriptionKind};
+use super::{create, readers, retention, watches};
+use crate::api::Events;
 use crate::deduplication::Elapsed;
 use crate::settings::TIMER_RESOLUTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 use crate::stored::Record;
-use crate::subscription::Appetite;
 use crate::topic::{Life, ROLL_BYTES_MIN, overdue};
 
 /// A shard may roll this many times in a row for less than [`ROLL_BYTES_MIN`].
@@ -24,8 +23,6 @@ const SMALL_ROLLS_BURST: u32 = 4;
 const HELD_LEDGERS_MAX: usize = 128;
 /// What it costs to review a name, if that has it forgotten.
 const STEPS_PER_NAME: usize = 4;
-/// A client grants its first permits once all its partitions have subscribed, which takes 30 s at most by default.
-const FIRST_PERMIT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Spaces out the rolls that would free next to nothing. Each leaves a record in etcd and a ledger in every busy topic
 /// of the shard, for as long as any of those is retained. One byte every few seconds must not buy that.
@@ -131,9 +128,7 @@ impl Housekeeper {
             }
             drop_lost_readers(shard, ledger, cx);
             readers::review(shard, ledger, elapsed, cx);
-            epochs::review(shard, ledger, cx);
-            seekers::review(shard, ledger, cx);
-            review_appetites(shard, ledger, cx);
+            watches::review(shard, ledger, cx);
             save_postponed(shard, ledger, cx);
             let topic = &mut shard.table[ledger];
             let between = Elapsed { since_start: elapsed, since_end };
@@ -166,26 +161,6 @@ impl Housekeeper {
             self.opened = (cx.log.open_generation(), cx.now.time);
         }
         (cx.now.time - self.opened.1) * (64 + shard.0 % 32) / 64
-    }
-}
-
-/// Has Failover subscriptions pass over the consumers that have never granted a permit.
-fn review_appetites(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let subscriptions = shard.table[ledger].subscriptions.iter_mut();
-    for subscription in subscriptions.filter(|it| it.kind == SubscriptionKind::Failover) {
-        let mut has_changed = false;
-        for consumer in subscription.consumers.iter_mut().filter(|it| it.welcomed) {
-            if let Appetite::Awaited(since) = &mut consumer.appetite
-                && cx.now.time - *since.get_or_insert(cx.now.time) >= FIRST_PERMIT_PATIENCE
-            {
-                consumer.appetite = Appetite::Lacking;
-                has_changed = true;
-            }
-        }
-        if has_changed {
-            subscription.choose_again(cx.events);
-            shard.agenda.wake(ledger);
-        }
     }
 }
 
@@ -259,8 +234,8 @@ fn save_postponed(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log
     let topic = &mut shard.table[ledger];
     let mut has_changed = false;
     for subscription in topic.subscriptions.iter_mut().filter(|each| each.durable) {
-        subscription.note_postponed(&cx.shared.tuning);
-        has_changed |= subscription.postponed.is_unsaved();
+        subscription.dispatcher.note_postponed(&subscription.cursor, &cx.shared.tuning);
+        has_changed |= subscription.dispatcher.postponed().is_unsaved();
     }
     if has_changed {
         shard.writer.touch(topic.ledger, cx.now);

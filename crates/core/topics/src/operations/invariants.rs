@@ -56,12 +56,12 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
             subscription.check_invariants();
             present = present.and(subscription.attendance.present());
             totals.read_bytes +=
-                subscription.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
-            if let Some(charge) = subscription.delay_charge() {
+                subscription.dispatcher.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
+            if let Some(charge) = subscription.dispatcher.delay_charge() {
                 totals.delayed_entries += charge;
                 totals.delaying_subscriptions += 1;
             }
-            for consumer in &subscription.consumers {
+            for consumer in subscription.consumers.iter() {
                 let routed_to =
                     shared.attachments.subscription_of(consumer.handle).map(|key| (key.ledger, key.id));
                 assert_eq!(routed_to, Some((topic.ledger, subscription.id)), "a consumer has its route");

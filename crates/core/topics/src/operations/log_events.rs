@@ -5,7 +5,9 @@ use ledger::protocol::ReadId;
 use ledger::{Payload, Position};
 
 use super::takeover::Phase;
-use super::{acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish, seek};
+use super::{
+    acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish, questions, seek,
+};
 use crate::api::{Event, Events};
 use crate::log::{Action, Reader};
 use crate::shard::Shard;
@@ -52,7 +54,7 @@ pub fn on_confirmed(
                 attach_consumer::welcome_consumer(shard, address, handle, request_id, cx)
             }
             Action::LastMessageId { address, request_id } => {
-                acknowledge::last_message_id(shard, address, request_id, cx)
+                questions::last_message_id(shard, address, request_id, cx)
             }
             Action::Seek(address, handle, request_id, asked) => {
                 seek::seek(shard, address, handle, request_id, asked.0, cx)
@@ -91,9 +93,9 @@ pub fn on_read(
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];
             let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
-            let will_ack = subscription.durable && subscription.search.is_none();
+            let will_ack = subscription.durable && !subscription.seek.is_under_way();
             let offsets = read.offset..read.offset + payloads.len() as u64;
-            let fetcher = subscription.fetchers_mut().find(|fetcher| fetcher.awaits(id));
+            let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
             let fetcher = fetcher.expect("a read that is given up is cancelled");
             fetcher.on_read(read.offset, payloads, cx.shared);
             if will_ack {

@@ -11,10 +11,11 @@ use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
 use crate::log::Action;
+use crate::settings::STORED_BYTE;
 use crate::shard::Shard;
 use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::{ReaderKey, Record};
-use crate::subscription::{Asker, Properties, STORED_BYTE, Subscription};
+use crate::subscription::{Asker, Properties, Subscription};
 use crate::topic::{Intake, Topic};
 
 /// Carries out a request. Its outcome appears in [`Shared::outcomes`] once it is durable.
@@ -171,10 +172,10 @@ fn key_of(shard: &Shard, ledger: LedgerId, name: &str) -> Result<SubscriptionKey
 /// The same, for a request that would move the cursor under a seek.
 fn idle_key_of(shard: &mut Shard, ledger: LedgerId, name: &str) -> Result<SubscriptionKey, Outcome> {
     let key = key_of(shard, ledger, name)?;
-    match shard.table.subscription(key).0.search {
-        Some(_) => Err(Outcome::Refused("a seek is under way".into())),
-        None => Ok(key),
+    if shard.table.subscription(key).0.seek.is_under_way() {
+        return Err(Outcome::Refused("a seek is under way".into()));
     }
+    Ok(key)
 }
 
 fn skip_to(shard: &mut Shard, key: SubscriptionKey, end: Offset, cx: &mut Context<impl Log, impl Events>) {

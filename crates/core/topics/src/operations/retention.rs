@@ -137,7 +137,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl
     drop_unacked(shard, ledger, DropReason::Retention, |_, _| start.offset, cx);
     let topic = &mut shard.table[ledger];
     for subscription in topic.subscriptions.iter_mut() {
-        for fetcher in subscription.fetchers_mut() {
+        for fetcher in subscription.dispatcher.fetchers_mut() {
             fetcher.cancel_before(start.offset, &mut shard.reads, cx);
         }
     }

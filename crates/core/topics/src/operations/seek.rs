@@ -4,36 +4,23 @@
 //! seek answered. A part of Java's reader of several topics is sent away later, since it must be attached to show that
 //! the other parts have had their answers too.
 
-use std::time::Duration;
-
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
-use super::{detach, readers, seekers, unload};
+use super::{detach, kept_start, quiet_eviction, readers};
 use crate::api::admin::Outcome;
 use crate::api::{
     Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
 };
+use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::Offset;
 use crate::log::Action;
+use crate::quirks::{Departure, OTHER_SEEKS_MAX, QUIET_BEFORE_SEEK};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, Errands, SubscriptionKey};
 use crate::stored::Record;
-use crate::subscription::{ACK_SET_WORDS_MAX, Asker, Search, Subscription};
-
-/// How much longer than this one the seeks of a consumer's other partitions may take, if nothing tells when they end. It is
-/// short of a second, which applications often wait for a message before they conclude that there is none.
-const OTHER_SEEKS: Duration = Duration::from_millis(750);
-/// The same, for a reader that does tell. By default its client tries each seek for 30 s, and awaits the answer as long.
-const OTHER_SEEKS_MAX: Duration = Duration::from_secs(60);
-/// How long that reader stays once it has told. Its application's next question then does not cross the eviction.
-const STAY_AFTER_SEEKS: Duration = Duration::from_millis(100);
-/// A shorter queue may be granted whole as a matter of course.
-const TELLING_QUEUE_MIN: u32 = 4;
-/// A client that still sorts a message when its seek is answered takes that for one from after the seek. So it is given this
-/// long after a delivery. That is kept short, since it counts against [`OTHER_SEEKS`].
-const QUIET_BEFORE: Duration = Duration::from_millis(200);
+use crate::subscription::{Asker, Search};
 
 /// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
@@ -48,35 +35,35 @@ pub fn seek(
     let Some(key) = cx.shared.attachments.subscription_of(handle).filter(|_| is_attached) else {
         return cx.shared.on_stray(address, Request::Seek(request_id, target), cx.events);
     };
-    let seeker = shard.table.subscription(key).0.consumer(handle).place;
-    if let Err(refusal) = seekers::check_room(&shard.table[key.ledger], seeker, cx.shared) {
+    let seeker = shard.table.subscription(key).0.consumers.with_handle(handle).quirks.place();
+    if let Err(refusal) = kept_start::check_room(&shard.table[key.ledger], seeker, cx.shared) {
         let refusal = Refusal { kind: RefusalKind::ConsumerBusy, ..refusal };
         return cx.events.emit(address, Event::Refused(request_id, refusal));
     }
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
     if let SeekTarget::Entry(..) = target
-        && let Err(refusal) = seekers::check_queue(subscription.consumer(handle), is_durable)
+        && let Err(refusal) = subscription.consumers.with_handle(handle).quirks.check_seek_to_id(is_durable)
     {
         return send_back(shard, key, address, request_id, refusal, cx);
     }
     let asker = Asker::Client(address, request_id);
-    let keeps_start = subscription.consumer(handle).habits.keeps_start_after_seek;
-    let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE);
+    let keeps_start = subscription.consumers.with_handle(handle).quirks.keeps_start();
+    let rests_at = subscription.unsorted_since(handle).map(|sent| sent + QUIET_BEFORE_SEEK);
     let rests_at = rests_at.filter(|&time| cx.now.time < time);
     let now = cx.now.wall;
     let begin = |mut search: Box<Search>, shard: &mut Shard| {
         search.read_at = now;
         search.not_before = rests_at.unwrap_or_default();
-        shard.table.subscription(key).0.search = Some(search);
+        shard.table.subscription(key).0.seek.begin(search);
         shard.agenda.wake(key.ledger);
     };
     let mut refuse = |refusal| cx.events.emit(address, Event::Refused(request_id, refusal));
     match &target {
-        _ if subscription.search.as_ref().is_some_and(|search| search.asker.is_some()) => {
+        _ if subscription.seek.asker().is_some() => {
             refuse(RefusalKind::ConsumerBusy.because("another seek of this subscription is under way"));
         }
-        SeekTarget::Entry(part, _) if !part.unacked.is_empty() && subscription.is_overdrawn() => {
+        SeekTarget::Entry(part, _) if !part.unacked.is_empty() && subscription.dispatcher.is_overdrawn() => {
             let reason = "the namespace has no memory left for a place inside a batch; seek to the batch";
             refuse(Refusal { kind: RefusalKind::ConsumerBusy, ..cx.shared.budgets.out_of_memory(reason) });
         }
@@ -108,7 +95,7 @@ fn send_back(
     shard.agenda.wake(key.ledger);
 }
 
-/// Carries out a consumer's seek to an entry. `index` is kept with its [place](crate::topic::Place::sought_index).
+/// Carries out a consumer's seek to an entry. `index` is kept with its [place](crate::places::Place::sought_index).
 pub fn seek_entry(
     shard: &mut Shard,
     key: SubscriptionKey,
@@ -121,14 +108,14 @@ pub fn seek_entry(
     let offset = chain.offset_from(part.id.ledger, part.id.entry);
     let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
-    subscription.search = None;
+    subscription.seek.end();
     move_knowingly(shard, key, offset, unacked, asker, Some((part.id, index)), cx);
 }
 
 /// Begins a seek to a publish time. Rounds of dispatch carry it on.
 pub fn search_for(shard: &mut Shard, key: SubscriptionKey, time: WallTime, asker: Asker) {
     let search = Search::for_seek(time, &shard.table[key.ledger].entries, asker);
-    shard.table.subscription(key).0.search = Some(search);
+    shard.table.subscription(key).0.seek.begin(search);
     shard.agenda.wake(key.ledger);
 }
 
@@ -139,11 +126,11 @@ pub fn finish_search(
     offset: Offset,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let search = shard.table.subscription(key).0.search.take();
+    let search = shard.table.subscription(key).0.seek.end();
     match search.and_then(|search| search.into_request()) {
         Some((asker, SeekTarget::Entry(part, index))) => seek_entry(shard, key, &part, index, asker, cx),
         Some((Asker::Client(address, request_id), _))
-            if let Err(refusal) = seekers::check_search(shard, key, address, offset) =>
+            if let Err(refusal) = kept_start::check_search(shard, key, address, offset) =>
         {
             send_back(shard, key, address, request_id, refusal, cx)
         }
@@ -166,19 +153,12 @@ pub fn move_cursor(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     if let Asker::Operator(id) = asker
-        && let Err(reason) = seekers::check_rewind(shard, key, offset, cx.now.time)
+        && let Err(reason) = kept_start::check_rewind(shard, key, offset, cx.now.time)
     {
         shard.agenda.wake(key.ledger);
         return shard.writer.when_durable(Action::Outcome(id, Outcome::Refused(reason)));
     }
     move_knowingly(shard, key, offset, unacked, asker, None, cx);
-}
-
-/// Sends a subscription nothing for as long as its consumer's client may drop it.
-pub fn await_other_seeks(subscription: &mut Subscription, now: Time) {
-    subscription.quiet_until = subscription.quiet_until.max(now + OTHER_SEEKS);
-    subscription.may_lack_its_quiet = false;
-    subscription.is_silent_since_seek = true;
 }
 
 /// Whether the consumer at `address` will grant permits when all its reader's seeks have ended, if it is attached then.
@@ -192,42 +172,13 @@ fn tells_of_its_end(
     let subscription = shard.table.subscription(key).0;
     let [consumer] = &subscription.consumers[..] else { return false };
     let tells = consumer.address == address
-        && consumer.has_siblings
-        && consumer.habits.grants_after_its_seek
-        && !(subscription.durable || subscription.is_shared());
-    let reader = consumer.place.filter(|_| tells);
+        && consumer.quirks.tells_of_its_seeks()
+        && !(subscription.durable || subscription.consumers.are_shared());
+    let reader = consumer.quirks.place().filter(|_| tells);
     let topic = &shard.table[key.ledger];
     let Some(place) = reader.and_then(|reader| topic.places.get(reader)) else { return false };
     // A part grants nothing after a seek that it has made by itself.
     !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start().offset, now))
-}
-
-/// Has a consumer that stayed after its seek evicted soon, now that it has granted permits.
-pub fn note_end_of_seeks(shard: &mut Shard, key: SubscriptionKey, handle: Handle, now: Time) {
-    let consumer = shard.table.subscription(key).0.consumer(handle);
-    consumer.leaves_at = consumer.leaves_at.min(Some(now + STAY_AFTER_SEEKS));
-    shard.table[key.ledger].evictions_at = Some(now);
-    shard.agenda.wake(key.ledger);
-}
-
-/// Has a durable consumer attach again if this grant shows that its seek of several topics has only now ended. It has dropped
-/// the first that it was sent meanwhile, which then comes again. One that resumes after a pause may grant as much, and is
-/// spared if it acks that entry before its quiet ends. Any other grant after the first is for half a queue.
-pub fn watch_grant(shard: &mut Shard, key: SubscriptionKey, handle: Handle, permits: u32, now: Time) {
-    let subscription = shard.table.subscription(key).0;
-    // One that returns from this eviction with entries unacked is not watched again.
-    let has_sought = subscription.durable && subscription.unsent_since_seek <= subscription.cursor.floor();
-    let consumer = subscription.consumer(handle);
-    let is_watched = has_sought && consumer.habits.grants_after_its_seek && !consumer.has_begun;
-    let first = (is_watched && permits >= TELLING_QUEUE_MIN).then_some(permits);
-    if std::mem::replace(&mut consumer.first_grant, first).is_some_and(|queue| queue <= permits) {
-        let (address, first_sent, was_leaving) = (consumer.address, consumer.first_sent, consumer.is_leaving);
-        let may_be_dropped = first_sent.is_some_and(|offset| !subscription.cursor.is_acked(offset));
-        if may_be_dropped && !was_leaving && subscription.unsorted_since(handle).is_some() {
-            unload::evict_after_quiet(shard, key, |other| other == address, now);
-            shard.table.subscription(key).0.consumer(handle).may_be_spared = true;
-        }
-    }
 }
 
 /// An application that seeks to its topic's start asks for whatever is left, so it is refused only if nothing is.
@@ -268,35 +219,31 @@ fn move_knowingly(
     }
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {
-        Asker::Client(address, _) => {
-            subscription.consumers.iter().find(|it| it.address == address).and_then(|it| it.place)
-        }
-        Asker::Operator(_) => subscription.absent_seeker.map(|(seeker, _)| seeker),
+        Asker::Client(address, _) => subscription.consumers.at(address).and_then(|it| it.quirks.place()),
+        Asker::Operator(_) => subscription.seek.absent_seeker().map(|seeker| seeker.place),
     };
     let places = readers::places_of(shard, key);
     let subscription = shard.table.subscription(key).0;
     let is_durable = subscription.durable;
     if let (Asker::Client(address, _), 1) = (&asker, subscription.consumers.len()) {
-        subscription.lone_seeker = Some((*address).into());
+        subscription.seek.set_lone_seeker(Some(*address));
     }
     subscription.kept_until = cx.now.time + RECONNECTION;
     let is_one_of_several = match asker {
         Asker::Client(address, _) => {
-            subscription.consumers.iter().any(|it| it.address == address && it.seeks_with_siblings())
+            subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
         }
         Asker::Operator(id) => cx.shared.errands.get_mut(id).is_some_and(|it| it.seeks_with_siblings()),
     };
     if is_one_of_several {
-        await_other_seeks(subscription, cx.now.time);
+        subscription.quirks.await_other_seeks(cx.now.time);
     }
     let target = known.map(|(id, _)| id);
     if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target, cx.now.time))
     {
         let consumer = &mut shard.table.subscription(key).0.consumers[0];
-        (consumer.is_leaving, consumer.leaves_at) = (true, Some(cx.now.time + OTHER_SEEKS_MAX));
-        consumer.opening = None;
-        shard.table[key.ledger].evictions_at = Some(cx.now.time);
-        shard.agenda.wake(key.ledger);
+        consumer.quirks.depart(Departure::AfterSeeks(cx.now.time + OTHER_SEEKS_MAX));
+        quiet_eviction::review_soon(shard, key.ledger, cx.now.time);
     } else {
         detach::evict_consumers(shard, key, cx);
     }
@@ -305,15 +252,12 @@ fn move_knowingly(
             readers::note_seek(shard, key.ledger, reader, offset, known.filter(|_| names_ids), cx);
         }
     } else if let Some((seeker, (id, _))) = seeker.zip(known) {
-        seekers::note_seek(shard, key.ledger, seeker, id, offset, cx);
-        shard.table.subscription(key).0.absent_start.set(Some(id));
+        kept_start::note_seek(shard, key.ledger, seeker, id, offset, cx);
+        shard.table.subscription(key).0.quirks.on_start_kept(id);
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
-    subscription.unsent_since_seek = offset;
-    subscription.end_at_seek = chain.end();
-    // An application that replays need not ack, and must not be taken for deaf.
-    subscription.has_lost_consumer = false;
+    subscription.quirks.on_seek(offset, chain.end());
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }

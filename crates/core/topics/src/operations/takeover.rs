@@ -14,11 +14,12 @@ use crate::api::Events;
 use crate::backlog::Size;
 use crate::entries::{Offset, body_of, metadata_of};
 use crate::log::{Read, Reader};
+use crate::places::PLACE_BYTES;
 use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::state::{Loader, LostTopicNamer, StateError, Writer};
-use crate::topic::{Life, PLACE_BYTES, Table};
+use crate::topic::{Life, Table};
 
 /// Decompressing this many bytes takes about as long as a step of loading.
 const DECOMPRESSED_BYTES_PER_STEP: usize = 64;

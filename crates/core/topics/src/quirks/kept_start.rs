@@ -3,8 +3,14 @@
 //! - Client: Go, in every release.
 //! - Timers: none.
 //! - Bug: `journal/bugs/go-discards-after-a-seek.md`.
+//!
+//! Its attach does not name that start, so the broker puts it in the mark in the consumer's name. The answer to a seek
+//! cannot carry a mark. So until the consumer has heard the answer to its next attach, the id is saved as a reader's
+//! place is. The client raises its start too far if it reconnects with entries queued, for which see `empty_queue.rs`.
 
-use crate::api::MessageId;
+use super::empty_queue::PADDED_QUEUE_MAX;
+use crate::api::{MessageId, Refusal, RefusalKind};
+use crate::entries::{Chain, Offset};
 use crate::stored::{QuirkRecord, SubscriptionId};
 
 /// The start of a durable subscription's consumer, for when that is on its way back from an eviction or a takeover.
@@ -41,4 +47,17 @@ impl AbsentStart {
     fn record(&self, id: SubscriptionId) -> QuirkRecord {
         QuirkRecord::KeptStart(id, self.get().map(|start| (start.ledger, start.entry)))
     }
+}
+
+/// Whether the entry at `offset` is one that a client with this start discards.
+pub fn is_before_start(offset: Offset, start: MessageId, chain: &Chain) -> bool {
+    chain.find(start.ledger, start.entry).is_ok_and(|start| offset < start)
+}
+
+/// For a seek to an id, if the consumer's queue could not be kept empty afterwards.
+pub fn queue_too_long() -> Refusal {
+    RefusalKind::NotAllowed.because(format!(
+        "after a seek to a message id, this consumer's client would discard messages whenever it reconnects; \
+         seek to a time, or give the consumer a queue of {PADDED_QUEUE_MAX} at most"
+    ))
 }

@@ -1,7 +1,45 @@
-//! Workarounds for faults of the stock clients, one in each file.
+//! Workarounds for faults of the stock clients.
+//!
+//! Each is one file, which names its client, its releases, its timers and its bug. It is a small state machine that is
+//! told what has happened and says what to do, and it touches no topic. Only this folder and `deduplication/quirks/` read a
+//! client's [`Habits`](crate::Habits). The rest of the crate sees hooks:
+//!
+//! - [`ConsumerQuirks`], for attach, permits, delivery, ack, seek and eviction.
+//! - [`SubscriptionQuirks`], for what outlives a consumer's attachment.
+//! - [`ArrivingReader`], for where a reader goes on.
+//!
+//! A new workaround is admitted only for a loss or a wrong answer in a supported release, which Pulsar does not share.
 
+mod batches;
+mod chunk_ids;
+mod consumer;
+mod doubled_permit;
+mod empty_queue;
+mod first_deliveries;
+mod hidden_epoch;
 mod kept_start;
+mod left_behind;
+mod returning_reader;
+mod second_attach;
+mod sibling_seeks;
+mod size_limit;
 mod skip_at_a_crash;
+mod slow_sorting;
+mod stale_acks;
+mod subscription;
+mod turn;
+mod unheeded_answers;
 
-pub use self::kept_start::AbsentStart;
-pub use self::skip_at_a_crash::{SORTING_MAX, SkipWatch};
+pub use self::consumer::{Client, ConsumerQuirks, Departure, Grant};
+pub use self::empty_queue::CountCheck;
+pub use self::first_deliveries::{Progress, Taken};
+pub use self::kept_start::is_before_start;
+pub use self::returning_reader::{ArrivingReader, Known, Settlement};
+pub use self::second_attach::EarlierAnswers;
+pub use self::sibling_seeks::OTHER_SEEKS_MAX;
+pub use self::size_limit::Outgrown;
+pub use self::slow_sorting::{QUIET, QUIET_BEFORE_SEEK, SORTING_MAX, sorts_apart};
+pub use self::stale_acks::GATHERED_ACKS;
+pub use self::subscription::{Joining, SubscriptionQuirks};
+pub use self::turn::Turn;
+pub use self::unheeded_answers::UnheededAnswers;

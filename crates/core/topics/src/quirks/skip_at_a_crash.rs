@@ -1,18 +1,13 @@
 //! After a crash, a consumer that reconnects while it is still sorting messages skips some, and a cumulative ack loses them.
 //!
 //! - Client: Java, in every release.
-//! - Timer: [`SORTING_MAX`].
+//! - Timers: [`SORTING_MAX`](super::SORTING_MAX).
 //! - Bug: `journal/bugs/java-skipped-messages-at-a-move.md`.
 //!
 //! The client empties its queue only once a lookup has succeeded. So for a while after an unplanned takeover, the owner
 //! does not answer such a consumer's lookup. A lookup names no subscription, so it goes by the topic and the host.
 
-use std::time::Duration;
-
 use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
-
-/// How long the client is given to sort what it has been sent, before it is made to reconnect or is let do so.
-pub const SORTING_MAX: Duration = Duration::from_secs(4);
 
 /// Follows whether a durable subscription is at risk, and has that saved for the next owner.
 #[derive(Debug, Default)]

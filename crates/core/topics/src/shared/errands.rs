@@ -11,16 +11,15 @@ use std::time::Duration;
 use budget::Charge;
 use ledger::{Time, WallTime};
 use records::TopicName;
-use siphasher::sip::SipHasher13;
 use smol_str::SmolStr;
 
 use super::budgets::Budgets;
 use crate::api::admin::{self, Outcome, Relayed, RequestId, Verb};
 use crate::api::{
-    Address, Attach, Attachment, ClientId, ConsumerOptions, Event, Events, Mark, MessageId, Refusal, Request,
-    SeekTarget, StartAt,
+    Address, Attachment, ClientId, Event, Events, MessageId, PingNumber, Refusal, Request, SeekTarget,
 };
-use crate::connections::{Connections, PingNumber};
+use crate::connections::Connections;
+use crate::quirks::ConsumerQuirks;
 use crate::settings::RECONNECTION;
 use crate::stored::ReaderKey;
 
@@ -91,35 +90,14 @@ pub struct Errands {
 }
 
 impl Identity {
-    pub fn of(attach: &Attach, options: &ConsumerOptions, connections: &Connections) -> Self {
-        let Address { client, attachment: Attachment::Producer(id) | Attachment::Consumer(id) } =
-            attach.address;
-        let may_have_place = !options.durable || connections.habits(client).keeps_start_after_seek;
-        let place = (may_have_place && attach.topic.is_persistent()).then(|| {
-            let subject = connections.subject(client);
-            let names = (subject.as_str(), &options.subscription, &options.name, id);
-            let mut names = postcard::to_stdvec(&names).expect("writing to memory cannot fail");
-            if !options.durable && connections.habits(client).takes_a_name {
-                let serial = if let Some(Mark::Reader(first)) = options.mark {
-                    first
-                } else {
-                    connections.serial(client)
-                };
-                names.extend(serial.to_le_bytes());
-            }
-            ReaderKey(SipHasher13::new().hash(&names))
-        });
-        let names_ids =
-            matches!(options.start, StartAt::Id(_)) && !connections.habits(client).repeats_first_subscribe;
-        let subscription = options.subscription.as_str().into();
+    pub fn new(topic: &TopicName, subscription: SmolStr, quirks: &ConsumerQuirks) -> Self {
         Self {
-            topic: attach.topic.clone(),
+            topic: topic.clone(),
             subscription,
-            place,
-            is_forgetful: place.is_some() && !options.durable && !names_ids,
-            seeks_with_siblings: options.may_have_siblings
-                && connections.habits(client).drops_during_its_seek,
-            keeps_start: connections.habits(client).keeps_start_after_seek,
+            place: quirks.place(),
+            is_forgetful: quirks.is_forgetful(),
+            seeks_with_siblings: quirks.seeks_with_siblings(),
+            keeps_start: quirks.keeps_start(),
             queued: None,
         }
     }

@@ -13,7 +13,6 @@ mod licence;
 mod policies;
 mod stats;
 mod top_ten;
-mod unheeded;
 mod waitlist;
 
 use budget::Budget;
@@ -36,13 +35,13 @@ pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, Laggard, TopTen};
-use self::unheeded::Unheeded;
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
-use crate::settings::{RECONNECTION, TopicTuning};
+use crate::quirks::{Outgrown, UnheededAnswers};
+use crate::settings::TopicTuning;
 
 /// When others have taken all of a turn's steps, a shard still gets this part of them, so small ones need not wait.
 const ASSURED_SHARE: usize = 256;
@@ -78,9 +77,8 @@ pub struct Shared {
     /// The steps that shards have taken to load their state, or to review their names.
     upkeep: Effort,
     pub(crate) leftovers: Leftovers,
-    pub(crate) unheeded: Unheeded,
-    /// The size of the largest message that was too large for a consumer, and until when that consumer may return.
-    outgrown: (usize, Time),
+    pub(crate) unheeded: UnheededAnswers,
+    outgrown: Outgrown,
     /// For what clients must not be able to guess.
     pub(crate) secrets: StdRng,
 }
@@ -105,7 +103,7 @@ impl Shared {
             state_window: Budget::new(tuning.state_window_bytes),
             upkeep: Effort::new(tuning.load_steps_per_turn),
             leftovers: Leftovers::default(),
-            unheeded: Unheeded::default(),
+            unheeded: UnheededAnswers::default(),
             tuning,
             stats: TopicStats::default(),
             backlog_pace: BacklogPace::default(),
@@ -157,7 +155,11 @@ impl Shared {
     /// Notes who is asking to attach, since a consumer may send requests before it has been answered.
     pub fn note_attach(&mut self, attach: &Attach) {
         if let Role::Consumer(options) = &attach.role {
-            let identity = Identity::of(attach, options, &self.connections);
+            let identity = Identity::new(
+                &attach.topic,
+                options.subscription.as_str().into(),
+                &self.connections.quirks_of(attach, options),
+            );
             self.errands.remember(attach.address, identity, &mut self.budgets);
         }
     }
@@ -215,14 +217,13 @@ impl Shared {
 
     /// Has a connection closed, because it must be sent a message that is larger than it takes.
     pub(crate) fn outgrow(&mut self, client: ClientId, size: usize, now: Time) {
-        self.outgrown = (self.outgrown_size(now).unwrap_or(0).max(size), now + RECONNECTION);
+        self.outgrown.note(size, now);
         self.hang_up.push(client);
     }
 
     /// The size of the largest message for which a connection has lately been closed.
     pub fn outgrown_size(&self, now: Time) -> Option<usize> {
-        let (size, until) = self.outgrown;
-        (now < until).then_some(size)
+        self.outgrown.size(now)
     }
 
     /// For the metrics.

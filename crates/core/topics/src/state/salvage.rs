@@ -318,7 +318,12 @@ pub fn fits(topic: &Topic) -> bool {
         && topic.entries.timeline.end() <= topic.entries.checkpoint
         && topic.subscriptions.iter().all(|each| {
             each.cursor.lies_in(&held)
-                && each.postponed.stretches().iter().all(|stretch| stretch.offsets.end <= *held.end())
+                && each
+                    .dispatcher
+                    .postponed()
+                    .stretches()
+                    .iter()
+                    .all(|stretch| stretch.offsets.end <= *held.end())
         })
 }
 

@@ -1,13 +1,12 @@
-//! What a subscription can say of its backlog, and the count of what has been dropped from it.
+//! Counting what has been dropped from a subscription's backlog.
 
 use std::time::Duration;
 
-use ledger::{Time, WallTime};
+use ledger::Time;
 use records::TopicName;
 
 use super::Subscription;
 use crate::api::{DropReason, Drops};
-use crate::entries::{Offset, Timeline};
 use crate::shared::Shared;
 
 /// A time to live may drop a subscription's messages several times a second.
@@ -59,38 +58,5 @@ impl Subscription {
         for &(reason, messages) in saved {
             self.dropped.get_or_insert_default().counts[reason] = messages;
         }
-    }
-
-    /// The end of the entries that it has offered to its consumers, or has read for them.
-    pub fn read_end(&self) -> Offset {
-        if self.fetcher.window.is_empty() { self.next } else { self.next.max(self.fetcher.window.end()) }
-    }
-
-    /// The entries that are with a Shared or Key_Shared consumer, or wait for one.
-    pub fn held(&self) -> impl Iterator<Item = Offset> {
-        self.sharing.pending_offsets()
-    }
-
-    /// Since when its oldest unacked message has waited. A delayed one waits only from its time until it is sent,
-    /// so this may be still to come.
-    pub fn waiting_since(&self, timeline: &Timeline) -> Option<WallTime> {
-        if self.delays.is_none() && self.postponed.stretches().is_empty() {
-            return timeline.stored_at(self.cursor.floor());
-        }
-        let mut times = Vec::new();
-        let mut unsent = self.cursor.next_unacked(self.next);
-        while let Some(stretch) = self.postponed.rest_from(unsent) {
-            times.push(timeline.stored_at(unsent).max(Some(stretch.due)));
-            unsent = self.cursor.next_unacked(stretch.offsets.end);
-        }
-        let was_delayed =
-            |offset: &Offset| self.delays.as_ref().is_some_and(|it| it.released.contains(offset));
-        times.push(timeline.stored_at(self.held().filter(|it| !was_delayed(it)).min().unwrap_or(unsent)));
-        if let Some(delays) = &self.delays {
-            let oldest = timeline.stored_at(self.cursor.floor());
-            times.push(delays.index.next_due().zip(oldest).map(|(due, oldest)| due.max(oldest)));
-            times.push(delays.oldest_due().map(|_| delays.gathered_at));
-        }
-        times.into_iter().flatten().min()
     }
 }

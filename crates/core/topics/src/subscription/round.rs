@@ -7,9 +7,10 @@ use ledger::log::Log;
 use ledger::{LedgerId, Time};
 use records::TopicName;
 
-use crate::api::Events;
+use crate::api::{ClientId, Events, PingNumber};
 use crate::entries::{Chain, Offset, Timeline, Window};
 use crate::log::{Pending, Reads};
+use crate::quirks::Turn;
 use crate::settings::MEMORY_POLL;
 use crate::shared::Context;
 
@@ -37,6 +38,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub alarm: Time,
     pub deliveries: u64,
     pub has_expired_any: bool,
+    /// How many entries the subscription that is being served has passed over, because an operator has given them up.
+    pub lost: u64,
     /// The oldest chunk that has been acked because others follow it.
     pub passed_chunk: Option<Offset>,
     /// Whether a consumer of the subscription that is being served was passed over for want of memory.
@@ -72,5 +75,27 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     /// Whether the rest must wait for another round, which then follows by itself.
     pub fn is_spent(&self) -> bool {
         self.steps >= self.steps_max
+    }
+}
+
+impl<L: Log, E: Events> Turn for Round<'_, '_, L, E> {
+    fn now(&self) -> Time {
+        self.cx.now.time
+    }
+
+    fn wake_after(&mut self, wait: Duration) {
+        Round::wake_after(self, wait);
+    }
+
+    fn ping(&mut self, client: ClientId) -> PingNumber {
+        self.cx.shared.connections.ping(client, self.cx.events)
+    }
+
+    fn is_answered(&self, client: ClientId, ping: PingNumber) -> bool {
+        self.cx.shared.connections.is_answered(client, ping)
+    }
+
+    fn awaits_attach(&mut self, client: ClientId) -> bool {
+        self.cx.shared.connections.awaits_attach(client, self.name, self.cx.now.time, self.cx.events)
     }
 }

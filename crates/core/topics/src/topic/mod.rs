@@ -3,7 +3,6 @@
 mod expiry;
 mod meter;
 mod obstacle;
-mod places;
 mod producers;
 mod retention;
 mod room;
@@ -22,8 +21,6 @@ use records::intents::IntentId;
 
 use self::meter::Meter;
 pub use self::obstacle::Obstacle;
-use self::places::Places;
-pub use self::places::{Nacks, PLACE_BYTES, Place};
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
 pub use self::retention::{
@@ -38,6 +35,8 @@ use crate::attendance::Attendance;
 use crate::backlog::Sizes;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
+use crate::places::Places;
+use crate::quirks::Known;
 use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Shared, SubscriptionKey, TopTen};
 use crate::subscription::Subscription;
 
@@ -89,6 +88,11 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// What a reader that attaches is judged by.
+    pub fn known(&self) -> Known<'_> {
+        Known { places: &self.places, chain: &self.entries.chain }
+    }
+
     /// A place in the table that no topic has.
     pub fn vacant(ledger: LedgerId) -> Self {
         Self {
@@ -134,7 +138,7 @@ impl Topic {
 
     /// Whether its tail cache, or any subscription's own window, holds an entry.
     pub fn has_cached_entries(&self) -> bool {
-        let mut fetchers = self.subscriptions.iter().flat_map(|each| each.fetchers());
+        let mut fetchers = self.subscriptions.iter().flat_map(|each| each.dispatcher.fetchers());
         !self.entries.tail.is_empty() || fetchers.any(|fetcher| !fetcher.window.is_empty())
     }
 

@@ -10,9 +10,10 @@ use records::{BacklogPolicy, Retention};
 
 use super::Topic;
 use crate::api::{Refusal, RefusalKind};
+use crate::cursor::Cursor;
 use crate::entries::{Link, Offset};
 use crate::settings::OPEN_FOR_MIN;
-use crate::subscription::{Cursor, Subscription};
+use crate::subscription::Subscription;
 
 /// A shard rolls for the sake of retention only if that frees this much. Otherwise a tiny limit would cause a write to
 /// etcd every few seconds.

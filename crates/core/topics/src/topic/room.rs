@@ -7,8 +7,8 @@ use budget::{Budget, Charge, Limit};
 use records::TopicName;
 
 use crate::api::{Refusal, RefusalKind};
+use crate::settings::STORED_BYTE;
 use crate::shared::{Budgets, Demand};
-use crate::subscription::STORED_BYTE;
 
 /// A topic, its place in the shard's table, and the writer's state for its ledger.
 const TOPIC_BYTES: usize = 1024;

@@ -8,14 +8,11 @@ use std::ops::{Deref, DerefMut};
 use budget::Limit;
 use ledger::log::Log;
 
-use crate::api::{Event, Events};
+use crate::api::Events;
 use crate::entries::{Offset, reserve_sparingly};
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
 use crate::stored::SubscriptionId;
 use crate::subscription::{Round, Subscription};
-
-/// A subscription further behind than this will not reach the tail cache before its entries expire.
-const CACHE_REACH_ENTRIES: u64 = 100_000;
 
 /// It derefs to the subscriptions in the order of their ids. No subscription's id or name ever changes.
 #[derive(Debug, Default)]
@@ -91,20 +88,11 @@ impl Subscriptions {
         for subscription in later.iter_mut().chain(earlier) {
             if !round.is_spent() {
                 served += 1;
-                round.backlog = subscription.cursor.backlog(round.chain.end());
-                if let Some(search) = &mut subscription.search {
-                    let end = search.advance(subscription.id, &mut subscription.fetcher, round);
-                    found.extend(end.map(|offset| (subscription.id, offset)));
-                } else if !subscription.consumers.is_empty() {
-                    subscription.dispatch(round);
+                if let Some(offset) = subscription.serve(round) {
+                    found.push((subscription.id, offset));
                 }
             }
-            if subscription.search.is_none() && !subscription.consumers.is_empty() {
-                let unsent = subscription.oldest_unsent();
-                if unsent + CACHE_REACH_ENTRIES > round.chain.end() {
-                    wanted = wanted.min(subscription.oldest_wanted(unsent));
-                }
-            }
+            wanted = wanted.min(subscription.oldest_to_cache(round.chain.end()).unwrap_or(wanted));
         }
         if round.is_spent() {
             probe::reached("dispatch: a round runs out of steps");
@@ -117,12 +105,8 @@ impl Subscriptions {
 
     /// Tells each consumer once, when its subscription has acked all of a topic that ends at `end` for good.
     pub fn announce_end(&mut self, end: Offset, events: &mut impl Events) {
-        let finished = self.by_id.iter_mut().filter(|each| each.cursor.floor() == end);
-        for consumer in finished.flat_map(|subscription| &mut subscription.consumers) {
-            let may_be_told = consumer.welcomed && !consumer.habits.trips_over_the_end;
-            if may_be_told && !std::mem::replace(&mut consumer.knows_the_end, true) {
-                events.emit(consumer.address, Event::EndOfTopic);
-            }
+        for subscription in self.by_id.iter_mut().filter(|each| each.cursor.floor() == end) {
+            subscription.consumers.announce_end(events);
         }
     }
 

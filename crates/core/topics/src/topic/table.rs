@@ -8,11 +8,11 @@ use ledger::{LedgerId, ShardId};
 use records::TopicName;
 
 use super::meter::Meter;
-use super::places::Places;
 use super::producers::Producers;
 use super::{Life, Topic};
 use crate::deduplication::Leftovers;
 use crate::entries::{Chain, Late};
+use crate::places::Places;
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
 

@@ -4,7 +4,7 @@
 //! namesake may begin another message with the same uuid and size. So a last chunk is stored only if it completes an unbroken
 //! series. Otherwise a message would be acknowledged that no consumer can put together.
 //!
-//! Subscriptions hold on only to a message's last chunk (`subscription/send_chunks.rs`). What is known here makes the
+//! Subscriptions hold on only to a message's last chunk (`subscription/dispatcher/send_chunks.rs`). What is known here makes the
 //! retention keep the others for as long, also while the last has yet to come.
 
 use std::ops::Range;

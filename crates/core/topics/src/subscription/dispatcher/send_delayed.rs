@@ -7,18 +7,20 @@ use std::time::Duration;
 use ledger::WallTime;
 use ledger::log::Log;
 
-use super::Subscription;
-use super::delay_index::{BLOCK_ENTRIES, Delayed};
-use super::delays::Delays;
-use super::postponed::{STRETCHES_MAX, Stretch};
-use super::round::Round;
-use super::sharing::Slot;
+use super::Dispatcher;
+use super::parts::Parts;
 use crate::api::Events;
+use crate::cursor::Cursor;
 use crate::entries::Offset;
 use crate::settings::{CLOCK_POLL, TopicTuning};
 use crate::shared::TopicStats;
+use crate::subscription::delay_index::{BLOCK_ENTRIES, Delayed};
+use crate::subscription::delays::Delays;
+use crate::subscription::postponed::{STRETCHES_MAX, Stretch};
+use crate::subscription::round::Round;
+use crate::subscription::sharing::Slot;
 
-impl Subscription {
+impl Dispatcher {
     /// Holds an entry back until its time.
     pub(super) fn delay(&mut self, entry: Delayed, round: &mut Round<impl Log, impl Events>) {
         let shared = &mut *round.cx.shared;
@@ -42,28 +44,28 @@ impl Subscription {
     /// Sends the delayed entries that are due, as far as consumers can take them and they are at hand. They never wait
     /// for room for a gap, because those that would close the gaps would wait behind them for ever.
     #[inline]
-    pub(super) fn send_due(&mut self, round: &mut Round<impl Log, impl Events>) {
+    pub(super) fn send_due(&mut self, parts: &mut Parts, round: &mut Round<impl Log, impl Events>) {
         while self.delays.is_some()
             && !round.is_spent()
-            && let Some((offset, slot)) = self.next_due(round)
+            && let Some((offset, slot)) = self.next_due(parts, round)
             && !self.is_clogged(round)
-            && let Some(anyone) = self.pick_consumer(None, round)
+            && let Some(anyone) = self.pick_consumer(parts, None, round)
             && let Some(delays) = &mut self.delays
         {
             let Some(entry) = delays.fetcher.get(offset, round.tail) else {
                 let nearby = delays.due.range(..offset + BLOCK_ENTRIES).next_back();
                 let last = nearby.map_or(offset, |(&last, _)| last);
-                delays.fetcher.request(self.id, offset..last + 1, round);
+                delays.fetcher.request(parts.id, offset..last + 1, round);
                 return;
             };
             delays.due.remove(&offset);
             delays.released.insert(offset);
-            round.steps += self.steps_for(&entry);
-            if self.is_in_doubt(offset, round) {
+            round.steps += parts.steps_for(&entry);
+            if parts.is_in_doubt(offset, round) {
                 self.sharing.park(offset, slot);
                 self.sharing.may_unpark = true;
-            } else if !self.pass_over(offset, &entry, round) {
-                self.send_or_park(anyone, offset, slot, &entry, round);
+            } else if !self.pass_over(parts, offset, &entry, round) {
+                self.send_or_park(parts, anyone, offset, slot, &entry, round);
             }
         }
     }
@@ -97,12 +99,12 @@ impl Subscription {
         }
     }
 
-    /// Brings [`Self::postponed`] up to date. Fewer delays than one read fetches are not worth remembering.
-    pub fn note_postponed(&mut self, tuning: &TopicTuning) {
+    /// Brings the list of postponed stretches up to date. Fewer delays than one read fetches are not worth remembering.
+    pub fn note_postponed(&mut self, cursor: &Cursor, tuning: &TopicTuning) {
         let is_many = |delays: &&Delays| delays.len() >= BLOCK_ENTRIES.min(tuning.delayed_entries_max as u64);
         let stretches = self.delays.as_deref().filter(is_many).map(|delays| self.stretches(delays));
-        self.postponed.replace_before(self.next.max(self.cursor.floor()), stretches.unwrap_or_default());
-        self.update_charges();
+        self.postponed.replace_before(self.next.max(cursor.floor()), stretches.unwrap_or_default());
+        self.update_charges(cursor);
     }
 
     /// The index's stretches, without the parts in which undelayed entries are unacked.
@@ -128,7 +130,11 @@ impl Subscription {
     }
 
     /// The next entry to send. `None` if none is due, or if finding out takes a read.
-    fn next_due(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<(Offset, Slot)> {
+    fn next_due(
+        &mut self,
+        parts: &Parts,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> Option<(Offset, Slot)> {
         let now = round.cx.now.wall;
         loop {
             let delays = self.delays.as_mut()?;
@@ -147,7 +153,7 @@ impl Subscription {
             if has_room && let Some(entry) = delays.index.pop_due(horizon) {
                 round.steps += 1;
                 // The index keeps an entry that is acked, and such a one may have been taken up again.
-                if !self.cursor.is_acked(entry.offset) && !self.sharing.is_pending(entry.offset) {
+                if !parts.cursor.is_acked(entry.offset) && !self.sharing.is_pending(entry.offset) {
                     delays.due.insert(entry.offset, entry.slot);
                 }
                 continue;
@@ -157,11 +163,11 @@ impl Subscription {
                 delays.gathering = None;
                 return delays.first_due();
             };
-            let (end, found) = self.delayed_at_hand(block.clone(), round);
+            let (end, found) = self.delayed_at_hand(parts, block.clone(), round);
             let delays = self.delays.as_mut()?;
             if end == block.start {
                 probe::reached("delays: forgotten ones are read again");
-                delays.fetcher.request(self.id, block, round);
+                delays.fetcher.request(parts.id, block, round);
                 return None;
             }
             delays.index.reread(block.start..end, found);
@@ -172,11 +178,12 @@ impl Subscription {
     /// The entries that wait at the beginning of `offsets`, as far as no read is needed, and where that ends.
     fn delayed_at_hand(
         &self,
+        parts: &Parts,
         offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) -> (Offset, Vec<Delayed>) {
         let mut found = Vec::new();
-        let mut offset = self.cursor.next_unacked(offsets.start);
+        let mut offset = parts.cursor.next_unacked(offsets.start);
         while offset < offsets.end {
             let is_gathered = self.delays.as_ref().is_some_and(|delays| delays.due.contains_key(&offset));
             if !is_gathered && !self.sharing.is_pending(offset) {
@@ -185,10 +192,10 @@ impl Subscription {
                 else {
                     break;
                 };
-                round.steps += self.steps_for(&entry);
-                found.push(Delayed { due: entry.summary.deliver_at, offset, slot: self.slot_of(&entry) });
+                round.steps += parts.steps_for(&entry);
+                found.push(Delayed { due: entry.summary.deliver_at, offset, slot: parts.slot_of(&entry) });
             }
-            offset = self.cursor.next_unacked(offset + 1);
+            offset = parts.cursor.next_unacked(offset + 1);
         }
         (offset.min(offsets.end), found)
     }

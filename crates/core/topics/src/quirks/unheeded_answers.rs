@@ -1,7 +1,11 @@
 //! The consumers that have left before each answer to their attaches had had its grant.
 //!
+//! - Client: Go, in every release.
+//! - Timers: none.
+//! - Bug: `journal/bugs/go-acted-late-on-its-first-answer.md`.
+//!
 //! That grant may have been lost with a connection. But it may also come after the next attach, and the client then
-//! drops the entry in its hand (`subscription/second_attach.rs`).
+//! drops the entry in its hand (`second_attach.rs`).
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -18,7 +22,7 @@ pub type Who<'a> = (Attachment, &'a str, &'a str);
 
 /// How many answers each has left unheeded.
 #[derive(Debug, Default)]
-pub struct Unheeded {
+pub struct UnheededAnswers {
     recent: Notes,
     older: Notes,
 }
@@ -31,7 +35,7 @@ struct Notes {
     leavers: BTreeMap<Address, u64>,
 }
 
-impl Unheeded {
+impl UnheededAnswers {
     pub fn note(&mut self, address: Address, who: Who, answers: u8) {
         if self.recent.answers.len().max(self.recent.leavers.len()) >= REMEMBERED_MAX / 2 {
             self.older = std::mem::take(&mut self.recent);

@@ -1,9 +1,14 @@
 //! What a subscription has acked. Every hole is kept, however many there are.
 
+mod acked;
+mod costs;
+mod partial_acks;
+
 use std::ops::{Range, RangeInclusive};
 
-use super::acked::Acked;
-use super::partial_acks::{AckSet, PartialAcks};
+use self::acked::Acked;
+pub use self::costs::{ACK_SET_WORDS_MAX, RANGE_BYTES, ack_set_bytes};
+use self::partial_acks::{AckSet, PartialAcks};
 use crate::entries::Offset;
 use crate::stored::Acks;
 

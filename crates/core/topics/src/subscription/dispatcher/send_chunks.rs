@@ -13,12 +13,16 @@ use std::ops::Range;
 
 use ledger::log::Log;
 
-use super::Subscription;
-use super::chunks::{PLACES_MAX, Parcel, REACH_MAX, Stage, TRAIL_ENTRIES, TRAILS_MAX, Trail, piece_of};
-use super::round::Round;
+use super::Dispatcher;
+use super::parts::Parts;
 use crate::api::{Events, MessageId};
 use crate::deduplication::Piece;
 use crate::entries::{CachedEntry, Offset};
+use crate::subscription::chunks::{
+    PLACES_MAX, Parcel, REACH_MAX, Stage, TRAIL_ENTRIES, TRAILS_MAX, Trail, piece_of,
+};
+use crate::subscription::consumers::Consumers;
+use crate::subscription::round::Round;
 
 /// Why work on a parcel has stopped.
 enum Halt {
@@ -36,11 +40,12 @@ fn new_uuid(last: Offset, round: &Round<impl Log, impl Events>) -> String {
     format!("{last}-{}-{}", round.cx.now.wall.0, round.cx.shared.stats.delivered_messages)
 }
 
-impl Subscription {
+impl Dispatcher {
     /// Acks an entry instead of sending it, if it is a chunk that others follow.
     #[inline]
     pub(super) fn pass_chunk(
         &mut self,
+        parts: &mut Parts,
         offset: Offset,
         entry: &CachedEntry,
         round: &mut Round<impl Log, impl Events>,
@@ -62,7 +67,7 @@ impl Subscription {
                 trail.places.push_back(offset);
             }
         }
-        self.ack(offset, &[]);
+        self.ack(parts, offset, &[]);
         round.passed_chunk = Some(offset.min(round.passed_chunk.unwrap_or(offset)));
         round.has_expired_any = true;
         true
@@ -71,6 +76,7 @@ impl Subscription {
     /// Begins to send the message whose last chunk is at `last`.
     pub(super) fn send_chunks(
         &mut self,
+        parts: &mut Parts,
         taker: usize,
         last: Offset,
         piece: Piece,
@@ -80,7 +86,8 @@ impl Subscription {
         let is_own = |trail: &Trail| trail.next == piece && trail.places.iter().all(|&place| place < last);
         let trail = trails.iter().position(is_own).and_then(|index| trails.remove(index));
         let stage = Stage::Sending { next: last, is_scattered: false };
-        let uuid = self.consumers[taker].habits.trips_over_old_chunks.then(|| new_uuid(last, round));
+        let uuid =
+            parts.consumers[taker].quirks.chunk_handling().needs_new_uuid.then(|| new_uuid(last, round));
         let mut parcel = Parcel {
             last,
             piece,
@@ -97,25 +104,25 @@ impl Subscription {
         } else {
             parcel.begin_sending();
         }
-        self.update_charges();
-        self.consumers[taker].parcel = Some(Box::new(parcel));
-        self.carry_on(taker, round);
+        self.update_charges(parts.cursor);
+        parts.consumers[taker].parcel = Some(Box::new(parcel));
+        self.carry_on(parts, taker, round);
     }
 
     /// Goes on with every parcel, as far as its entries are at hand.
     #[inline]
-    pub(super) fn send_parcels(&mut self, round: &mut Round<impl Log, impl Events>) {
+    pub(super) fn send_parcels(&mut self, parts: &mut Parts, round: &mut Round<impl Log, impl Events>) {
         if self.chunks.is_some() {
-            (0..self.consumers.len()).for_each(|taker| self.carry_on(taker, round));
+            (0..parts.consumers.len()).for_each(|taker| self.carry_on(parts, taker, round));
         }
     }
 
     /// Asks for a read for the oldest parcel that needs one. That drops what the last read brought, so every parcel
     /// must have had its turn.
     #[inline]
-    pub(super) fn read_for_parcels(&mut self, round: &mut Round<impl Log, impl Events>) {
+    pub(super) fn read_for_parcels(&mut self, parts: &Parts, round: &mut Round<impl Log, impl Events>) {
         let Some(chunks) = &mut self.chunks else { return };
-        let parcels = || self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+        let parcels = || parts.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
         let needs = parcels().filter_map(|parcel| Some((parcel.last, parcel.needs.clone()?)));
         match needs.min_by_key(|(last, _)| *last) {
             Some((_, offsets)) => {
@@ -123,7 +130,7 @@ impl Subscription {
                     // What has been read ahead waits for this parcel, and must not keep the budget from it.
                     self.fetcher.window.clear(&mut round.cx.shared.stats.read_bytes);
                 }
-                chunks.fetcher.request(self.id, offsets, round);
+                chunks.fetcher.request(parts.id, offsets, round);
             }
             None if parcels().next().is_none() => chunks.fetcher.cancel(round.reads, round.cx),
             None => {}
@@ -132,9 +139,9 @@ impl Subscription {
 
     /// The oldest entry that is worth keeping in memory, if the oldest that has not been passed is `unsent`.
     #[inline]
-    pub fn oldest_wanted(&self, unsent: Offset) -> Offset {
+    pub fn oldest_wanted(&self, consumers: &Consumers, unsent: Offset) -> Offset {
         let Some(chunks) = &self.chunks else { return unsent };
-        let parcels = self.consumers.iter().filter_map(|consumer| match consumer.parcel.as_ref()?.stage {
+        let parcels = consumers.iter().filter_map(|consumer| match consumer.parcel.as_ref()?.stage {
             Stage::Searching { next, .. } | Stage::Sending { next, .. } => Some(next),
         });
         let passed = chunks.trails.iter().filter_map(|trail| trail.places.front().copied());
@@ -142,22 +149,23 @@ impl Subscription {
     }
 
     /// Whether the consumer that is served has yet to be sent all of the message at `offset`.
-    pub fn is_unsent(&self, offset: Offset) -> bool {
-        let mut parcels = self.consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
-        !self.is_shared() && (offset >= self.next || parcels.any(|parcel| parcel.last == offset))
+    pub fn is_unsent(&self, consumers: &Consumers, offset: Offset) -> bool {
+        let mut parcels = consumers.iter().filter_map(|consumer| consumer.parcel.as_ref());
+        !consumers.are_shared() && (offset >= self.next || parcels.any(|parcel| parcel.last == offset))
     }
 
     /// Goes on with a consumer's parcel.
-    fn carry_on(&mut self, taker: usize, round: &mut Round<impl Log, impl Events>) {
-        let Some(mut parcel) = self.consumers[taker].parcel.take() else { return };
+    fn carry_on(&mut self, parts: &mut Parts, taker: usize, round: &mut Round<impl Log, impl Events>) {
+        let Some(mut parcel) = parts.consumers[taker].parcel.take() else { return };
         parcel.needs = None;
         let last = parcel.last;
-        let is_taken_back = self.is_shared() && !self.sharing.is_lent_to(last, self.consumers[taker].handle);
-        let halt = if is_taken_back || self.cursor.is_acked(last) {
+        let is_taken_back =
+            parts.consumers.are_shared() && !self.sharing.is_lent_to(last, parts.consumers[taker].handle);
+        let halt = if is_taken_back || parts.cursor.is_acked(last) {
             Halt::Done
         } else {
             loop {
-                if let Err(halt) = self.step(taker, &mut parcel, round) {
+                if let Err(halt) = self.step(parts, taker, &mut parcel, round) {
                     break halt;
                 }
             }
@@ -165,9 +173,9 @@ impl Subscription {
         match halt {
             Halt::Read(offsets) => {
                 parcel.needs = Some(offsets);
-                self.consumers[taker].parcel = Some(parcel);
+                parts.consumers[taker].parcel = Some(parcel);
             }
-            Halt::Later => self.consumers[taker].parcel = Some(parcel),
+            Halt::Later => parts.consumers[taker].parcel = Some(parcel),
             Halt::Done => self.sharing.may_unpark = true,
             Halt::Broken => {
                 probe::reached("dispatch: a message lacks a chunk");
@@ -175,7 +183,7 @@ impl Subscription {
                     let id = round.chain.id(last);
                     tracing::warn!(topic = %round.name, %id, "passing over a chunked message whose earlier chunks are not all in the topic");
                 }
-                self.ack(last, &[]);
+                self.ack(parts, last, &[]);
                 round.has_expired_any = true;
                 self.sharing.may_unpark = true;
             }
@@ -185,6 +193,7 @@ impl Subscription {
     /// Looks at one entry for a parcel.
     fn step(
         &mut self,
+        parts: &mut Parts,
         taker: usize,
         parcel: &mut Parcel,
         round: &mut Round<impl Log, impl Events>,
@@ -192,7 +201,7 @@ impl Subscription {
         let (start, now) = (round.chain.start().offset, round.cx.now.time);
         // The client may still have the first chunks. Only Java's is known to forget them cleanly when they come again.
         if parcel.restart_if_stale(now)
-            && (parcel.uuid.is_some() || !self.consumers[taker].habits.drops_chunks_below_its_ack)
+            && (parcel.uuid.is_some() || !parts.consumers[taker].quirks.chunk_handling().needs_high_ids)
         {
             parcel.uuid = Some(new_uuid(parcel.last, round));
         }
@@ -205,34 +214,37 @@ impl Subscription {
             }
             Stage::Searching { stretch, next, found } => {
                 *next = start.max(*next);
-                let entry = self.entry_at_hand(*next..stretch.end, round)?;
+                let entry = self.entry_at_hand(parts, *next..stretch.end, round)?;
                 found.extend(piece_of(&entry).filter(|it| it.is_of(&parcel.piece)).map(|it| (*next, it)));
                 *next += 1;
                 Ok(())
             }
             Stage::Sending { next, .. } if !(start..=parcel.last).contains(next) => Err(Halt::Broken),
             Stage::Sending { next, is_scattered } => {
-                if self.is_congested(taker, round) {
+                if parts.is_congested(taker, round) {
                     return Err(Halt::Later);
                 }
                 let offset = *next;
                 let is_alone = *is_scattered && (parcel.piece.index as usize) < PLACES_MAX;
-                let mut entry =
-                    self.entry_at_hand(offset..if is_alone { offset } else { parcel.last } + 1, round)?;
+                let mut entry = self.entry_at_hand(
+                    parts,
+                    offset..if is_alone { offset } else { parcel.last } + 1,
+                    round,
+                )?;
                 let wanted = parcel.piece;
                 if piece_of(&entry).is_some_and(|piece| piece.is_of(&wanted) && piece.index == wanted.index) {
-                    if !self.make_room(taker, &entry, round) {
+                    if !parts.make_room(taker, &entry, round) {
                         return Err(Halt::Later);
                     }
-                    let id = self.id_of_chunk(taker, offset, parcel.last, *is_scattered, round);
+                    let id = self.id_of_chunk(parts, taker, offset, parcel.last, *is_scattered, round);
                     if let Some(uuid) = &parcel.uuid {
                         entry.body = entry.body.with_uuid(uuid.as_bytes());
                     }
-                    self.emit(taker, parcel.last, id, &entry, round);
+                    self.emit(parts, taker, parcel.last, id, &entry, round);
                     parcel.sent.get_or_insert((now, now)).1 = now;
                     if wanted.is_last() {
                         if !round.is_persistent {
-                            self.ack(parcel.last, &[]);
+                            self.ack(parts, parcel.last, &[]);
                         }
                         return Err(Halt::Done);
                     }
@@ -254,16 +266,17 @@ impl Subscription {
     /// own id, since applications compare it with the topic's last id when they start from it.
     fn id_of_chunk(
         &self,
+        parts: &Parts,
         taker: usize,
         offset: Offset,
         last: Offset,
         is_scattered: bool,
         round: &Round<impl Log, impl Events>,
     ) -> MessageId {
-        let habits = self.consumers[taker].habits;
-        if offset == last || !is_scattered || self.is_shared() || !habits.drops_chunks_below_its_ack {
+        let needs_high_ids = parts.consumers[taker].quirks.chunk_handling().needs_high_ids;
+        if offset == last || !is_scattered || parts.consumers.are_shared() || !needs_high_ids {
             round.chain.id(offset)
-        } else if self.durable {
+        } else if parts.durable {
             round.chain.stand_in(last)
         } else {
             round.chain.id(last)
@@ -273,12 +286,13 @@ impl Subscription {
     /// The first of these entries, if no read is needed.
     fn entry_at_hand(
         &self,
+        parts: &Parts,
         offsets: Range<Offset>,
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<CachedEntry, Halt> {
         let entry = self.fetchers().find_map(|fetcher| fetcher.get(offsets.start, round.tail));
         let entry = entry.ok_or(Halt::Read(offsets))?.into_owned();
-        round.steps += self.steps_for(&entry);
+        round.steps += parts.steps_for(&entry);
         Ok(entry)
     }
 }

@@ -204,6 +204,32 @@ fn stage(away: Duration) -> (u64, u64) {
 }
 
 impl Place {
+    /// One that is away, and has asked for nothing.
+    pub fn at(offset: Offset, reason: StartReason, charge: Option<[Charge; 2]>) -> Self {
+        Self {
+            asked: None,
+            request_id: 0,
+            origin: offset,
+            floor: offset,
+            away: Duration::ZERO,
+            was_closed: false,
+            began_at_id: false,
+            index: None,
+            sought_index: None,
+            is_at_its_seek: false,
+            own_seek: None,
+            reason,
+            subscription: None,
+            client: None,
+            is_drained: false,
+            was_refused: false,
+            drained_at: None,
+            discards_since: None,
+            nacks: Nacks::default(),
+            charge,
+        }
+    }
+
     /// Has it go on at `offset`, with nothing owed to it from before.
     pub fn start_at(&mut self, offset: Offset) {
         (self.origin, self.floor, self.nacks.awaited) = (offset, offset, None);
@@ -267,24 +293,13 @@ impl Place {
         Self {
             asked,
             request_id,
-            origin,
             floor,
             away: Duration::from_secs(away_seconds.min(u32::MAX.into())),
-            was_closed: false,
-            sought_index: None,
-            is_at_its_seek: false,
-            own_seek: None,
             began_at_id,
             index,
-            reason,
-            subscription: None,
-            client: None,
             is_drained: saved.was_refused,
             was_refused: saved.was_refused,
-            drained_at: None,
-            discards_since: None,
-            nacks: Nacks::default(),
-            charge: None,
+            ..Self::at(origin, reason, None)
         }
     }
 }

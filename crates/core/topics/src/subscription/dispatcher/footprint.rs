@@ -8,12 +8,14 @@
 //! A client can also ack what it was never sent, or send far more bits than a batch has messages. That is stopped
 //! only once the gaps alone have overdrawn the budget, long after deliveries have stopped adding to them.
 
-use budget::Charge;
+use budget::{Account, Charge};
 
-use super::costs::{Charges, PENDING_ENTRY_BYTES, RANGE_BYTES, STEP_BYTES, STORED_BYTE, ack_set_bytes};
-use super::{Properties, Subscription};
+use super::Dispatcher;
+use crate::cursor::{Cursor, RANGE_BYTES, ack_set_bytes};
 use crate::entries::Offset;
+use crate::settings::STORED_BYTE;
 use crate::shared::Budgets;
+use crate::subscription::costs::{Charges, PENDING_ENTRY_BYTES, STEP_BYTES};
 
 /// What a consumer is owed. Clients send their acks ten times a second, so this lets it do over a thousand entries
 /// a second.
@@ -21,36 +23,19 @@ const WINDOW_BYTES: usize = 128 * PENDING_ENTRY_BYTES;
 /// The same once such windows have overdrawn the budget: enough to keep moving, and too little to add up.
 const WINDOW_BYTES_MIN: usize = 8 * PENDING_ENTRY_BYTES;
 
-/// What a subscription costs beside its texts. It is fixed, so that no answer to a client depends on a type's layout.
-const SUBSCRIPTION_BYTES: usize = 1280;
-const _: () = assert!(size_of::<Subscription>() <= SUBSCRIPTION_BYTES, "it is charged what it takes");
-
-impl Subscription {
-    /// What a subscription costs before it has any acks, if its name and properties have `text_bytes`.
-    pub fn base_bytes(text_bytes: usize) -> usize {
-        SUBSCRIPTION_BYTES + text_bytes * STORED_BYTE
-    }
-
+impl Dispatcher {
     /// Charges it to its namespace from now on, whether or not there is room: a successor must never fail to load.
-    pub fn charge_to(&mut self, namespace: &str, budgets: &mut Budgets) {
+    pub fn charge_to(&mut self, cursor: &Cursor, namespace: &str, budgets: &mut Budgets) {
         self.charges = Some(Charges {
-            base: budgets.fixed.account(namespace).charge(self.own_bytes()),
             loans: budgets.loans.account(namespace).charge(self.loan_bytes()),
-            gaps: budgets.gaps.account(namespace).charge(self.gap_bytes()),
+            gaps: budgets.gaps.account(namespace).charge(self.gap_bytes(cursor)),
         });
-    }
-
-    /// Replaces what the application has labelled it with.
-    pub fn set_properties(&mut self, properties: Properties) {
-        self.properties = properties;
-        let bytes = self.own_bytes();
-        self.charges.iter_mut().for_each(|charges| charges.base.set(bytes));
     }
 
     /// Brings the charges for its entries and its acks up to date.
     #[inline]
-    pub(super) fn update_charges(&mut self) {
-        let (loans, gaps) = (self.loan_bytes(), self.gap_bytes());
+    pub fn update_charges(&mut self, cursor: &Cursor) {
+        let (loans, gaps) = (self.loan_bytes(), self.gap_bytes(cursor));
         if let Some(charges) = &mut self.charges {
             charges.loans.set(loans);
             charges.gaps.set(gaps);
@@ -58,9 +43,15 @@ impl Subscription {
     }
 
     /// Panics unless it is charged for what it holds.
-    pub(super) fn check_charges(&self) {
-        let charged = self.charges.as_ref().map(|it| [&it.base, &it.loans, &it.gaps].map(Charge::amount));
-        assert_eq!(charged, Some([self.own_bytes(), self.loan_bytes(), self.gap_bytes()]));
+    pub fn check_charges(&self, cursor: &Cursor) {
+        let charged = self.charges.as_ref().map(|it| [&it.loans, &it.gaps].map(Charge::amount));
+        assert_eq!(charged, Some([self.loan_bytes(), self.gap_bytes(cursor)]));
+    }
+
+    /// The account that pays for what consumers hold.
+    #[inline]
+    pub(super) fn loans_account(&self) -> Option<&Account> {
+        self.charges.as_ref().map(|charges| charges.loans.account())
     }
 
     /// Whether a consumer that holds this many entries may be lent another. The parked ones count as one consumer's.
@@ -74,17 +65,16 @@ impl Subscription {
     /// Whether the entry at `offset` may be sent although its ack could add a gap. One that lies in a gap always may,
     /// since its ack is what closes that.
     #[inline]
-    pub(super) fn may_risk_gap(&self, offset: Offset) -> bool {
-        let bytes = self.cursor.footprint();
+    pub(super) fn may_risk_gap(&self, cursor: &Cursor, offset: Offset) -> bool {
+        let bytes = cursor.footprint();
         bytes < WINDOW_BYTES_MIN
-            || self.charges.as_ref().is_none_or(|it| may_grow(&it.gaps, self.gap_bytes(), bytes))
-            || offset < self.cursor.acked_end()
+            || self.charges.as_ref().is_none_or(|it| may_grow(&it.gaps, self.gap_bytes(cursor), bytes))
+            || offset < cursor.acked_end()
     }
 
     /// Whether an entry may be acked, but for a set of this many words. An ack that adds next to nothing always may.
     #[inline]
-    pub fn has_room_for_ack(&self, offset: Offset, words: usize) -> bool {
-        let cursor = &self.cursor;
+    pub fn has_room_for_ack(&self, cursor: &Cursor, offset: Offset, words: usize) -> bool {
         let is_whole = words == 0;
         if (is_whole && offset <= cursor.floor()) || !self.is_overdrawn() || cursor.is_acked(offset) {
             return true;
@@ -101,10 +91,6 @@ impl Subscription {
         self.charges.as_ref().is_some_and(|charges| charges.gaps.account().is_overdrawn())
     }
 
-    fn own_bytes(&self) -> usize {
-        Self::base_bytes(self.name.len() + self.properties.bytes())
-    }
-
     #[inline]
     fn loan_bytes(&self) -> usize {
         let chunks = self.chunks.as_ref().map_or(0, |chunks| chunks.bytes());
@@ -113,8 +99,8 @@ impl Subscription {
     }
 
     #[inline]
-    fn gap_bytes(&self) -> usize {
-        (self.cursor.footprint() + self.postponed.bytes() * STORED_BYTE).next_multiple_of(STEP_BYTES)
+    fn gap_bytes(&self, cursor: &Cursor) -> usize {
+        (cursor.footprint() + self.postponed.bytes() * STORED_BYTE).next_multiple_of(STEP_BYTES)
     }
 }
 

@@ -1,6 +1,10 @@
 //! Keeping a consumer's queue empty, if its client would otherwise [lose an entry](crate::api::Habits::keeps_start_after_seek)
 //! when it reconnects.
 //!
+//! - Client: Go, in every release.
+//! - Timers: `DOUBLING_PATIENCE`, `LATE_DOUBLING_PATIENCE`, `NACK_PATIENCE`.
+//! - Bug: `journal/bugs/go-discards-after-a-seek.md`, `journal/bugs/a-paced-consumer-stalled-after-a-nack.md`, `journal/bugs/a-late-doubling-was-taken-for-a-message.md`.
+//!
 //! Such a consumer is sent an entry only once its client has handed all of the last one to the application. Acks cannot
 //! show that, since an application may ack late. Permits can: the client counts each message that it hands over or passes
 //! over, and grants that count whenever it reaches half of its queue. So each entry follows just so much padding that its
@@ -16,16 +20,13 @@
 use std::time::Duration;
 
 use ledger::Time;
-use ledger::log::Log;
 
-use super::Subscription;
-use super::chunks::piece_of;
-use super::round::Round;
-use crate::api::{Address, Event, Events};
+use super::turn::Turn;
+use crate::cursor::Cursor;
 use crate::entries::{CachedEntry, Offset, metadata_of};
 
-/// A consumer with a longer queue is not paced, since it would take over 400 KB of padding for each entry.
-pub const PACED_QUEUE_MAX: u32 = 1 << 17;
+/// A consumer with a longer queue is not padded, since it would take over 400 KB of padding for each entry.
+pub const PADDED_QUEUE_MAX: u32 = 1 << 17;
 /// A queue of one doubles at its first message, and grants that like a message. The client may discard the entry of its
 /// start, so it is watched longer for this many entries.
 const ENTRIES_WATCHED: u8 = 2;
@@ -41,14 +42,16 @@ const NACKS_MAX: usize = 1024;
 
 /// What is known of one client's queue.
 #[derive(Debug, Default)]
-pub struct Pace {
+pub struct EmptyQueue {
     /// Its length, which at first is its first grant.
     queue: Option<u32>,
     /// For how many more entries a queue of one is likely to double.
     watched: u8,
     debt: Debt,
+    /// Since when it had owed nothing, when this round began.
+    paid_at_review: Option<Time>,
     /// The entries that it has asked for again. Those go before new ones, and could take every turn. So they wait for half
-    /// a queue of new messages, which would be ahead of them if it were not paced.
+    /// a queue of new messages, which would be ahead of them if its queue could fill.
     nacks: Vec<Offset>,
     /// How many new messages it has been sent since its nacks last had their turn.
     advance: u32,
@@ -90,7 +93,7 @@ enum Growth {
     Unknown,
 }
 
-impl Pace {
+impl EmptyQueue {
     /// Whether the consumer must be sent no further entry.
     pub fn is_holding(&self) -> bool {
         self.debt.held.is_some() || self.debt.growth != Growth::Unsuspected
@@ -98,11 +101,11 @@ impl Pace {
 
     /// Takes a grant. Returns how much of it is for real messages, and how much more padding must be sent. `None` if the
     /// client's queue is too long.
-    pub(super) fn on_grant(&mut self, permits: u32) -> Option<(u32, u32)> {
+    pub fn on_grant(&mut self, permits: u32) -> Option<(u32, u32)> {
         let Some(queue) = self.queue else {
             self.queue = Some(permits);
             self.watched = if permits == 1 { ENTRIES_WATCHED } else { 0 };
-            return (permits <= PACED_QUEUE_MAX).then_some((permits, 0));
+            return (permits <= PADDED_QUEUE_MAX).then_some((permits, 0));
         };
         let is_irregular = permits > self.step();
         self.debt.has_small_grant |= permits < self.step();
@@ -114,7 +117,7 @@ impl Pace {
                 self.debt.growth = Growth::Suspected;
                 probe = self.add_padding(queue);
             }
-            Growth::Suspected if is_irregular && permits == queue && 2 * queue <= PACED_QUEUE_MAX => {
+            Growth::Suspected if is_irregular && permits == queue && 2 * queue <= PADDED_QUEUE_MAX => {
                 self.debt.growth = Growth::Unsuspected;
                 self.debt.owed = self.debt.owed.saturating_add(queue);
                 self.queue = Some(2 * queue);
@@ -137,10 +140,10 @@ impl Pace {
 
     /// Notes an entry that is about to be sent, and returns how much padding must go before it. A client queues nothing
     /// for a chunk that is not its message's last. Only a shared subscription knows whether the entry `was_nacked`.
-    pub(super) fn on_send(&mut self, offset: Offset, entry: &CachedEntry, was_nacked: Option<bool>) -> u32 {
+    pub fn on_send(&mut self, offset: Offset, entry: &CachedEntry, was_nacked: Option<bool>) -> u32 {
         self.debt.owed = self.debt.owed.saturating_add(entry.summary.messages());
         self.debt.paid_since = None;
-        if piece_of(entry).is_some_and(|piece| !piece.is_last()) {
+        if entry.is_early_chunk() {
             return 0;
         }
         if !was_nacked.unwrap_or(offset < self.unsent_from) {
@@ -169,7 +172,7 @@ impl Pace {
     }
 
     /// Notes the entries that it asks for again, or with `None` that it asks for all. Its application may do that in the middle
-    /// of a batch. Returns whether they are put off, until [`Subscription::follow_pace`] takes them back.
+    /// of a batch. Returns whether they are put off, until [`Self::take_due_nacks`] gives them.
     pub fn on_redeliver(&mut self, offsets: Option<&[Offset]>) -> bool {
         let debt = &mut self.debt;
         debt.is_given_back |= debt.held.is_some_and(|held| offsets.is_none_or(|it| it.contains(&held)));
@@ -180,73 +183,74 @@ impl Pace {
         }
         is_put_off
     }
+
+    /// Ends the wait for a queue of one to double. Call it at the start of each round. Returns whether it has.
+    pub fn review(&mut self, cursor: &Cursor, turn: &mut impl Turn) -> bool {
+        let now = turn.now();
+        self.paid_at_review = (self.debt.owed == 0).then(|| *self.debt.paid_since.get_or_insert(now));
+        let Some((held, since)) = self.debt.held.zip(self.paid_at_review).filter(|_| self.queue == Some(1))
+        else {
+            return false;
+        };
+        let patience = if self.watched > 0 { DOUBLING_PATIENCE } else { LATE_DOUBLING_PATIENCE };
+        let is_over = cursor.is_acked(held) || since + patience <= now;
+        if is_over {
+            self.debt = Debt::default();
+            self.watched = self.watched.saturating_sub(1);
+        } else {
+            turn.wake_after(since + patience - now);
+        }
+        is_over
+    }
+
+    /// The nacks that were put off, if it is their turn. Call it after [`Self::review`].
+    pub fn take_due_nacks(&mut self, is_all_sent: bool, turn: &mut impl Turn) -> Option<Vec<Offset>> {
+        if self.nacks.is_empty() {
+            return None;
+        }
+        let has_waited = self.paid_at_review.is_some_and(|since| since + NACK_PATIENCE <= turn.now());
+        if self.advance < self.step() && !is_all_sent && !has_waited {
+            turn.wake_after(NACK_PATIENCE / 4);
+            return None;
+        }
+        self.advance = 0;
+        Some(std::mem::take(&mut self.nacks))
+    }
+
+    /// Call it at each housekeeping.
+    pub fn check_count(&mut self, cursor: &Cursor) -> CountCheck {
+        let debt = &mut self.debt;
+        let is_done = debt.held.map_or(debt.growth == Growth::Suspected, |held| {
+            debt.owed > 0 && ((debt.is_given_back && debt.goes_back_whole) || cursor.is_acked(held))
+        });
+        let is_in_doubt =
+            is_done || debt.growth == Growth::Unknown || (debt.has_small_grant && debt.owed > 0);
+        if std::mem::replace(&mut debt.is_overdue, is_in_doubt) && is_in_doubt {
+            return CountCheck::Miscounted { nacks: std::mem::take(&mut self.nacks) };
+        }
+        if !is_in_doubt && debt.is_given_back && debt.owed > 0 {
+            debt.looks = debt.looks.saturating_add(1);
+            if debt.looks == 4_u32.pow(debt.looks.ilog(4)) {
+                return CountCheck::Probe { padding: self.add_padding(2 * self.step()) };
+            }
+        }
+        CountCheck::Sound
+    }
 }
 
-impl Subscription {
-    /// Ends the waits of a consumer that is paced. Call it at the start of each round.
-    pub(super) fn follow_pace(&mut self, index: usize, round: &mut Round<impl Log, impl Events>) {
-        let (now, is_all_sent) = (round.cx.now.time, self.oldest_unsent() >= round.chain.end());
-        let consumer = &mut self.consumers[index];
-        let Some(pace) = &mut consumer.pace else { return };
-        let paid_since = (pace.debt.owed == 0).then(|| *pace.debt.paid_since.get_or_insert(now));
-        if let Some((held, since)) = pace.debt.held.zip(paid_since).filter(|_| pace.queue == Some(1)) {
-            let patience = if pace.watched > 0 { DOUBLING_PATIENCE } else { LATE_DOUBLING_PATIENCE };
-            if self.cursor.is_acked(held) || since + patience <= now {
-                (pace.debt, pace.watched) = (Debt::default(), pace.watched.saturating_sub(1));
-                self.sharing.may_unpark = true;
-            } else {
-                round.wake_after(since + patience - now);
-            }
-        }
-        if pace.nacks.is_empty() {
-            return;
-        }
-        if pace.advance >= pace.step()
-            || is_all_sent
-            || paid_since.is_some_and(|since| since + NACK_PATIENCE <= now)
-        {
-            pace.advance = 0;
-            let (handle, nacks) = (consumer.handle, std::mem::take(&mut pace.nacks));
-            self.redeliver(handle, Some(nacks), None);
-        } else {
-            round.wake_after(NACK_PATIENCE / 4);
-        }
-    }
-
-    /// The consumers whose counts have been in doubt since the last call, as when they owe permits for an entry that they
-    /// are done with because they could not read it. A new attach resets their count.
-    ///
-    /// One that has given a batch back may be slow with the rest of it, or miscounted. It would never ack that batch, so
-    /// it is sent padding, whose grants tell. Its queue may yet shrink, so that is repeated ever more seldom.
-    pub fn review_paces(&mut self, events: &mut impl Events) -> Vec<Address> {
-        let (mut miscounted, mut nacks) = (Vec::new(), Vec::new());
-        for consumer in &mut self.consumers {
-            let Some(pace) = consumer.pace.as_deref_mut() else { continue };
-            let debt = &mut pace.debt;
-            let is_done = debt.held.map_or(debt.growth == Growth::Suspected, |held| {
-                debt.owed > 0 && ((debt.is_given_back && debt.goes_back_whole) || self.cursor.is_acked(held))
-            });
-            let is_in_doubt =
-                is_done || debt.growth == Growth::Unknown || (debt.has_small_grant && debt.owed > 0);
-            if std::mem::replace(&mut debt.is_overdue, is_in_doubt) && is_in_doubt {
-                miscounted.push(consumer.address);
-                nacks.push((consumer.handle, std::mem::take(&mut pace.nacks)));
-            } else if !is_in_doubt && debt.is_given_back && debt.owed > 0 {
-                debt.looks = debt.looks.saturating_add(1);
-                if debt.looks == 4_u32.pow(debt.looks.ilog(4)) {
-                    events.emit(consumer.address, Event::LatePadding(pace.add_padding(2 * pace.step())));
-                }
-            }
-        }
-        // They count as redeliveries, or an entry that always ends like this would never reach a dead letter topic.
-        for (handle, nacks) in nacks {
-            self.redeliver(handle, Some(nacks), None);
-        }
-        miscounted
-    }
-
-    /// Looks at the parked entries again, since a consumer that had to wait may now take one.
-    pub fn note_ready(&mut self) {
-        self.sharing.may_unpark = true;
-    }
+/// Whether a client counts its permits as it is taken to.
+#[derive(Debug)]
+pub enum CountCheck {
+    Sound,
+    /// It has given a batch back, and may be slow with the rest of it, or miscounted. It would never ack that batch, so it
+    /// is to be sent padding, whose grants tell. Its queue may yet shrink, so that is repeated ever more seldom.
+    Probe {
+        padding: u32,
+    },
+    /// Its count has been in doubt since the last check, as when it owes permits for an entry that it is done with because
+    /// it could not read it. A new attach resets that. Its nacks must count as redeliveries first, or an entry that always
+    /// ends like this would never reach a dead letter topic.
+    Miscounted {
+        nacks: Vec<Offset>,
+    },
 }

@@ -1,0 +1,96 @@
+//! A consumer's questions: where its topic ends, and how the broker sees it.
+
+use ledger::Position;
+use ledger::log::Log;
+
+use crate::api::{Address, ConsumerStats, Event, Events, Handle, LastId, MessageId, Request, StartAt};
+use crate::entries::Offset;
+use crate::places::Place;
+use crate::shard::Shard;
+use crate::shared::{Context, SubscriptionKey};
+use crate::stored::{ReaderKey, StartReason};
+use crate::topic::Topic;
+
+/// Tells a consumer where its topic ends, now that a barrier has passed since it asked.
+pub fn last_message_id(
+    shard: &mut Shard,
+    address: Address,
+    request_id: u64,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let Some(key) =
+        shard.roster.get(address).and_then(|handle| cx.shared.attachments.subscription_of(handle))
+    else {
+        return cx.shared.on_stray(address, Request::LastId(request_id), cx.events);
+    };
+    let subscription = shard.table.subscription(key).0;
+    let floor = subscription.cursor.floor();
+    let reader = subscription.consumers.at(address).and_then(|it| it.quirks.place());
+    let last = last_id_of(&shard.table[key.ledger], floor, reader, cx.log);
+    cx.events.emit(address, Event::LastId(request_id, last));
+}
+
+/// Where a topic ends, for a subscription with this floor.
+pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: &impl Log) -> LastId {
+    let chain = &topic.entries.chain;
+    let end = end_before_lost(topic, log);
+    let id = chain.id_before(end);
+    let batch_size =
+        topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
+    let partition = topic.name.partition_index();
+    let place = reader.and_then(|reader| topic.places.get(reader));
+    // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.
+    // Unless it is inclusive, it then sees no message if the cursor is in the last entry, so there none may follow.
+    if let Some(&Place { asked: Some(StartAt::Id(sought)), sought_index: Some(index), .. }) = place
+        && let Ok(offset) = chain.find(sought.ledger, sought.entry)
+        && (offset + 1 < end
+            || (sought == id && end == topic.whole_end() && index + 1 == batch_size.unwrap_or(1)))
+    {
+        return LastId { id, batch_size, partition, acked_through: sought, sought_index: Some(index) };
+    }
+    // A reader that returns begins at the last entry that it has taken, so its floor is still there.
+    let has_taken_all = place.is_some_and(|place| {
+        (place.reason, place.asked) == (StartReason::Taken, Some(StartAt::Id(id)))
+            && place.index.map(|index| index + 1) == batch_size
+            // The size of a batch before lost entries is not known.
+            && end == topic.whole_end()
+    });
+    let acked_through = if has_taken_all { id } else { chain.id_before(floor.min(end)) };
+    LastId { id, batch_size, partition, acked_through, sought_index: None }
+}
+
+/// Leaves out the last entries if an operator has given them up, since a reader would wait for them for ever.
+fn end_before_lost(topic: &Topic, log: &impl Log) -> Offset {
+    let (chain, closed) = (&topic.entries.chain, log.closed());
+    let mut end = topic.whole_end();
+    while end > chain.start().offset {
+        let Position { generation, entry } = chain.position(end - 1);
+        let record = closed.binary_search_by_key(&generation, |it| it.id).ok().map(|index| &closed[index]);
+        let ranges = record.and_then(|record| record.lost.get(&topic.ledger));
+        let Some(lost) = ranges.into_iter().flatten().find(|lost| lost.contains(&entry)) else { break };
+        end -= entry + 1 - lost.start;
+    }
+    end
+}
+
+/// Tells a consumer how the broker sees it.
+pub fn consumer_stats(
+    shard: &mut Shard,
+    handle: Handle,
+    key: SubscriptionKey,
+    request_id: u64,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let (subscription, chain) = shard.table.subscription(key);
+    let consumer = subscription.consumers.iter().find(|consumer| consumer.handle == handle);
+    let consumer = consumer.expect("a handle leads to an attached consumer");
+    let stats = ConsumerStats {
+        name: &consumer.name,
+        kind: subscription.consumers.kind(),
+        permits: consumer.permits.total().max(0).cast_unsigned(),
+        unacked: subscription.unacked_by(consumer),
+        is_blocked: consumer.is_blocked(),
+        backlog: subscription.cursor.backlog(chain.end()),
+    };
+    cx.events.emit(consumer.address, Event::Stats(request_id, Ok(stats)));
+}

@@ -1,0 +1,25 @@
+//! Clients disagree on how the messages of a batch are acked, and paid for with permits.
+//!
+//! - Client: pulsar-rs acks by index, and Go counts acked messages, in every release.
+//! - Timers: none.
+//! - Bug: `journal/bugs/pulsar-rs-acked-a-whole-batch.md`, `journal/bugs/go-granted-permits-for-acked-messages.md`.
+
+use crate::api::{Ack, BatchIndex, Habits};
+
+/// How many permits the client gives back for an entry of so many `messages`, of which some are `unacked`.
+#[inline]
+pub fn permits_for(habits: &Habits, messages: u32, unacked: u32) -> u32 {
+    if habits.counts_acked_messages { messages } else { unacked }
+}
+
+/// The size that a delivery must name, if the client is to repeat it in its acks.
+#[inline]
+pub fn size_to_name(habits: &Habits, messages: u32) -> Option<u32> {
+    (messages > 1 && habits.acks_by_index).then_some(messages)
+}
+
+/// The message that an ack names, unless it means the whole entry, as most clients do even if they name an index.
+#[inline]
+pub fn index_meant(habits: &Habits, ack: &Ack) -> Option<BatchIndex> {
+    ack.index.filter(|index| habits.acks_by_index && index.acked(ack.is_cumulative) != (0..index.size))
+}

@@ -1,0 +1,27 @@
+//! Consumers throw away chunks that look old to them, by their ids or by their message's uuid.
+//!
+//! - Client: Java goes by the id, in every release. C++, Java before 3.0 and Go before 0.21 go by the uuid.
+//! - Timers: none.
+//! - Bug: `journal/bugs/chunks-delivered-one-by-one.md`, `journal/bugs/python-dropped-a-chunked-message-that-came-again.md`.
+
+use crate::api::Habits;
+
+/// How a consumer's chunks must be disguised.
+#[derive(Clone, Copy, Debug)]
+pub struct ChunkHandling {
+    /// It drops a chunk whose id is not above its last cumulative ack, although the message's id is. So a chunk gets an id
+    /// that is no lower than the last chunk's. Only this client forgets a message's first chunks cleanly when they come again.
+    pub needs_high_ids: bool,
+    /// It keeps the first chunks of a message that was cut short, and drops the message when those come again. So each
+    /// delivery gets a uuid of its own.
+    pub needs_new_uuid: bool,
+}
+
+impl ChunkHandling {
+    pub fn of(habits: &Habits) -> Self {
+        Self {
+            needs_high_ids: habits.drops_chunks_below_its_ack,
+            needs_new_uuid: habits.trips_over_old_chunks,
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! A consumer without a queue may grant a permit just before it hears that it is attached, and grant it again after.
+//!
+//! - Client: C++, and so Python and Node.js, from 4.0.1.
+//! - Timers: none.
+//! - Bug: `journal/bugs/a-permit-crossed-the-answer.md`.
+//!
+//! It drops the message that is too many. So a first grant of one permit is followed by a ping, and nothing is sent until
+//! the pong. If a second grant comes before that, only a new attach can tell how many it means.
+
+use crate::api::Habits;
+
+/// Whether a consumer's first grant may come again.
+pub fn may_be_doubled(habits: Habits, permits: u32) -> bool {
+    habits.doubles_first_permit && permits == 1
+}

@@ -1,0 +1,140 @@
+//! Settling the entries that are acked, and taking back those that are not.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::Dispatcher;
+use super::parts::Parts;
+use crate::api::Handle;
+use crate::entries::Offset;
+use crate::subscription::consumer::Consumer;
+
+impl Dispatcher {
+    /// Acks all of an entry but the messages in `unacked`.
+    #[inline]
+    pub fn ack(&mut self, parts: &mut Parts, offset: Offset, unacked: &[i64]) {
+        let is_complete = parts.cursor.ack(offset, unacked);
+        self.note_ack(parts, offset, is_complete);
+    }
+
+    /// Acks some messages of a batch that holds `size`.
+    pub fn ack_messages(&mut self, parts: &mut Parts, offset: Offset, messages: Range<u32>, size: u32) {
+        let is_complete = parts.cursor.ack_messages(offset, messages, size);
+        self.note_ack(parts, offset, is_complete);
+    }
+
+    fn note_ack(&mut self, parts: &mut Parts, offset: Offset, is_complete: bool) {
+        if is_complete {
+            self.settle(parts, offset);
+        }
+        if !parts.durable {
+            parts.cursor.discard_changes();
+        }
+        self.update_charges(parts.cursor);
+    }
+
+    pub fn ack_before(&mut self, parts: &mut Parts, end: Offset) {
+        if end > parts.cursor.floor()
+            && let Some(delays) = &mut self.delays
+        {
+            delays.remove_before(end);
+        }
+        parts.cursor.ack_before(end);
+        while let Some(offset) = self.sharing.oldest().filter(|&offset| offset < end) {
+            self.settle(parts, offset);
+        }
+        self.update_charges(parts.cursor);
+    }
+
+    fn settle(&mut self, parts: &mut Parts, offset: Offset) {
+        if let Some(delays) = &mut self.delays {
+            delays.settle(offset);
+        }
+        let Some(borrower) = self.sharing.settle(offset) else { return };
+        if let Some(consumer) = parts.consumers.iter_mut().find(|consumer| consumer.handle == borrower) {
+            self.sharing.may_unpark |= consumer.is_blocked();
+            consumer.unacked -= 1;
+        }
+    }
+
+    /// Takes back the entries at `offsets` from the consumer at `index`, or all that it has.
+    pub fn redeliver(&mut self, parts: &mut Parts, index: usize, offsets: Option<Vec<Offset>>) {
+        let consumer = &mut parts.consumers[index];
+        consumer.quirks.on_redelivery();
+        let handle = consumer.handle;
+        if parts.consumers.active() == Some(handle) {
+            self.rewind(parts);
+        }
+        let Some(offsets) = offsets else {
+            // Finding a consumer's entries takes a walk over every consumer's, so all who ask in one turn share a walk.
+            parts.consumers[index].has_refused_all = parts.consumers[index].unacked > 0;
+            return;
+        };
+        if parts.consumers.are_shared() && !parts.durable {
+            offsets.iter().for_each(|&offset| self.take_up(parts, offset));
+        }
+        let taken =
+            offsets.into_iter().filter(|&offset| self.sharing.take_back(offset, handle, true)).count();
+        parts.consumers[index].unacked -= taken as u32;
+        self.update_charges(parts.cursor);
+    }
+
+    /// Has an entry from before the subscription's beginning sent again, since a consumer has had it from an earlier one
+    /// of this name and gives it back.
+    fn take_up(&mut self, parts: &mut Parts, offset: Offset) {
+        let has_room = !self.is_overdrawn() && self.may_lend(self.sharing.parked());
+        if offset < self.began_at && parts.cursor.is_acked(offset) && has_room {
+            parts.cursor.unack(offset);
+            if offset < self.next {
+                self.sharing.park(offset, None);
+                self.sharing.may_unpark = true;
+            }
+            self.update_charges(parts.cursor);
+        }
+    }
+
+    /// Has an Exclusive or Failover subscription that is not durable begin at `offset`, and keep the acks that it has had.
+    pub fn begin_earlier(&mut self, parts: &mut Parts, offset: Offset) {
+        if offset < self.began_at && self.began_at <= parts.cursor.floor() {
+            parts.cursor.lower_floor(offset..self.began_at);
+            self.began_at = offset;
+            self.update_charges(parts.cursor);
+        }
+    }
+
+    /// Takes back the entries of all the consumers that have refused theirs. Returns how many it had to look at.
+    pub fn take_back_refused(&mut self, parts: &mut Parts) -> usize {
+        let mut borrowers = BTreeSet::new();
+        for consumer in parts.consumers.iter_mut().filter(|consumer| consumer.has_refused_all) {
+            consumer.has_refused_all = false;
+            consumer.unacked = 0;
+            borrowers.insert(consumer.handle);
+        }
+        if borrowers.is_empty() {
+            return 0;
+        }
+        self.sharing.take_back_all(|borrower| borrowers.contains(&borrower).then_some(true));
+        self.update_charges(parts.cursor);
+        self.sharing.pending()
+    }
+
+    /// Takes back what the consumers that have `gone` held.
+    pub fn take_back_from(&mut self, parts: &mut Parts, gone: &[Consumer]) {
+        if parts.consumers.is_empty() {
+            self.sharing.restart();
+            self.next = 0;
+        }
+        let borrowers: BTreeSet<Handle> =
+            gone.iter().filter(|each| each.unacked > 0).map(|each| each.handle).collect();
+        if !borrowers.is_empty() {
+            self.sharing.take_back_all(|borrower| borrowers.contains(&borrower).then_some(false));
+        }
+        self.update_charges(parts.cursor);
+    }
+
+    /// Has an Exclusive or Failover subscription start again from its oldest unacked entry.
+    pub fn rewind(&mut self, parts: &mut Parts) {
+        self.next = 0;
+        parts.consumers.iter_mut().for_each(|consumer| consumer.parcel = None);
+    }
+}

@@ -1,0 +1,188 @@
+//! Where each of a subscription's unacked entries is: not yet offered, lent to a consumer, parked, or delayed.
+//!
+//! Each line of this list calls only the lines below it.
+//!
+//! - `dispatch.rs` is one round. Begin there.
+//! - `send_delayed.rs` holds entries back until their time.
+//! - `send.rs` sends or parks one entry, and `send_chunks.rs` a chunked message.
+//! - `choose.rs` picks the consumer, and `emit.rs` writes to it.
+//! - `acks.rs` settles entries and takes them back.
+//! - `footprint.rs` charges for all this, and says when there is no room for more.
+
+mod acks;
+mod choose;
+mod dispatch;
+mod emit;
+mod footprint;
+mod parts;
+mod send;
+mod send_chunks;
+mod send_delayed;
+
+use ledger::WallTime;
+
+pub use self::parts::Parts;
+use super::chunks::Chunks;
+use super::consumers::Consumers;
+use super::costs::Charges;
+use super::delays::Delays;
+use super::fetch::Fetcher;
+use super::postponed::Postponed;
+use super::sharing::Sharing;
+use crate::cursor::Cursor;
+use crate::entries::{Offset, Timeline};
+use crate::log::Confirmation;
+
+#[derive(Debug, Default)]
+pub struct Dispatcher {
+    /// The first entry that has not been offered to the consumers.
+    next: Offset,
+    sharing: Sharing,
+    /// Reads the entries in their order.
+    fetcher: Fetcher,
+    /// Only while there are consumers, and entries that wait for their time.
+    delays: Option<Box<Delays>>,
+    /// Where the delayed entries are, for whoever starts to read afresh.
+    postponed: Postponed,
+    /// Only while there are consumers, and a chunk has been met.
+    chunks: Option<Box<Chunks>>,
+    /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
+    began_at: Offset,
+    /// The confirmation for which a wake-up is queued.
+    awaited: Confirmation,
+    /// It has none while the state ledger is being loaded.
+    charges: Option<Charges>,
+}
+
+impl Dispatcher {
+    /// Forgets where all entries are, because the cursor has been moved.
+    pub(super) fn reset(&mut self) {
+        assert!(self.delays.is_none(), "delays go with the last consumer");
+        self.sharing = Sharing::default();
+        self.postponed = Postponed::default();
+        self.next = 0;
+        self.began_at = 0;
+    }
+
+    #[inline]
+    pub fn next(&self) -> Offset {
+        self.next
+    }
+
+    pub fn began_at(&self) -> Offset {
+        self.began_at
+    }
+
+    pub fn set_began_at(&mut self, offset: Offset) {
+        self.began_at = offset;
+    }
+
+    /// Looks at the parked entries again, since a consumer that had to wait may now take one.
+    pub fn note_ready(&mut self) {
+        self.sharing.may_unpark = true;
+    }
+
+    pub fn postponed(&self) -> &Postponed {
+        &self.postponed
+    }
+
+    pub fn postponed_mut(&mut self) -> &mut Postponed {
+        &mut self.postponed
+    }
+
+    /// The read of the entries in their order, which a seek uses too.
+    pub fn fetcher(&mut self) -> &mut Fetcher {
+        &mut self.fetcher
+    }
+
+    /// About how many entries wait for their time.
+    pub fn delayed(&self) -> u64 {
+        self.delays.as_ref().map_or(0, |delays| delays.len())
+    }
+
+    /// How much of the lane's budget for delays it holds, if it has any delays.
+    pub fn delay_charge(&self) -> Option<usize> {
+        self.delays.as_ref().map(|delays| delays.charged())
+    }
+
+    /// Its reads: one for the entries in their order, one for the delayed ones, and one for passed chunks.
+    pub fn fetchers(&self) -> impl Iterator<Item = &Fetcher> {
+        let chunks = self.chunks.as_ref().map(|chunks| &chunks.fetcher);
+        std::iter::once(&self.fetcher).chain(self.delays.as_ref().map(|delays| &delays.fetcher)).chain(chunks)
+    }
+
+    /// The same, to be changed.
+    pub fn fetchers_mut(&mut self) -> impl Iterator<Item = &mut Fetcher> {
+        let chunks = self.chunks.as_mut().map(|chunks| &mut chunks.fetcher);
+        std::iter::once(&mut self.fetcher)
+            .chain(self.delays.as_mut().map(|delays| &mut delays.fetcher))
+            .chain(chunks)
+    }
+
+    /// The oldest entry that may still have to be sent.
+    #[inline]
+    pub fn oldest_unsent(&self, cursor: &Cursor) -> Offset {
+        if self.sharing.parked() == 0 && self.delays.is_none() {
+            return cursor.next_unacked(self.next);
+        }
+        let parked = self.sharing.next_parked(0).map(|(offset, _)| offset);
+        let due = self.delays.as_ref().and_then(|delays| delays.oldest_due());
+        parked.into_iter().chain(due).min().unwrap_or_else(|| cursor.next_unacked(self.next))
+    }
+
+    /// The end of the entries that it has offered to its consumers, or has read for them.
+    pub fn read_end(&self) -> Offset {
+        if self.fetcher.window.is_empty() { self.next } else { self.next.max(self.fetcher.window.end()) }
+    }
+
+    /// The entries that are with a Shared or Key_Shared consumer, or wait for one.
+    pub fn held(&self) -> impl Iterator<Item = Offset> {
+        self.sharing.pending_offsets()
+    }
+
+    /// Since when its oldest unacked message has waited. A delayed one waits only from its time until it is sent,
+    /// so this may be still to come.
+    pub fn waiting_since(&self, cursor: &Cursor, timeline: &Timeline) -> Option<WallTime> {
+        if self.delays.is_none() && self.postponed.stretches().is_empty() {
+            return timeline.stored_at(cursor.floor());
+        }
+        let mut times = Vec::new();
+        let mut unsent = cursor.next_unacked(self.next);
+        while let Some(stretch) = self.postponed.rest_from(unsent) {
+            times.push(timeline.stored_at(unsent).max(Some(stretch.due)));
+            unsent = cursor.next_unacked(stretch.offsets.end);
+        }
+        let was_delayed =
+            |offset: &Offset| self.delays.as_ref().is_some_and(|it| it.released.contains(offset));
+        times.push(timeline.stored_at(self.held().filter(|it| !was_delayed(it)).min().unwrap_or(unsent)));
+        if let Some(delays) = &self.delays {
+            let oldest = timeline.stored_at(cursor.floor());
+            times.push(delays.index.next_due().zip(oldest).map(|(due, oldest)| due.max(oldest)));
+            times.push(delays.oldest_due().map(|_| delays.gathered_at));
+        }
+        times.into_iter().flatten().min()
+    }
+
+    /// Forgets where chunks are, when no consumer is left. Their read must have been given up.
+    pub(super) fn drop_chunks(&mut self, cursor: &Cursor) {
+        self.chunks = None;
+        self.update_charges(cursor);
+    }
+
+    pub(super) fn shrink(&mut self, cursor: &Cursor) {
+        self.sharing.shrink();
+        self.fetcher.window.shrink();
+        self.update_charges(cursor);
+    }
+
+    /// Panics if a count that is kept by hand differs from what it counts.
+    pub(super) fn check_invariants(&self, cursor: &Cursor, consumers: &Consumers) {
+        self.sharing.check_invariants();
+        self.delays.iter().for_each(|delays| delays.check_invariants());
+        self.check_charges(cursor);
+        for consumer in consumers.iter() {
+            let lent = self.sharing.lent_to(consumer.handle).len();
+            assert_eq!(consumer.unacked as usize, lent, "a consumer's count is of what it was lent");
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Sending one entry, parking it, or acking it unsent.
+
+use ledger::log::Log;
+
+use super::Dispatcher;
+use super::parts::Parts;
+use crate::api::Events;
+use crate::entries::{CachedEntry, Offset};
+use crate::quirks::Taken;
+use crate::subscription::chunks::piece_of;
+use crate::subscription::round::Round;
+use crate::subscription::sharing::Slot;
+
+impl Dispatcher {
+    /// `anyone` is a consumer that could take an entry without a slot.
+    pub(super) fn send_or_park(
+        &mut self,
+        parts: &mut Parts,
+        anyone: usize,
+        offset: Offset,
+        slot: Slot,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        let mut taker = match slot {
+            None => Some(anyone),
+            Some(_) if self.sharing.has_parked(slot) => None,
+            Some(_) => self.pick_consumer(parts, slot, round),
+        };
+        taker = taker.and_then(|taker| self.keeper(parts, taker, offset, round));
+        while taker.is_some_and(|taker| !parts.make_room(taker, entry, round)) {
+            taker = self
+                .pick_consumer(parts, slot, round)
+                .and_then(|taker| self.keeper(parts, taker, offset, round));
+        }
+        match taker {
+            Some(taker) => self.send(parts, taker, offset, slot, entry, round),
+            None => self.sharing.park(offset, slot),
+        }
+    }
+
+    pub(super) fn send(
+        &mut self,
+        parts: &mut Parts,
+        taker: usize,
+        offset: Offset,
+        mut slot: Slot,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        // It never acks what it discards at its start, and that would keep the key from every other consumer.
+        if slot.is_some() && parts.consumers[taker].quirks.taken_of(offset, entry).is_some() {
+            if entry.summary.batch_size.is_none() {
+                slot = None;
+            } else if self.pass_taken(parts, taker, offset, entry) {
+                return;
+            }
+        }
+        let last_chunk = piece_of(entry);
+        if parts.consumers.are_shared() {
+            parts.consumers.pass_turn(taker);
+            if round.is_persistent || last_chunk.is_some() {
+                parts.consumers[taker].unacked += 1;
+                self.sharing.lend(offset, slot, parts.consumers[taker].handle);
+            }
+        }
+        if let Some(piece) = last_chunk {
+            return self.send_chunks(parts, taker, offset, piece, round);
+        }
+        self.emit(parts, taker, offset, round.chain.id(offset), entry, round);
+        if !round.is_persistent {
+            self.ack(parts, offset, &[]);
+        }
+    }
+
+    /// Acks an entry instead of sending it, if an operator has given it up as lost, or it goes with a later chunk.
+    pub(super) fn pass_over(
+        &mut self,
+        parts: &mut Parts,
+        offset: Offset,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) -> bool {
+        if entry.is_lost() {
+            self.ack(parts, offset, &[]);
+            round.lost += 1;
+            round.has_expired_any = true;
+        }
+        entry.is_lost() || self.pass_chunk(parts, offset, entry, round)
+    }
+
+    /// Acks what a reader has had of the entry at which it starts, and returns whether that is all.
+    #[inline]
+    pub(super) fn pass_taken(
+        &mut self,
+        parts: &mut Parts,
+        taker: usize,
+        offset: Offset,
+        entry: &CachedEntry,
+    ) -> bool {
+        let Some(taken) = parts.consumers[taker].quirks.taken_of(offset, entry) else { return false };
+        match taken {
+            Taken::All => self.ack(parts, offset, &[]),
+            Taken::Messages { count, of } => self.ack_messages(parts, offset, 0..count, of),
+            Taken::Nothing => {}
+        }
+        parts.cursor.is_acked(offset)
+    }
+}

@@ -1,0 +1,39 @@
+//! A subscription's part in its topic's round.
+
+use ledger::log::Log;
+
+use super::Subscription;
+use super::round::Round;
+use crate::api::{DropReason, Events};
+use crate::entries::Offset;
+
+/// A subscription further behind than this will not reach the tail cache before its entries expire.
+const CACHE_REACH_ENTRIES: u64 = 100_000;
+
+impl Subscription {
+    /// Carries its seek on, or else sends what its consumers can take. Returns the offset that the seek has found.
+    #[inline]
+    pub fn serve(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
+        round.backlog = self.cursor.backlog(round.chain.end());
+        if let Some(search) = self.seek.search() {
+            return search.advance(self.id, self.dispatcher.fetcher(), round);
+        }
+        if !self.consumers.is_empty() {
+            let (dispatcher, mut parts) = self.split();
+            dispatcher.dispatch(&mut parts, round);
+        }
+        if round.lost > 0 {
+            let lost = std::mem::take(&mut round.lost);
+            self.note_drop(DropReason::Lost, lost, round.name, round.cx.shared, round.cx.now.time);
+        }
+        None
+    }
+
+    /// The oldest entry that the tail cache should keep for it, in a topic that ends at `end`.
+    #[inline]
+    pub fn oldest_to_cache(&self, end: Offset) -> Option<Offset> {
+        let unsent =
+            (!self.seek.is_under_way() && !self.consumers.is_empty()).then(|| self.oldest_unsent())?;
+        (unsent + CACHE_REACH_ENTRIES > end).then(|| self.dispatcher.oldest_wanted(&self.consumers, unsent))
+    }
+}
