@@ -98,7 +98,7 @@ fn only_a_backlog_limit_takes_what_a_subscription_still_needs() {
     retain(&cluster, "public/default --age 1s --backlog 2MB");
     eventually("the backlog is cut", || stored(&cluster) < 5_000_000);
     assert_ne!(cluster.consume("stuck -s slower -n 1"), ["needed"]);
-    cluster.await_log("broker-0", &["beyond the backlog limit"]);
+    cluster.await_log("broker-0", &["dropping unacked messages", "\"slower\"", "backlog_limit"]);
 }
 
 /// No topic is ever quiet, and no generation comes near its usual size or age.

@@ -246,7 +246,8 @@ fn a_member_that_joins_during_a_cold_start_does_not_vouch_for_it() {
     let report = http(cluster.http_port("meta-2"), "GET /member", &["Host: 127.0.0.1"], "");
     let etcd = &serde_json::from_str::<serde_json::Value>(&report.body).unwrap()["body"]["pid"];
     // A child writes it. A file that this process had open for writing could not be run while another test forks.
-    let script = format!("#!/bin/sh\nkill -STOP $PPID\nexec /proc/{etcd}/exe \"$@\"\n");
+    let script =
+        format!("#!/bin/sh\n[ \"$1\" = --version ] || kill -STOP $PPID\nexec /proc/{etcd}/exe \"$@\"\n");
     let wrapper = cluster.dir.join("pausing-etcd");
     let write = ["-c", r#"printf %s "$0" >"$1" && chmod +x "$1""#, &script];
     assert!(std::process::Command::new("sh").args(write).arg(&wrapper).status().unwrap().success());

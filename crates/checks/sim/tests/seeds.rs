@@ -5,7 +5,7 @@ use sim::{Promise, Run, Soak, Violation};
 use strum::IntoEnumIterator;
 
 fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+    std::thread::available_parallelism().map_or(1, usize::from).min(16)
 }
 
 #[test]
