@@ -59,10 +59,9 @@ golden:
 settings:
 	UPDATE_SETTINGS=1 cargo test --quiet -p ledgerline --lib reference
 
-## Write the small data directories of the present format, which the tests must be able to open, afresh.
-fixture: tools
-	cargo build --locked -p ledgerline
-	scripts/fixture target/debug/ledgerline tests/fixtures/format-2
+## Write small data directories that every later build must open: make fixture NAME=format-4.
+fixture: build
+	scripts/fixture target/release/ledgerline tests/fixtures/$(NAME)
 
 ## Simulate fresh seeds on every core, and print how often each fault and rare branch was reached.
 SEEDS ?= 100000

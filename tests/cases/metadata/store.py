@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import wire
+from records import checked
 from harness import CONTROL, PROCESSES, b64, http, require, wait_until
 from members import Cluster, drain, stock_client
 
@@ -273,18 +274,18 @@ def old_cluster(folder):
     with Cluster(folder, "broker:threads=2", meta=1, storage=3, brokers=1, shards=shards) as cluster:
         cluster.environment["meta-0"]["GOMAXPROCS"] = "4"
         cluster.up("meta", "storage")
-        version = cluster.records("meta-0", "/ledgerline/cluster")["/ledgerline/cluster"][:1]
 
         def put(records):
-            puts = [{"requestPut": {"key": b64(key), "value": b64(version + value)}} for key, value in records]
+            puts = [{"requestPut": {"key": b64(key), "value": b64(value)}} for key, value in records]
             require(cluster.etcd("meta-0", "kv/txn", 60, success=puts)[0] == 200, "etcd refuses the records")
 
         def age(shard):
-            records = [(f"/ledgerline/closed/{shard:010}/{n:020}", varint(n) + closed) for n in range(1, generations)]
+            prefix = f"closed/{shard:010}/"
+            records = [pair for n in range(1, generations) for pair in checked(prefix, f"{n:020}", varint(n) + closed)]
             for start in range(0, len(records), 128):
                 put(records[start : start + 128])
             owner = varint(1) + string("gone") + varint(1)
-            put([(f"/ledgerline/live/shard/{shard:010}", owner + b"\1" + varint(generations) + tenure + b"\3" + bytes(6))])
+            put(checked("live/shard/", f"{shard:010}", owner + b"\1" + varint(generations) + tenure + b"\3"))
 
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(age, range(shards)))

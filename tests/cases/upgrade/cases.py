@@ -1,0 +1,130 @@
+"""Directories that earlier builds really wrote must open, whole and under the same IDs. write_fixtures.py says what they hold."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import history
+from deployment import Deployment, Wrong, call, eventually, expect
+
+SECONDS = 600
+FIXTURES = Path(__file__).resolve().parents[2] / "fixtures"
+# The folders whose clusters need an upgrade, and those that open as they are.
+EARLIER, PRESENT = ["e6206ed", "dafac1f"], []
+
+
+def unpack(folder, fixture):
+    site = Deployment.unpack(os.environ["LEDGERLINE"], FIXTURES / f"{fixture}.tar.xz", folder / "site")
+    return site, json.loads((site.folder / "record.json").read_text())
+
+
+def files(site):
+    return {path: path.read_bytes() for path in site.folder.glob("*/data/**/*") if path.is_file()}
+
+
+def check_twice(site, record):
+    """The second time it has the new build's entries and acks too, and has crashed."""
+    for _ in range(2):
+        site.start(*["--binary", "this"] * bool(site.manifest))
+        history.check(site, record)
+        if site.manifest:
+            expect(site.etcd_releases() <= {"3.6", "3.7"}, f"etcd is at {site.etcd_releases()}")
+            eventually(lambda: site.attempt("cluster", "verify")[0], "`cluster verify` passes")
+        site.kill()
+    return f"{sum(map(len, record['messages'].values()))} messages are there, with their IDs, acks, policies and schemas"
+
+
+def opens(folder, fixture):
+    site, record = unpack(folder, fixture)
+    if site.manifest and fixture.split("/")[0] in EARLIER:
+        before = files(site)
+        started, printed = site.attempt("cluster", "up", "--binary", "this")
+        expect(not started and "ledgerline cluster upgrade --dir" in printed, f"before the upgrade it says: {printed}")
+        site.run("cluster", "down")
+        expect(files(site) == before, "a member that was refused has changed its directory")
+        site.run("cluster", "upgrade")
+    return check_twice(site, record)
+
+
+def standalone_is_killed_at_every_step(folder):
+    """Each time it begins afresh, and is killed as it makes one more of its writes durable."""
+    kills = 0
+    for system_call in ("fsync", "fdatasync", "rename"):
+        for nth in itertools.count(1):
+            site, record = unpack(folder, "dafac1f/standalone")
+            strace = ["strace", "-f", "-o/dev/null", f"-etrace=/^{system_call}", f"-einject=/^{system_call}:signal=KILL:when={nth}"]
+            upgrade = subprocess.run([*strace, site.binary, "cluster", "upgrade", "--dir", site.folder], check=False)
+            expect(upgrade.returncode in (0, -signal.SIGKILL), f"the upgrade ends with {upgrade.returncode}")
+            site.start()
+            history.check(site, record)
+            site.kill()
+            if upgrade.returncode == 0:
+                break
+            kills += 1
+    expect(kills > 10, f"it was killed only {kills} times")
+    return f"all is there after each of {kills} kills"
+
+
+def cluster_is_killed_again_and_again(folder):
+    """Each run gets a little longer than the one before, until one ends by itself."""
+    site, record = unpack(folder, "dafac1f/cluster")
+    for kills in itertools.count():
+        upgrade = subprocess.Popen([site.binary, "cluster", "upgrade", "--dir", site.folder], stderr=subprocess.PIPE, text=True)
+        time.sleep(0.01 * 1.2**kills)
+        upgrade.kill()
+        if (complaint := upgrade.communicate()[1]) or upgrade.returncode != -signal.SIGKILL:
+            expect(upgrade.returncode == 0, f"after {kills} kills it says: {complaint}")
+            return f"after {kills} kills, {check_twice(site, record)}"
+    return None
+
+
+def separate_machines(folder):
+    """The members are started one after another, by their own commands."""
+    site, record = unpack(folder, "e6206ed/cluster")
+    members = []
+    for node in site.nodes("meta"):
+        members.append(subprocess.Popen([site.binary, *node["command"][1:], "--upgrade"]))
+        eventually(lambda node=node: call("GET", node["ready_url"])[0], f"{node['name']} answers")
+    reports = [node["ready_url"].replace("/ready", "/member") for node in site.nodes("meta")]
+    eventually(lambda: all('"is_upgraded":true' in call("GET", url)[1] for url in reports), "every member is upgraded")
+    site.start("storage", "broker", "--binary", "this")
+    history.check(site, record)
+    for member in members:
+        member.terminate()
+        expect(member.wait() == 0, "a member has failed")
+    return check_twice(site, record)
+
+
+def what_is_refused(folder):
+    """A cluster that runs, and a copy whose settings still name the original."""
+    site, _ = unpack(folder, "dafac1f/losses")
+    subprocess.run(["cp", "--recursive", "--sparse=always", site.folder, folder / "copy"], check=True)
+    before = files(site)
+    succeeded, printed = Deployment(site.binary, folder / "copy").attempt("cluster", "upgrade")
+    expect(not succeeded and "copied or moved" in printed and files(site) == before, f"on a copy it says: {printed}")
+    site.run("cluster", "upgrade")
+    site.start()
+    succeeded, printed = site.attempt("cluster", "upgrade")
+    expect(not succeeded and "cluster down" in printed, f"on a running cluster it says: {printed}")
+    return "both are refused"
+
+
+def judged(case, *arguments):
+    def run(folder):
+        try:
+            return True, case(folder, *arguments)
+        except Wrong as complaint:
+            return False, str(complaint)
+
+    return run
+
+
+OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, what_is_refused]
+CASES = {
+    **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
+    **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},
+}

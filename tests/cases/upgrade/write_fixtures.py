@@ -1,0 +1,111 @@
+"""write_fixtures.py BINARY FOLDER: has that build write the directories that the cases open. Start it through scripts/fixture."""
+
+import json
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import history
+from deployment import PORT, SMALL, Deployment, eventually
+
+BLOCK = 4096
+SPOILED = b"<reborn 1 7>"
+
+
+def init(site, members):
+    site.run("cluster", "init", "--base-port", PORT, "--meta", members, "--storage", 3, "--brokers", 1, "--shards", 2, *SMALL)
+    site.start()
+
+
+def tear_tail(directory):
+    """Leaves half a batch behind the journal's last, as a power cut does in the middle of a write."""
+    batches = []
+    for path in directory.glob("journal-*"):
+        contents = path.read_bytes()
+        for at in (found.start() for found in re.finditer(b"LLJ", contents)):
+            segment, number, length = (int.from_bytes(contents[at + a : at + b], "little") for a, b in ((8, 16), (16, 24), (24, 28)))
+            if at % 512 == 0:
+                batches.append((segment, at, number, length, path))
+    _, at, number, length, path = max(batches)
+    with open(path, "r+b") as file:
+        file.seek(at)
+        batch = file.read(28 + length)
+        file.seek(-(-(at + len(batch)) // BLOCK) * BLOCK)
+        file.write(batch[:16] + (number + 1).to_bytes(8, "little") + batch[24 : 28 + length // 2])
+
+
+def accept_losses(site):
+    """Starts every node, and gives up what is gone until every shard is served."""
+    site.start("meta", "storage")
+    starting = subprocess.Popen([site.binary, "cluster", "up", "--dir", site.folder], stdout=subprocess.DEVNULL)
+    printed = []
+
+    def is_served():
+        printed.append(site.attempt("cluster", "accept-loss", "--yes")[1])
+        commands = ([site.binary, "produce", "--url", site.url, f"probe-{n}", "probe"] for n in range(6))
+        return all(subprocess.run(["timeout", "2", *it], capture_output=True, check=False).returncode == 0 for it in commands)
+
+    eventually(is_served, "every shard is served")
+    starting.wait()
+    print(*dict.fromkeys(printed), sep="")
+
+
+def standalone(site):
+    site.start()
+    return history.write(site)
+
+
+def cluster(site):
+    """Three members, of which one has been replaced."""
+    init(site, 3)
+    site.run("cluster", "down", "meta-2")
+    shutil.rmtree(site.nodes("meta")[2]["data_dir"])
+    site.start()
+    return history.write(site)
+
+
+def losses(site):
+    """Every disk has once been lost, so that the IDs have skipped ahead. Later all copies of one message were damaged."""
+    init(site, 1)
+    for number in range(6):
+        subprocess.run([site.binary, "produce", "--url", site.url, f"probe-{number}", "lost"], check=True)
+    site.kill("broker", "storage")
+    for directory in site.storage_dirs():
+        shutil.rmtree(directory)
+    accept_losses(site)
+    record = history.write(site)
+    site.kill("broker", "storage")
+    for path in (path for directory in site.storage_dirs() for path in directory.iterdir()):
+        if SPOILED in (contents := path.read_bytes()):
+            path.write_bytes(contents.replace(SPOILED, SPOILED.upper()))
+    accept_losses(site)
+    record["sent"]["reborn"].remove(history.digest(SPOILED))
+    return record
+
+
+def main(binary, out):
+    out.mkdir(parents=True)
+    for write in (standalone, cluster, losses):
+        with tempfile.TemporaryDirectory() as scratch:
+            site, archive = Deployment(binary, Path(scratch) / "site"), out / f"{write.__name__}.tar.xz"
+            record = write(site)
+            history.note_ids(site, record)
+            site.kill()
+            tear_tail(site.storage_dirs()[0])
+            (site.folder / "record.json").write_text(json.dumps(record))
+            site.pack(archive)
+
+            # The build that wrote it must pass, or the record is wrong.
+            site = Deployment.unpack(binary, archive, site.folder)
+            site.start(*["--binary", "this"] * bool(site.manifest))
+            history.check(site, record)
+            site.kill()
+    version = subprocess.check_output([binary, "--version"], text=True)
+    (out / "written-by.txt").write_text(version)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]))
