@@ -13,7 +13,7 @@ tests:
       - {series: ledgerline_broker_roll_call_absent, values: 0x70}
       - {series: ledgerline_broker_throttled_clients, values: 0x70}
       - {series: ledgerline_meta_ready, values: 1x70}
-      - {series: ledgerline_meta_database_bytes, values: 1e8x70}
+      - {series: ledgerline_meta_database_used_bytes, values: 1e8x70}
       - {series: ledgerline_storage_full, values: 0x70}
       - {series: ledgerline_storage_free_bytes, values: 50x70}
       - {series: ledgerline_storage_stored_bytes, values: 50x70}
@@ -44,7 +44,7 @@ tests:
       - {series: 'ledgerline_broker_roll_call_absent{node="storage-3"}', values: 1x70}
       - {series: ledgerline_broker_throttled_clients, values: 40x70}
       - {series: ledgerline_meta_ready, values: 0x70}
-      - {series: ledgerline_meta_database_bytes, values: 5e9x70}
+      - {series: ledgerline_meta_database_used_bytes, values: 5e9x70}
       - {series: ledgerline_storage_full, values: 1x70}
       - {series: ledgerline_storage_free_bytes, values: 1x70}
       - {series: ledgerline_storage_stored_bytes, values: 99x70}

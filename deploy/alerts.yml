@@ -113,7 +113,7 @@ groups:
           summary: "{{ $labels.instance }} keeps leaving clients unread"
 
       - alert: MetadataLarge
-        expr: ledgerline_meta_database_bytes > 4 * 1024 * 1024 * 1024
+        expr: ledgerline_meta_database_used_bytes > 4 * 1024 * 1024 * 1024
         for: 10m
         labels: {severity: ticket}
         annotations:

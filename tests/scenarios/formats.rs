@@ -1,6 +1,7 @@
 //! Data that other builds wrote: it is either served, or refused by name and left as it is.
 //!
-//! `scripts/fixture` wrote the directories in `tests/fixtures`, and says what they hold.
+//! In these fixtures the topic `invoices` has the messages 1 to 300, and its subscription `billing` has acked the first 100.
+//! `tests/cases/upgrade` has richer ones.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -70,7 +71,6 @@ fn numbers(range: RangeInclusive<u32>) -> Vec<String> {
     range.map(|number| number.to_string()).collect()
 }
 
-/// If this fails after a deliberate change to a format that is still a draft, run `make fixture`.
 fn assert_has_the_fixtures_messages_and_acks(cluster: &Cluster) {
     assert_eq!(cluster.consume("invoices --count 300"), numbers(1..=300));
     assert_eq!(cluster.consume("invoices --subscription billing --count 200"), numbers(101..=300));
@@ -106,7 +106,7 @@ fn records_of_format_1_in_etcd_stop_a_broker_and_every_command() {
     // This stands for an etcd that an operator runs without `ledgerline meta`, or a member of the old build.
     let port = cluster.node("meta-0").ports[0];
     let url = format!("http://127.0.0.1:{port}");
-    let etcd = Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/tools/etcd");
+    let etcd = Path::new(env!("CARGO_MANIFEST_DIR")).join("../target/tools/etcd-3.5");
     let etcd = if etcd.exists() { etcd } else { "etcd".into() };
     cluster.manifest.nodes[0].command = vec![
         etcd.display().to_string(),

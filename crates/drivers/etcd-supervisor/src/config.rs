@@ -37,7 +37,7 @@ pub struct Config {
     /// Every member's name, this one's too, with the URL of its `http` port. By default this member is alone.
     #[serde(default, deserialize_with = "urls_by_name")]
     pub members: BTreeMap<String, String>,
-    /// The etcd program to run. By default it is searched for.
+    /// The etcd program to run. By default `etcd` and `etcd-3.N` are searched for, and a new cluster takes the newest.
     pub etcd_binary: Option<PathBuf>,
     /// When members are gone for good, the value that a waiting member's `/ready` suggests. It is good for one start.
     #[schemars(with = "Option<String>")]

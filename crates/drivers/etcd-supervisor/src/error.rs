@@ -17,7 +17,7 @@ pub enum Error {
     #[error(transparent)]
     Replication(#[from] ledger::InvalidReplication),
     #[error(
-        "found no etcd on the PATH or in target/tools; run `make`, install etcd 3.4+, or set `etcd_binary`"
+        "found no etcd on the PATH or in target/tools; run `make`, install etcd 3.6, or set `etcd_binary`"
     )]
     NoEtcd,
     #[error(

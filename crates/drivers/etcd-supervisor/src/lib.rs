@@ -8,8 +8,10 @@ mod admission;
 mod config;
 mod damage;
 mod database;
+mod defragment;
 mod diagnosis;
 mod error;
+mod installed;
 mod origin;
 mod peers;
 mod process;
@@ -24,7 +26,8 @@ pub use config::Config;
 pub use error::Error;
 pub use process::die_with_parent;
 pub use recover::Recover;
-pub use state::Report;
+pub use release::Release;
+pub use state::{REPORT_PATH, Report};
 pub use supervisor::Upgrade;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -62,4 +65,10 @@ pub async fn serve(
     };
     supervisor.stop().await;
     outcome
+}
+
+/// Fails unless some etcd on this machine can begin an upgrade of the member's data.
+pub fn check_upgrade(config: &Config) -> Result<(), Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(installed::Installed::find(config, true))?.choose(config, None, true).map(drop)
 }

@@ -5,14 +5,18 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::DirBuilderExt;
 
 use ledger::ClusterId;
 
+use crate::release::Release;
 use crate::{Config, Error, stamp};
 
 const FILE: &str = "origin";
 /// It lies among etcd's own files, so that it goes wherever they go.
 const CLUSTER_FILE: &str = "etcd/cluster";
+/// The release of etcd that has last served there.
+const RELEASE_FILE: &str = "etcd/release";
 /// Stands for the peer URL once the directory has been served as a copy, and has left its cluster for good.
 const COPY: &str = "copy";
 
@@ -52,6 +56,20 @@ pub(crate) fn note_cluster(config: &Config, id: ClusterId) -> io::Result<()> {
     fs::File::open(config.etcd_dir())?.sync_all()
 }
 
+pub(crate) fn release(config: &Config) -> Option<Release> {
+    Release::parse(&decode(&fs::read(config.data_dir.join(RELEASE_FILE)).ok()?)?)
+}
+
+/// Call it before that release first runs on the data.
+pub(crate) fn note_release(config: &Config, new: Release) -> io::Result<()> {
+    if release(config) == Some(new) {
+        return Ok(());
+    }
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(config.etcd_dir())?;
+    stamp::replace_file(config, RELEASE_FILE, &encode(&new.to_string()))?;
+    fs::File::open(config.etcd_dir())?.sync_all()
+}
+
 fn encode(origin: &str) -> String {
     format!("{:08x} {origin}\n", crc32c::crc32c(origin.as_bytes()))
 }
@@ -77,6 +95,7 @@ mod tests {
             golden.value(format!("the file `{FILE}`"), line);
         }
         golden.value(format!("the file `{CLUSTER_FILE}`"), encode(&ClusterId(1).to_string()));
+        golden.value(format!("the file `{RELEASE_FILE}`"), encode(&Release::OLDEST.to_string()));
         golden.check();
     }
 }

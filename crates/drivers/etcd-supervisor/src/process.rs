@@ -70,10 +70,11 @@ pub enum Start {
     Trial,
 }
 
-/// An etcd program that can run on the member's data.
+/// An etcd program.
+#[derive(Clone)]
 pub struct Program {
-    path: PathBuf,
-    release: Release,
+    pub path: PathBuf,
+    pub release: Release,
 }
 
 /// An etcd that has been started. It is killed when this is dropped.
@@ -89,19 +90,12 @@ pub struct Exit {
 }
 
 impl Program {
-    /// The program may be replaced while the member runs, so this is asked before each start.
-    pub async fn find(config: &Config) -> Result<Self, Error> {
-        let on_path: Vec<_> = env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect();
-        let own = env::current_exe()?;
-        let folders = on_path.into_iter().chain(own.ancestors().map(|folder| folder.join("tools")));
-        let found = || folders.map(|folder| folder.join("etcd")).find(|binary| binary.is_file());
-        let path = path::absolute(config.etcd_binary.clone().or_else(found).ok_or(Error::NoEtcd)?)?;
+    pub async fn at(path: PathBuf) -> Result<Self, Error> {
         let printed = command(&path).arg("--version").output().await;
         let printed = printed.map_err(|error| Error::Spawn(path.clone(), error))?.stdout;
         let Some(release) = Release::printed(&String::from_utf8_lossy(&printed)) else {
             return Err(Error::NotEtcd(path));
         };
-        release.check(&path, Release::of_data(&config.etcd_dir()))?;
         Ok(Self { path, release })
     }
 

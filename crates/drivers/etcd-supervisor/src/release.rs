@@ -6,6 +6,8 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
+
 use crate::database;
 
 /// Why a program is not run.
@@ -18,13 +20,21 @@ pub enum Mismatch {
     TooOld { program: PathBuf, release: Release, needed: Release },
     #[error(
         "{program} is etcd {release}, and this member's data is that of {data}. etcd can skip no release, so run \
-         every member on {next} first. The data is untouched. If the other members have gone on without this \
+         every member on {next} first: install it as `etcd-{next}`, and upgrade again. The data is untouched. If the other members have gone on without this \
          one, start it on an empty directory"
     )]
     SkipsARelease { program: PathBuf, release: Release, data: Release, next: Release },
+    #[error(
+        "{program} is etcd {release}, and this build knows only {} to {}. The data is untouched. Install {} as \
+         `etcd-{2}`, or name it in `etcd_binary`",
+        Release::OLDEST,
+        Release::NEWEST,
+        Release::DEFAULT
+    )]
+    Unknown { program: PathBuf, release: Release },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Release {
     pub major: u32,
     pub minor: u32,
@@ -32,10 +42,26 @@ pub struct Release {
 
 impl Release {
     /// The first that has learners.
-    const OLDEST: Self = Self { major: 3, minor: 4 };
+    pub const OLDEST: Self = Self { major: 3, minor: 4 };
+    /// The one that `scripts/provide` builds. Earlier ones are out of support.
+    pub const DEFAULT: Self = Self { major: 3, minor: 6 };
+    /// The supervisor reads and writes etcd's log, which a later release may lay out differently.
+    const NEWEST: Self = Self { major: 3, minor: 7 };
+
+    pub(crate) fn known() -> impl Iterator<Item = Self> {
+        (Self::OLDEST.minor..=Self::NEWEST.minor).map(|minor| Self { minor, ..Self::OLDEST })
+    }
+
+    pub(crate) fn is_known(self) -> bool {
+        (Self::OLDEST..=Self::NEWEST).contains(&self)
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self { minor: self.minor.saturating_add(1), ..self }
+    }
 
     /// Reads the start of a version such as `3.4.23` or `3.6.0-rc.1`.
-    fn parse(version: &str) -> Option<Self> {
+    pub(crate) fn parse(version: &str) -> Option<Self> {
         let mut numbers = version.split('.').map(|number| number.parse().ok());
         Some(Self { major: numbers.next()??, minor: numbers.next()?? })
     }
@@ -52,16 +78,16 @@ impl Release {
         Self::parse(str::from_utf8(&version).ok()?).filter(|release| *release >= Self::OLDEST)
     }
 
-    /// Fails unless `program`, which is of this release, can run on data of the release `data`.
-    pub fn check(self, program: &Path, data: Option<Self>) -> Result<(), Mismatch> {
+    /// Fails unless `program`, which is of this release, can run on data of the release `data`, among members that have
+    /// reached `others`.
+    pub fn check(self, program: &Path, data: Option<Self>, others: Option<Self>) -> Result<(), Mismatch> {
         let program = program.to_owned();
-        match data.map(|data| (data, Self { minor: data.minor.saturating_add(1), ..data })) {
-            _ if self < Self::OLDEST => {
-                Err(Mismatch::TooOld { program, release: self, needed: Self::OLDEST })
-            }
-            Some((data, _)) if self < data => Err(Mismatch::TooOld { program, release: self, needed: data }),
-            Some((data, next)) if self > next => {
-                Err(Mismatch::SkipsARelease { program, release: self, data, next })
+        let needed = data.max(others).unwrap_or(Self::OLDEST);
+        match data {
+            _ if self > Self::NEWEST => Err(Mismatch::Unknown { program, release: self }),
+            _ if self < needed => Err(Mismatch::TooOld { program, release: self, needed }),
+            Some(data) if self > data.next() => {
+                Err(Mismatch::SkipsARelease { program, release: self, data, next: data.next() })
             }
             Some(_) | None => Ok(()),
         }
@@ -87,10 +113,11 @@ mod tests {
     #[test]
     fn a_program_runs_on_its_own_data_and_on_that_of_the_release_before() {
         let release = |version| Release::parse(version).unwrap();
-        let runs =
-            |program, data: Option<_>| release(program).check(Path::new("etcd"), data.map(release)).is_ok();
+        let runs = |program, data: Option<_>| {
+            release(program).check(Path::new("etcd"), data.map(release), None).is_ok()
+        };
         assert!(runs("3.5.21", Some("3.5.0")) && runs("3.6.0-rc.1", Some("3.5.0")) && runs("3.7.4", None));
         assert!(!runs("3.6.17", Some("3.4.0")) && !runs("3.5.21", Some("3.6.0")) && !runs("3.3.25", None));
-        assert!(!runs("4.0.0", Some("3.7.0")));
+        assert!(!runs("4.0.0", Some("3.7.0")) && !runs("3.8.0", None));
     }
 }

@@ -7,6 +7,7 @@ use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
 use crate::admission::Disk;
+use crate::release::Release;
 use crate::{Config, origin, wal};
 
 pub const REPORT_PATH: &str = "/member";
@@ -25,6 +26,12 @@ pub struct Report {
     pub(super) cluster: Option<String>,
     pub(super) is_unbroken: bool,
     pub(super) leader: bool,
+    /// It is ready, and nothing of its own stalls it.
+    pub(super) is_serving: bool,
+    /// The release of etcd that its data is of. That rises once every member runs a later one.
+    pub release: Option<Release>,
+    /// It was started with `--upgrade`, and has nothing left to do.
+    pub is_upgraded: bool,
 }
 
 pub struct State {
@@ -41,7 +48,12 @@ pub struct Facts {
     pub is_unbroken: bool,
     pub waiting_for: Option<String>,
     pub leader: bool,
+    pub is_defragmenting: bool,
+    pub is_upgraded: bool,
+    /// The newest release that the other members' data was of, when this one was admitted.
+    pub others_release: Option<Release>,
     pub database_bytes: u64,
+    pub used_bytes: u64,
     pub revision: u64,
 }
 
@@ -58,6 +70,7 @@ impl State {
     pub async fn report(self: Arc<Self>) -> Report {
         let dir = self.config.etcd_dir();
         let end = tokio::task::spawn_blocking(move || wal::log_end(&dir)).await;
+        let release = Release::of_data(&self.config.etcd_dir());
         let cluster = origin::cluster(&self.config);
         let (config, facts) = (&self.config, self.facts());
         Report {
@@ -67,6 +80,9 @@ impl State {
             pid: facts.pid,
             is_unbroken: facts.pid.is_some() && facts.is_unbroken,
             leader: facts.leader,
+            is_serving: facts.waiting_for.is_none() && !facts.is_defragmenting,
+            release,
+            is_upgraded: facts.is_upgraded,
             cluster,
             disk: match end {
                 Ok(Ok(end)) if !facts.unusable => Disk::ending_at(end),
@@ -96,6 +112,7 @@ impl Status for State {
         );
         metrics.gauge("meta_leader", "Whether it leads", facts.leader.into());
         metrics.gauge("meta_database_bytes", "The size of etcd's database", facts.database_bytes);
+        metrics.gauge("meta_database_used_bytes", "How much of that is in use", facts.used_bytes);
         metrics.gauge("meta_revision", "The store's revision", facts.revision);
     }
 }

@@ -19,11 +19,13 @@ use rustix::fs::{FlockOperation, flock};
 use tokio::time::sleep;
 
 use crate::admission::{self, Belonging, Disk, Member, Verdict};
+use crate::installed::Installed;
 use crate::peers::{self, Peers};
 use crate::process::{self, Etcd, Program, Start};
 use crate::recover::Way;
+use crate::release::Release;
 use crate::state::{Facts, Report, State};
-use crate::{Config, Error, Recover, damage, diagnosis, origin, wal};
+use crate::{Config, Error, Recover, damage, defragment, diagnosis, origin, wal};
 
 const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +49,12 @@ pub type Upgrade = for<'a> fn(
     &'a Endpoints,
     &'a (dyn Fn(u64) + Sync),
 ) -> Pin<Box<dyn Future<Output = Result<(), metadata::Fatal>> + Send + 'a>>;
+
+/// Why a member that has served starts etcd again.
+enum Ending {
+    Damaged,
+    NextRelease,
+}
 
 pub struct Supervisor {
     state: Arc<State>,
@@ -78,36 +86,59 @@ impl Supervisor {
         free_ports(&state.config).await?;
         let local = Endpoints::new(&[local_url(&state.config)]).await?;
         loop {
-            self.serve_until_damaged(&state, &local).await?;
-            tracing::error!("this member's database differs from the others'; it will rejoin as a new one");
-            self.etcd.take().expect("it has served").kill().await?;
-            let waiting_for = Some("the others to enrol it".into());
-            *state.facts() = Facts { unusable: true, waiting_for, ..Facts::default() };
+            *state.facts() = match self.serve(&state, &local).await? {
+                Ending::Damaged => {
+                    tracing::error!(
+                        "this member's database differs from the others'; it will rejoin as a new one"
+                    );
+                    self.etcd.take().expect("it has served").kill().await?;
+                    let waiting_for = Some("the others to enrol it".into());
+                    Facts { unusable: true, waiting_for, ..Facts::default() }
+                }
+                Ending::NextRelease => {
+                    let waiting_for = Some("the next release of etcd".into());
+                    state.facts().waiting_for.clone_from(&waiting_for);
+                    self.stop().await;
+                    Facts { waiting_for, ..Facts::default() }
+                }
+            };
         }
     }
 
-    async fn serve_until_damaged(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<(), Error> {
-        let start = self.start_and_catch_up(state, local).await?;
+    async fn serve(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<Ending, Error> {
+        let (start, release) = self.start_and_catch_up(state, local).await?;
         // After any other start the term itself may be one that was used before.
         let may_share = matches!(start, Start::Resume | Start::Join(_)) && state.config.recover.is_none();
         tokio::select! {
             exit = self.etcd.as_mut().expect("started above").wait() => Err(Error::Exited(exit?.status)),
             Err(error) = monitor(state, local, self.new_cluster, may_share, self.upgrade) => Err(error),
-            () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(()),
+            () = damage::await_proof(local, &self.others), if self.others.len() > 1 => Ok(Ending::Damaged),
+            next = await_next_release(state, release), if self.upgrade.is_some() => next,
+            never = defragment::keep_small(state, local, &self.others) => match never {},
         }
     }
 
-    async fn start_and_catch_up(&mut self, state: &Arc<State>, local: &Endpoints) -> Result<Start, Error> {
+    async fn start_and_catch_up(
+        &mut self,
+        state: &Arc<State>,
+        local: &Endpoints,
+    ) -> Result<(Start, Release), Error> {
         let config = &state.config;
         let mut retry_disk_at = None;
         // Whether etcd has failed on the data, and has then run without it.
         let mut is_suspect = false;
         loop {
-            let program = Program::find(config).await?;
+            let installed = Installed::find(config, self.upgrade.is_some()).await?;
+            let program = installed.choose(config, None, self.upgrade.is_some())?;
             let (start, term) = self.await_admission(&program, retry_disk_at.take()).await?;
             // etcd would take a log without entries for that of a cluster without members.
             if matches!(start, Start::Found(_)) && wal::is_unwritten(&config.etcd_dir())? {
                 set_aside(config)?;
+            }
+            let others_release = state.facts().others_release;
+            let program = installed.choose(config, others_release, self.upgrade.is_some())?;
+            if let Err(error) = origin::note_release(config, program.release) {
+                tracing::warn!("cannot note that etcd {} runs here: {error}", program.release);
             }
             let may_rejoin = matches!(start, Start::Resume) && !self.others.is_empty();
             let leap = || wal::leap_term(&config.etcd_dir(), transport::Clock::start().now().wall);
@@ -123,7 +154,7 @@ impl Supervisor {
                 state.facts().pid = etcd.pid();
                 let exit = tokio::select! {
                     exit = etcd.wait() => exit?,
-                    () = catch_up(state, &self.others, local) => return Ok(start),
+                    () = catch_up(state, &self.others, local) => return Ok((start, program.release)),
                 };
                 // An old disk shows here: etcd gives up when the leader counts on entries that it lacks.
                 if !may_rejoin || exit.status.code().is_none() {
@@ -212,6 +243,8 @@ impl Supervisor {
         if let Err(what) = discount_strangers(&mut me, &mut reports, self.others.len() + 1) {
             return Ok(Err(what));
         }
+        let logs = reports.iter().filter(|report| matches!(report.disk, Disk::Log(_)));
+        self.state.facts().others_release = logs.filter_map(|report| report.release).max();
         let unbroken = reports.iter().filter(|report| report.is_unbroken).count();
         let is_cold = 2 * unbroken <= self.others.len() + 1;
         self.state.facts().is_unbroken = !is_cold;
@@ -346,6 +379,20 @@ async fn catch_up(state: &Arc<State>, others: &BTreeMap<String, String>, local: 
     }
 }
 
+/// Returns once the data is of the release that is `running`, if a later one is installed.
+async fn await_next_release(state: &State, running: Release) -> Result<Ending, Error> {
+    while state.facts().waiting_for.is_some() || Release::of_data(&state.config.etcd_dir()) != Some(running) {
+        sleep(POLL).await;
+    }
+    if Installed::find(&state.config, true).await?.has_next(running) {
+        tracing::info!("every member runs etcd {running}; going on to {}", running.next());
+        return Ok(Ending::NextRelease);
+    }
+    tracing::info!("the upgrade is complete, on etcd {running}");
+    state.facts().is_upgraded = true;
+    std::future::pending().await
+}
+
 async fn monitor(
     state: &State,
     local: &Endpoints,
@@ -392,6 +439,7 @@ async fn monitor(
                 let mut facts = state.facts();
                 facts.leader = status.header().is_some_and(|header| status.leader() == header.member_id());
                 facts.database_bytes = status.db_size() as u64;
+                facts.used_bytes = status.raft_used_db_size() as u64;
                 facts.revision = status.header().map_or(0, |header| header.revision() as u64);
             }
             Err(refusal) if refusal.to_string().contains("no leader") => state.facts().leader = false,

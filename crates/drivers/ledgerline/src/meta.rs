@@ -34,7 +34,9 @@ pub struct Args {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     copy: bool,
-    /// Convert what an earlier build has stored, and then serve as usual. Stop every node first, and give it to each member.
+    /// Convert what an earlier build has stored, move to the newest etcd that is installed, and serve as usual.
+    ///
+    /// Stop every node first, and give it to each member.
     ///
     /// It is off by default because the earlier build cannot run afterwards; see journal/upgrade-to-format-3.md.
     #[arg(long)]
@@ -45,6 +47,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let config: etcd_supervisor::Config = args.sources.load(defaults(), args)?;
     if args.upgrade {
+        etcd_supervisor::check_upgrade(&config)?;
         upgrade::member_directory(&config.data_dir)?;
     }
     let convert: etcd_supervisor::Upgrade = |store, progress| Box::pin(upgrade::records(store, progress));

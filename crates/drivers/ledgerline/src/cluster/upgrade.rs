@@ -9,13 +9,14 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use etcd_supervisor::{REPORT_PATH, Release, Report};
 use metadata::Embedded;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::daemon::Daemon;
 use crate::maintenance::{METADATA_FILE, is_standalone};
-use crate::manifest::{Manifest, Node, Role};
+use crate::manifest::{self, Manifest, Node, Role};
 
 /// How long the members may go without any progress.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -61,9 +62,16 @@ pub fn run(Args { dir }: &Args) -> Result<()> {
     for (child, _) in &mut members {
         runtime.block_on(child.wait())?;
     }
-    outcome?;
+    let release = outcome?;
+    if release < Release::DEFAULT {
+        println!(
+            "etcd stays at {release}, which is out of support. Install `etcd-{}` and each release before it, as \
+             `scripts/provide etcd` does, and run this again.",
+            Release::DEFAULT
+        );
+    }
     println!(
-        "The cluster is in this build's formats. Start it with `ledgerline cluster up --dir {}`.",
+        "The cluster is in this build's formats, on etcd {release}. Start it with `ledgerline cluster up --dir {}`.",
         dir.display()
     );
     Ok(())
@@ -121,22 +129,37 @@ fn start(member: &Daemon) -> Result<Child> {
     command.spawn().with_context(|| format!("cannot start {}", member.node.name))
 }
 
-/// A member is ready once it has found every record converted.
-fn await_upgraded(members: &mut [(Child, Daemon)]) -> Result<()> {
+/// The release of etcd that a member has reached, or what it waits for.
+fn progress_of(member: &Node) -> Result<Release, String> {
+    let page = manifest::get(&member.ready_url.replace("/ready", REPORT_PATH));
+    let report = page.ok().and_then(|page| transport::json::decode::<Report>(page).ok());
+    match report.as_ref().map(|report| (report.is_upgraded, report.release)) {
+        Some((true, Some(release))) => Ok(release),
+        Some(_) => {
+            Err(member.obstacle().unwrap_or("waiting for the others to run its release of etcd".into()))
+        }
+        None => Err("starting".into()),
+    }
+}
+
+fn await_upgraded(members: &mut [(Child, Daemon)]) -> Result<Release> {
     let (mut obstacles, mut changed_at, mut told_at) = (Vec::new(), Instant::now(), Instant::now());
     loop {
         std::thread::sleep(POLL);
-        let unready = members.iter().map(|(_, member)| member.node).filter(|node| !node.is_ready());
-        let now: Vec<_> = unready
-            .map(|node| format!("{} is {}", node.name, node.obstacle().unwrap_or("starting".into())))
-            .collect();
+        let (mut now, mut release) = (Vec::new(), None);
+        for (_, Daemon { node, .. }) in &*members {
+            match progress_of(node) {
+                Ok(reached) => release = Some(reached),
+                Err(obstacle) => now.push(format!("{} is {obstacle}", node.name)),
+            }
+        }
         // Looked at second, because whatever answered may be a stranger that holds the node's port.
         for (child, member) in &mut *members {
             if let Some(status) = child.try_wait()? {
                 bail!("{} stopped ({status}). {}", member.node.name, member.last_words());
             }
         }
-        let Some(first) = now.first() else { return Ok(()) };
+        let Some(first) = now.first() else { return release.context("the manifest names no member") };
         if told_at.elapsed() > TELL_EVERY {
             println!("{first}");
             told_at = Instant::now();

@@ -37,6 +37,11 @@ impl Endpoints {
         self.call_of(Size::Bulky, |mut member| async move { member.hash_kv(revision).await }).await
     }
 
+    /// Rewrites a member's database without its unused pages. That member answers little meanwhile.
+    pub async fn defragment(&self) -> Result<(), Error> {
+        self.call_of(Size::Bulky, |mut member| async move { member.defragment().await }).await.map(drop)
+    }
+
     /// etcd runs without a quota, but an alarm that was raised under one is stored, and refuses every write.
     pub async fn lift_space_alarms(&self) -> Result<(), Error> {
         use etcd_client::{AlarmAction, AlarmOptions, AlarmType};

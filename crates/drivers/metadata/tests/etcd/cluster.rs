@@ -181,7 +181,7 @@ impl Members {
         .await
     }
 
-    async fn get(&self, member: usize, path: &str) -> String {
+    pub async fn get(&self, member: usize, path: &str) -> String {
         let request = transport::call::Request::get(format!("http://{}{path}", self.address(member, 1)));
         let answer = transport::call::send(request, String::new(), Duration::from_secs(90), usize::MAX).await;
         answer.map(|answer| String::from_utf8_lossy(answer.body()).into_owned()).unwrap_or_default()

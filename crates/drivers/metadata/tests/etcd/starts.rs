@@ -122,9 +122,9 @@ async fn a_release_that_cannot_run_on_the_data_is_refused_by_name() {
     .await;
     wrap_etcd(&mut members, r#"cat "$folder/version""#).await;
     members.kill([0]).await;
-    for (other, advice) in
-        [(minor - 1, format!("needs 3.{minor}")), (minor + 2, format!("on 3.{} first", minor + 1))]
-    {
+    let skips = (minor + 2 <= 7).then(|| (minor + 2, format!("on 3.{} first", minor + 1)));
+    let others = [(minor - 1, format!("needs 3.{minor}")), (8, "knows only 3.4 to 3.7".into())];
+    for (other, advice) in others.into_iter().chain(skips) {
         fs::write(members.data_dir(0).with_file_name("version"), format!("etcd Version: 3.{other}.1\n"))
             .unwrap();
         let refusal = members.refusal(0).await;
@@ -178,4 +178,34 @@ async fn a_cold_start_leaps_over_terms_and_a_restart_of_one_member_does_not() {
     members.kill([follower]).await;
     members.restart([follower]).await;
     assert!(term(&members).await < second + 10_000);
+}
+
+#[tokio::test]
+async fn every_members_file_shrinks_once_most_of_it_is_unused() {
+    let members = Members::start(3).await;
+    let etcd = Endpoints::new(&[members.url(0)]).await.unwrap().patient();
+    // The file itself grows in steps of 16 MiB.
+    let sizes = async || {
+        let mut sizes = Vec::new();
+        for member in 0..3 {
+            let metrics = members.get(member, "/metrics").await;
+            let size = metrics.lines().find_map(|line| line.strip_prefix("ledgerline_meta_database_bytes "));
+            sizes.push(size.unwrap().parse::<u64>().unwrap());
+        }
+        sizes.into_iter()
+    };
+    for _ in 0..20 {
+        let ballast = Op::Put { key: "/ballast".into(), value: vec![1; 1 << 20], lease: None };
+        etcd.transact(Txn::of([ballast])).await.unwrap();
+    }
+    eventually("every file has grown", async || sizes().await.all(|bytes| bytes > 16 << 20)).await;
+    // etcd would do this by itself within two minutes.
+    let revision = etcd.transact(Txn::of([Op::Delete("/ballast".into())])).await.unwrap().revision;
+    etcd.call(|mut etcd| async move { etcd.compact(revision.0 as i64, None).await }).await.unwrap();
+    // It counts the pages as unused only some writes later.
+    eventually("every file is small", async || {
+        etcd.can_write().await && sizes().await.all(|bytes| bytes < 4 << 20)
+    })
+    .await;
+    claim(&members.client().await, 0).await;
 }
