@@ -1,6 +1,6 @@
 # Giving space back
 
-**Verdict.** Rolls follow the retention's age, and a shared file is rewritten once a third of it is dead. **This stands.**
+**Verdict.** Rolls follow the retention's age, and a shared file is rewritten once a third of it is dead. An age limit also [moves a topic's start inside a ledger](#a-quiet-shard-kept-an-hour). **This stands.**
 
 ## The problem
 
@@ -17,13 +17,28 @@ happens while messages keep coming. So with a limit of one minute, a busy shard 
 | Option | Verdict |
 |---|---|
 | Tell operators to lower `roll_age_seconds` | One setting for all namespaces, and nobody would know to. |
-| Trim inside a ledger | Not built. Files are freed whole, so it would hide the messages and free nothing. |
+| Trim inside a ledger | Built later, for quiet shards. Files are freed whole, so it would hide the messages and free nothing. |
 | Roll when the oldest message expires | Not built. Space would come back one whole age limit late. |
 | **Roll after a quarter of the age limit, but no sooner than 30 s** | Chosen. Data overstays by a quarter at most, and a shard has about five records. |
 
 A roll is a write that every broker hears of. So it is asked for only when it would let go of 1 MiB that subscriptions have begun to
 ack, and each shard counts its time a little differently, so that they do not roll in step. The floor of 30 s is 34 rolls a second with
 1,024 busy shards. With 8,192 shards and 330 brokers it would be 90,000 watch events a second; such a cluster should keep ten minutes or more.
+
+## A quiet shard kept an hour
+
+A trickle never lets the open ledger expire whole, and never reaches the 1 MiB that pays for a roll. So a message was readable 17 times as long as a limit of 60 s.
+Rolling for less would cost each of 1,024 quiet shards a record in etcd every 30 s.
+
+A topic's *start* now moves to the offset that its timeline calls expired, as far as every subscription has acked. That is one record of a few bytes, at most once for each span of the timeline.
+With a message every 5 s under that limit, none stays for over 75 s (`trims.rs` in `pulsar`'s tests). The bytes still go at the next roll, so this does not shorten their time on the disks.
+
+- The ledger keeps its base, so IDs do not change, and a resend of a hidden entry still gets its ID.
+- Only messages that cross ledgers have their beginnings recorded. So while any early chunk is left, the start moves only to the end of the last whole message.
+- A size limit still takes whole ledgers. It asks for a roll at 1 MiB, which bounds its error.
+
+The rule for a busy topic's roll asked whether a subscription had passed the open ledger's first offset, by an ID. That lookup now stops at the start, so the roll would never have come.
+We saw this while reading, and `a_busy_topic_still_rolls_to_give_back_the_space_behind_its_start` holds it.
 
 ## When to rewrite a file
 

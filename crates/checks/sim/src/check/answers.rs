@@ -290,7 +290,8 @@ impl Checker {
         if let Some(overtaken) = attachment.overtaken(topic, subscription, message, ordinal) {
             let skipped = topic.log[overtaken].position;
             let gap = format!("{name}: {:?} gets {position:?} without {skipped:?}", attachment.subscription);
-            ensure!(skipped.generation < position.generation, Order, "{gap}");
+            let has_age_limit = self.retention.is_some_and(|retention| retention.age_seconds.is_some());
+            ensure!(has_age_limit || skipped.generation < position.generation, Order, "{gap}");
             self.expire(index, overtaken).unwrap_or_else(|reason| violated!(Order, "{gap}, and {reason}"));
         }
         if let Some(subscription) =

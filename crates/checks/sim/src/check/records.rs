@@ -68,12 +68,12 @@ impl Checker {
         }
         for index in 0..self.topics.len() {
             let topic = &self.topics[index];
-            let first = topic.log.iter().position(|stored| stored.position.generation == trim.generation);
-            if let (Some(first), Some((shard, ledger))) = (first, topic.chain())
+            let last = topic.log.iter().rposition(|stored| stored.position.generation == trim.generation);
+            if let (Some(last), Some((shard, ledger))) = (last, topic.chain())
                 && shard == trim.shard
                 && trim.ledgers.contains(&ledger)
             {
-                if let Err(reason) = self.expire(index, first) {
+                if let Err(reason) = self.expire(index, last) {
                     let name = &self.topics[index].name;
                     violated!(NeverLost, "{name}: generation {} is trimmed, but {reason}", trim.generation);
                 }
@@ -88,8 +88,8 @@ impl Checker {
         }
     }
 
-    /// A broker treats an entry as gone, so its whole ledger is, and every earlier one. That is decided
-    /// in the state ledger, and a client can see it before the metadata store does. Fails if retention
+    /// A broker treats an entry as gone, so every earlier one is. So is its whole ledger, unless the limit is an age. That is
+    /// decided in the state ledger, and a client can see it before the metadata store does. Fails if retention
     /// could not rightly have let them go.
     pub(super) fn expire(&mut self, index: usize, ordinal: Ordinal) -> Result<(), String> {
         let topic = &self.topics[index];
@@ -97,10 +97,13 @@ impl Checker {
         let has_limit =
             |policy: &Retention| policy.age_seconds.or(policy.bytes).or(policy.backlog_bytes).is_some();
         let retention = self.retention.filter(has_limit).ok_or("no retention policy lets it go")?;
-        if generation == self.ledgers.open_generation(topic.shard) {
+        let end = if retention.age_seconds.is_some() {
+            ordinal + 1
+        } else if generation == self.ledgers.open_generation(topic.shard) {
             return Err("its generation is still open".into());
-        }
-        let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
+        } else {
+            topic.log.partition_point(|stored| stored.position.generation <= generation)
+        };
         let age_millis = self.wall_millis.saturating_sub(topic.log[end - 1].written_millis);
         if self.has_true_clocks && retention.age_seconds.is_some_and(|limit| age_millis < limit * 1000) {
             return Err(format!("it is only {age_millis} ms old"));

@@ -11,6 +11,7 @@ use records::Retention;
 use topics::ClientId;
 
 use super::rig::*;
+use super::trims::read_from;
 
 const KINDS: [SubType; 4] = [SubType::Exclusive, SubType::Failover, SubType::Shared, SubType::KeyShared];
 const CAMERA: ClientId = ClientId(10);
@@ -916,4 +917,51 @@ fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once() {
     let reads = (0..).take_while(|_| rig.answer_one()).count();
     assert_eq!(rig.received(A), [3_001]);
     assert!(reads < 20, "the whole topic is read");
+}
+
+#[test]
+fn retention_leaves_all_of_a_topics_last_message_or_none() {
+    let by_size = Retention { bytes: Some(1), ..Retention::default() };
+    let by_age = Retention { age_seconds: Some(60), ..Retention::default() };
+    for (retention, interrupt) in
+        [by_size, by_age].into_iter().flat_map(|it| interruptions().map(|each| (it, each)))
+    {
+        let mut rig = Rig::new();
+        rig.shared.policies.set_retention("public/default".into(), Some(retention));
+        upload(&mut rig, &[10, 11]);
+        rig.roll();
+        rig.wait(30_000);
+        let last = upload(&mut rig, &[12])[0];
+        interrupt(&mut rig);
+        rig.wait(40_000);
+        assert_eq!(read_from(&mut rig, MessageId::EARLIEST), (vec![10, 11, 12], last));
+        if retention == by_size {
+            upload(&mut rig, &[1]);
+        }
+        rig.wait(40_000);
+        assert!(!rig.stored().contains(&10));
+        let (numbers, last) = read_from(&mut rig, MessageId::EARLIEST);
+        assert_eq!(
+            (numbers, last == MessageId::EARLIEST),
+            if retention == by_size { (vec![1], false) } else { (vec![], true) }
+        );
+    }
+}
+
+#[test]
+fn a_topics_start_does_not_move_into_a_message_that_is_unacked() {
+    for (interrupt, is_finished) in interruptions().into_iter().flat_map(|each| [(each, false), (each, true)])
+    {
+        let mut rig = with_no_retention(Rig::new());
+        rig.consume(A, subscribe(SubType::Shared), 10);
+        let ids = upload(&mut rig, if is_finished { &[10, 1, 11, 12] } else { &[10, 1, 11] });
+        rig.ask(A, ack(&ids[1..2]));
+        rig.disconnect(A);
+        interrupt(&mut rig);
+        rig.wait(10_000);
+        if !is_finished {
+            upload(&mut rig, &[12]);
+        }
+        assert_eq!(rig.unacked(), [10, 11, 12]);
+    }
 }

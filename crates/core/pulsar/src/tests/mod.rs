@@ -42,4 +42,5 @@ mod snapshots;
 mod state;
 mod stock_producers;
 mod stragglers;
+mod trims;
 mod unprocessed;

@@ -97,8 +97,8 @@ impl Sizes {
     /// Call it once the state is loaded. If that lacks the sizes of the entries up to `checkpoint`, as after a salvage or
     /// in format 2, each ledger's entries are taken to be alike, and to be single messages, until they are read.
     pub fn fit_to(&mut self, chain: &Chain, checkpoint: Offset) {
-        let mut start = chain.start().offset;
-        if self.start() <= start && self.end() == checkpoint {
+        let mut start = chain.base().offset;
+        if self.start() <= chain.start().offset && self.end() == checkpoint {
             return;
         }
         *self = Self { fresh_from: checkpoint, standing: Standing::Unsaved, ..Self::default() };

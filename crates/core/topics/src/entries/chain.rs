@@ -113,7 +113,10 @@ pub struct Chain {
     late: Option<Late>,
     /// Its ledgers in the generations below this are of format 2.
     dense_below: GenerationId,
-    start: Start,
+    /// Where its oldest ledger begins.
+    base: Start,
+    /// Its first entry that retention has left, which may lie inside a ledger.
+    start: Offset,
     links: Vec<Link>,
 }
 
@@ -232,11 +235,16 @@ impl Chain {
     }
 
     pub fn start(&self) -> Start {
-        self.start
+        Start { offset: self.start, ..self.base }
+    }
+
+    /// Where its oldest ledger begins, although that one's first entries may be gone.
+    pub fn base(&self) -> Start {
+        self.base
     }
 
     pub fn end(&self) -> Offset {
-        self.links.last().map_or(self.start.offset, |link| link.end)
+        self.links.last().map_or(self.base.offset, |link| link.end)
     }
 
     /// Where its newest ledger begins.
@@ -248,7 +256,7 @@ impl Chain {
     /// Whether a ledger that has not been trimmed still begins where it did. If not, one before it is missing.
     pub fn agrees_with(&self, anchor: Start) -> bool {
         let index = self.links.binary_search_by_key(&anchor.generation, |link| link.generation);
-        anchor.generation < self.start.generation
+        anchor.generation < self.base.generation
             || index.is_ok_and(|index| self.first_of(index) == anchor.offset)
     }
 
@@ -265,7 +273,7 @@ impl Chain {
     }
 
     fn extend(&mut self, generation: GenerationId, extent: Extent, newest: WallTime) {
-        if generation >= self.start.generation && extent.entries > 0 {
+        if generation >= self.base.generation && extent.entries > 0 {
             let end = self.end().saturating_add(extent.entries);
             reserve_sparingly(&mut self.links);
             self.links.push(Link { generation, end, bytes: extent.bytes, newest });
@@ -285,9 +293,16 @@ impl Chain {
         offset
     }
 
-    pub fn trim(&mut self, start: Start) {
-        self.links.retain(|link| link.generation >= start.generation);
-        self.start = start;
+    /// Lets go of the ledgers before `base`.
+    pub fn trim(&mut self, base: Start) {
+        self.links.retain(|link| link.generation >= base.generation);
+        self.base = base;
+        self.start = self.start.max(base.offset);
+    }
+
+    /// Lets it begin at any offset from its base on. The entries before that keep their ids until their ledgers go.
+    pub fn start_at(&mut self, offset: Offset) {
+        self.start = offset.max(self.base.offset);
     }
 
     pub fn link_of(&self, offset: Offset) -> &Link {
@@ -305,16 +320,31 @@ impl Chain {
 
     /// The id of the entry before `offset`; with entry -1 if the chain holds none.
     pub fn id_before(&self, offset: Offset) -> MessageId {
-        match self.links.first() {
-            Some(_) if offset > self.start.offset => self.id(offset - 1),
-            Some(first) => MessageId { ledger: self.ledger_number(first.generation), entry: -1 },
-            None => MessageId::EARLIEST,
+        if offset > self.start {
+            self.id(offset - 1)
+        } else if self.start < self.end() {
+            MessageId { ledger: self.ledger_number(self.link_of(self.start).generation), entry: -1 }
+        } else {
+            MessageId::EARLIEST
         }
     }
 
     /// The offset of the entry with this id or else, as the error, that of the first one after it.
     pub fn find(&self, ledger: i64, entry: i64) -> Result<Offset, Offset> {
-        let Some(generation) = self.generation_of(ledger) else { return Err(self.start.offset) };
+        match self.find_in_ledgers(ledger, entry) {
+            Ok(offset) | Err(offset) if offset < self.start => Err(self.start),
+            found => found,
+        }
+    }
+
+    /// Whether retention has let go of the place that this id names.
+    pub fn has_trimmed(&self, id: MessageId) -> bool {
+        self.generation_of(id.ledger) < Some(self.base.generation)
+            || self.find_in_ledgers(id.ledger, id.entry).is_ok_and(|offset| offset < self.start)
+    }
+
+    fn find_in_ledgers(&self, ledger: i64, entry: i64) -> Result<Offset, Offset> {
+        let Some(generation) = self.generation_of(ledger) else { return Err(self.base.offset) };
         let index = self.links.partition_point(|link| link.generation < generation);
         let first = self.first_of(index);
         let Some(link) = self.links.get(index).filter(|link| link.generation == generation) else {
@@ -336,7 +366,7 @@ impl Chain {
         let earlier_topics =
             |generation| ledger_number(self.first_tag, generation)..self.ledger_number(generation);
         if self.generation_of(ledger).is_some_and(|generation| earlier_topics(generation).contains(&ledger)) {
-            return self.start.offset;
+            return self.start;
         }
         self.find(ledger, entry).unwrap_or_else(|next| next)
     }
@@ -373,7 +403,7 @@ impl Chain {
     }
 
     fn index_of(&self, offset: Offset) -> usize {
-        assert!((self.start.offset..self.end()).contains(&offset), "offset {offset} is outside {self:?}");
+        assert!((self.base.offset..self.end()).contains(&offset), "offset {offset} is outside {self:?}");
         let last = self.links.len() - 1;
         if offset >= self.first_of(last) {
             last
@@ -383,7 +413,7 @@ impl Chain {
     }
 
     fn first_of(&self, index: usize) -> Offset {
-        index.checked_sub(1).map_or(self.start.offset, |before| self.links[before].end)
+        index.checked_sub(1).map_or(self.base.offset, |before| self.links[before].end)
     }
 }
 

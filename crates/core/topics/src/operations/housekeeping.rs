@@ -224,7 +224,7 @@ fn free_ledgers(
         cx.log.request_roll();
     } else {
         // Any record will do to bring the snapshot about.
-        shard.writer.record(held[0], &Record::trimmed(shard.table[held[0]].entries.chain.start()), cx.now);
+        shard.writer.record(held[0], &Record::trimmed(shard.table[held[0]].entries.chain.base()), cx.now);
         shard.writer.release_closed(cx.log);
     }
 }

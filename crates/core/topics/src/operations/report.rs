@@ -32,7 +32,8 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     let topic = &shard.table[ledger];
     let mut start = topic.entries.chain.start().offset;
     let ledgers = topic.entries.chain.links().iter().map(|link| {
-        let entries = link.end - std::mem::replace(&mut start, link.end);
+        let entries = link.end.saturating_sub(start);
+        start += entries;
         LedgerReport {
             generation: link.generation,
             number: topic.entries.chain.ledger_number(link.generation),

@@ -13,9 +13,9 @@ use crate::entries::{Offset, Start};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
-use crate::stored::Record;
+use crate::stored::{EntriesRecord, Record};
 use crate::subscription::Subscription;
-use crate::topic::{Topic, expired_links, is_outgrown, skipping_limit, unwanted_end};
+use crate::topic::{Topic, expired_links, expired_start, is_outgrown, skipping_limit, unwanted_end};
 
 /// Lets the shard remember the lane's limits, so that it would know a store that has gone back to older ones.
 #[inline]
@@ -90,7 +90,8 @@ fn skip_backlog(shard: &mut Shard, ledger: LedgerId, limit: u64, cx: &mut Contex
     drop_unacked(shard, ledger, DropReason::BacklogLimit, end_of, cx);
 }
 
-/// Trims the closed ledgers that may go. Returns the size of the open one if it would go too, once closed.
+/// Moves the topic's start past what may go, and trims the closed ledgers before it. Returns the size of the open one if
+/// that would go too, once closed.
 pub fn apply_retention(
     shard: &mut Shard,
     ledger: LedgerId,
@@ -98,6 +99,13 @@ pub fn apply_retention(
     cx: &mut Context<impl Log, impl Events>,
 ) -> u64 {
     tidy_uploads(shard, ledger, retention, cx);
+    let start = expired_start(&shard.table[ledger], retention, cx.now.wall);
+    if start > shard.table[ledger].entries.chain.start().offset {
+        probe::reached("retention: a topic's start moves");
+        let_go_before(shard, ledger, start, cx);
+        shard.table[ledger].entries.chain.start_at(start);
+        shard.writer.record(ledger, &Record::Entries(EntriesRecord::StartsAt(start)), cx.now);
+    }
     let topic = &shard.table[ledger];
     let last_closed = cx.log.closed().last().map_or(GenerationId(0), |generation| generation.id);
     let links = topic.entries.chain.links();
@@ -131,24 +139,34 @@ fn tidy_uploads(
     topic.settle_uploads(&mut cx.shared.budgets);
 }
 
-fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {
-    probe::reached("retention: a chain is trimmed");
+/// Sees to it that no subscription needs an entry before `start`, and that the next commit says so.
+fn let_go_before(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    start: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) {
     // A reader may be behind, if it is beyond the time to live or the backlog limit.
-    drop_unacked(shard, ledger, DropReason::Retention, |_, _| start.offset, cx);
-    let topic = &mut shard.table[ledger];
-    for subscription in topic.subscriptions.iter_mut() {
+    drop_unacked(shard, ledger, DropReason::Retention, |_, _| start, cx);
+    for subscription in shard.table[ledger].subscriptions.iter_mut() {
         for fetcher in subscription.dispatcher.fetchers_mut() {
-            fetcher.cancel_before(start.offset, &mut shard.reads, cx);
+            fetcher.cancel_before(start, &mut shard.reads, cx);
         }
     }
+    shard.agenda.wake(ledger);
+    shard.writer.touch(ledger, cx.now);
+}
+
+fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {
+    probe::reached("retention: a chain is trimmed");
+    let_go_before(shard, ledger, start.offset, cx);
+    let topic = &mut shard.table[ledger];
     let owes_receipts = !(shard.undated.is_empty() && shard.held_receipts.is_empty());
     topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts);
     if let Some(record) = topic.producers.names.bygone.save() {
         shard.writer.record(ledger, &record, cx.now);
     }
     topic.entries.chain.trim(start);
-    shard.agenda.wake(topic.ledger);
-    shard.writer.touch(topic.ledger, cx.now);
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);

@@ -278,6 +278,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     separate_ordinals(table);
     for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
+        topic.entries.chain.start_at(0);
         topic.entries.checkpoint = topic.entries.chain.end();
         topic.entries.anchor = None;
         topic.sizes = Default::default();

@@ -17,6 +17,8 @@ pub enum EntriesRecord {
         /// The entries before each offset were appended by that time.
         marks: Vec<(u64, WallTime)>,
     },
+    /// Retention has let go of the entries before this offset, although their ledger stays.
+    StartsAt(u64),
 }
 
 /// All that the ids of one ledger's entries are made from.

@@ -69,7 +69,7 @@ impl Subscription {
                 // Entry -1 is how clients name the place before a ledger.
                 Err(next) if ack.is_cumulative && id.entry < 0 && next < chain.end() => self.ack_before(next),
                 // The entry has been trimmed, so there is nothing left to ack.
-                Err(_) if chain.generation_of(id.ledger) < Some(chain.start().generation) => {}
+                Err(_) if chain.has_trimmed(id) => {}
                 Ok(_) | Err(_) => outcome.bad_id = Some("this topic has no message with that id"),
             }
         }

@@ -24,7 +24,7 @@ pub use self::obstacle::Obstacle;
 use self::producers::Producers;
 pub use self::producers::{AccessGrant, Intake};
 pub use self::retention::{
-    ROLL_BYTES_MIN, expired_links, is_outgrown, overdue, skipping_limit, unwanted_end,
+    ROLL_BYTES_MIN, expired_links, expired_start, is_outgrown, overdue, skipping_limit, unwanted_end,
 };
 pub use self::room::TopicBudget;
 use self::room::TopicCharge;

@@ -1,7 +1,8 @@
-//! Deciding which of a topic's ledgers may go, and whether its backlog is over its limit.
+//! Deciding which of a topic's entries may go, and whether its backlog is over its limit.
 //!
 //! A subscription that lags by more than its namespace allows either skips its oldest messages, or the topic takes no
-//! new ones. Neither deletes anything. A ledger goes only when no subscription needs it and the retention does not.
+//! new ones. Neither deletes anything. An entry goes only when no subscription needs it and the retention does not.
+//! An age limit moves the topic's start entry by entry, and the bytes follow when a whole ledger is behind it.
 
 use std::time::Duration;
 
@@ -95,8 +96,8 @@ pub fn overdue(
     now: WallTime,
 ) -> u64 {
     let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
-    let first = || topic.entries.chain.offset_from(topic.entries.chain.ledger_number(open), 0);
-    let is_reached = || released(topic, retention, now) > first();
+    let is_reached =
+        || topic.entries.chain.anchor().is_some_and(|newest| released(topic, retention, now) > newest.offset);
     match topic.entries.chain.links().last() {
         Some(link)
             if link.generation == open && retention.age_seconds.is_some_and(is_late) && is_reached() =>
@@ -107,11 +108,24 @@ pub fn overdue(
     }
 }
 
+/// Where the topic may begin, if that is beyond its start.
+pub fn expired_start(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
+    let limit = retention.age_seconds.map(|age| WallTime(now.0.saturating_sub(age.saturating_mul(1000))));
+    let aged = limit.map_or(0, |limit| topic.entries.stored_before(limit, now));
+    let chain = &topic.entries.chain;
+    let aged = if aged > chain.start().offset { aged.min(released(topic, retention, now)) } else { 0 };
+    let wanted = aged.max(unwanted_end(topic, retention, now));
+    topic.producers.uploads.as_ref().map_or(wanted, |uploads| uploads.start_by(wanted, chain))
+}
+
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
 pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usize {
+    let chain = &topic.entries.chain;
     let released = released(topic, retention, now);
-    let needed = topic.producers.uploads.as_ref().map_or(released, |uploads| uploads.needed_from(released));
-    unwanted_links(topic, retention, needed, now)
+    let needed =
+        topic.producers.uploads.as_ref().map_or(released, |uploads| uploads.needed_from(released, chain));
+    let behind_start = chain.links().partition_point(|link| link.end <= chain.start().offset);
+    unwanted_links(topic, retention, needed, now).max(behind_start)
 }
 
 /// The end of the ledgers that could go, but for the chunks in them of messages that end later.

@@ -190,17 +190,34 @@ impl Uploads {
     pub fn note_passed(&mut self, offset: Offset, chain: &Chain) {
         let untracked = offset..self.track_from(chain.end()).saturating_sub(1);
         let covers = |it: &Range<Offset>| it.start <= untracked.start && it.end >= untracked.end;
-        if chain.link_of(offset).end <= untracked.end && !self.crossings.iter().any(covers) {
+        if offset < untracked.end && !self.crossings.iter().any(covers) {
             self.crossings.retain(|it| it.start < untracked.start || it.end > untracked.end);
             self.crossings.push(untracked);
             self.is_changed[1] = true;
         }
     }
 
-    /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come.
-    pub fn needed_from(&self, released: Offset) -> Offset {
-        let crossings = self.crossings.iter().filter(|it| it.end >= released).map(|it| it.start);
+    /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come. The
+    /// topic's last message is needed for as long as its last chunk stays, since readers are told that it is there.
+    pub fn needed_from(&self, released: Offset, chain: &Chain) -> Offset {
+        let last = self.whole_end(chain.end()).checked_sub(1).filter(|&last| last >= chain.start().offset);
+        let is_needed = |crossing: &&Range<Offset>| crossing.end >= released || Some(crossing.end) == last;
+        let crossings = self.crossings.iter().filter(is_needed).map(|crossing| crossing.start);
         crossings.chain(self.confirmed.0.iter().map(|upload| upload.first)).fold(released, Offset::min)
+    }
+
+    /// The latest offset up to `wanted` that is known to lie inside no message, or else zero. Where the messages within one
+    /// ledger begin is not kept.
+    pub fn start_by(&self, wanted: Offset, chain: &Chain) -> Offset {
+        let whole_end = self.whole_end(chain.end());
+        let first_unfinished = self.confirmed.0.iter().map(|upload| upload.first).min();
+        if self.early.end <= chain.start().offset && self.crossings.is_empty() {
+            wanted
+        } else if whole_end <= wanted && first_unfinished.is_none_or(|first| first >= whole_end) {
+            wanted.min(first_unfinished.unwrap_or(wanted))
+        } else {
+            0
+        }
     }
 
     /// Gives up the uploads that have been idle under this owner for as long as a producer is remembered, or for less if
