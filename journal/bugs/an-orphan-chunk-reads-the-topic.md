@@ -5,7 +5,7 @@ start, and the consumer that was to get it gets nothing else meanwhile. The sear
 
 **Cause.** A message's chunks may lie any distance apart, and only the start of the topic proves that one is missing. Any other producer's orphan is refused.
 
-**Tried, and open.** Each bound that we found turns this wait into a loss.
+**Tried first.** Each bound that we found turned this wait into a loss.
 
 - A fixed reach, or one by publish time, passes over a message whose producer paused.
 - A topic records which messages cross from one ledger to another, so the search could end at the ledger's start. But it records none that it has given up, or that an older
@@ -14,6 +14,7 @@ start, and the consumer that was to get it gets nothing else meanwhile. The sear
   `the_retention_keeps_the_first_chunks_that_an_older_build_stored` showed. No stored record says which build wrote an entry. It also lost one whose owner had crashed before it saved that place.
 - To drop the chunk when it is sent loses those same messages.
 
-A fix needs a durable record of the first chunk that may belong to no known message, and a way to tell that a topic was never written by an older build.
+**Fix.** The search ends at the topic's first chunk. That offset is saved with the checkpoint that covers it, so a crash cannot lose it, and a loss of state sets it to zero. A generation's format now says
+which build wrote it, and the bound is not used while a ledger of format 2 is left. So the search still goes back that far, and through all the chunked messages that a topic has had.
 
-**Test.** `known_issue_a_last_chunk_without_its_others_is_passed_over_at_once`.
+**Test.** `a_last_chunk_without_its_others_is_passed_over_at_once`.

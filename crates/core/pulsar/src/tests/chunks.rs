@@ -417,7 +417,8 @@ fn the_retention_keeps_the_first_chunks_that_an_older_build_stored() {
             let Body { crc, bytes } = piece(number).body.unwrap();
             *entry = Payload::with_crc(crc, bytes);
         }
-        rig.crash();
+        rig.upgrade();
+        ids.iter_mut().for_each(|id| id.entry /= 4);
         if has_newer {
             ids.extend(upload(&mut rig, &[20, 21, 22]));
         }
@@ -902,8 +903,7 @@ fn a_replicator_that_is_removed_between_two_chunks_does_not_hold_up_the_retentio
 }
 
 #[test]
-#[should_panic(expected = "the whole topic is read")]
-fn known_issue_a_last_chunk_without_its_others_is_passed_over_at_once() {
+fn a_last_chunk_without_its_others_is_passed_over_at_once() {
     let mut rig = Rig::new();
     rig.fill(3_000);
     let chunk = Some(Chunk { uuid: b"u", index: 1, count: 2 });
@@ -963,5 +963,22 @@ fn a_topics_start_does_not_move_into_a_message_that_is_unacked() {
             upload(&mut rig, &[12]);
         }
         assert_eq!(rig.unacked(), [10, 11, 12]);
+    }
+}
+
+#[test]
+fn the_search_for_chunks_reaches_those_from_before_a_crash_or_a_loss_of_state() {
+    let lose_state: fn(&mut Rig) = |rig| {
+        rig.wait(10_000);
+        super::loss::entries(rig, ledger::LedgerId::STATE).push(Payload::lost());
+        super::loss::salvage(rig);
+    };
+    for interrupt in interruptions().into_iter().chain([lose_state]) {
+        let mut rig = Rig::new();
+        let last = upload(&mut rig, &[1, 10, 11, 12])[3];
+        interrupt(&mut rig);
+        upload(&mut rig, &[20, 21, 22]);
+        rig.crash_after_checkpoint();
+        assert_eq!(read_from(&mut rig, last).0, [10, 11, 12, 20, 21, 22]);
     }
 }

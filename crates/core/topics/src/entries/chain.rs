@@ -197,6 +197,11 @@ impl Chain {
         MessageId { ledger: self.ledger_number(generation), entry: self.spacing(generation).number_of(entry) }
     }
 
+    /// Whether any of its ledgers is from before the upgrade to format 3.
+    pub fn has_format_2(&self) -> bool {
+        self.links.first().is_some_and(|link| link.generation < self.dense_below)
+    }
+
     fn spacing(&self, generation: GenerationId) -> Spacing {
         if generation < self.dense_below { Spacing::Dense } else { Spacing::Spaced }
     }

@@ -55,6 +55,11 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         has_expired_any: false,
         lost: 0,
         passed_chunk: None,
+        chunks_from: topic
+            .producers
+            .uploads
+            .as_ref()
+            .map_or(0, |uploads| uploads.chunks_from(&topic.entries.chain)),
         has_full_window: false,
         backlog: 0,
         steps: 0,

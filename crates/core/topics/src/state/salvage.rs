@@ -286,7 +286,7 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
         topic.entries.recovered = Recovered::default();
         topic.producers.names.forget_entries();
         topic.places.rewind(topic.entries.chain.start().offset);
-        topic.producers.uploads.iter_mut().for_each(|uploads| uploads.forget_progress());
+        topic.producers.uploads.get_or_insert_default().forget_progress();
         topic
             .subscriptions
             .iter_mut()

@@ -19,6 +19,8 @@ pub enum EntriesRecord {
     },
     /// Retention has let go of the entries before this offset, although their ledger stays.
     StartsAt(u64),
+    /// No chunk lies before this offset, unless in a ledger of format 2.
+    ChunksFrom(u64),
 }
 
 /// All that the ids of one ledger's entries are made from.

@@ -42,6 +42,8 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     pub lost: u64,
     /// The oldest chunk that has been acked because others follow it.
     pub passed_chunk: Option<Offset>,
+    /// No chunk lies before this.
+    pub chunks_from: Offset,
     /// Whether a consumer of the subscription that is being served was passed over for want of memory.
     pub has_full_window: bool,
     /// How many entries that subscription has not acked.

@@ -17,7 +17,7 @@ use crate::api::Handle;
 use crate::deduplication::Piece;
 use crate::entries::{Chain, Offset};
 use crate::settings::TopicTuning;
-use crate::stored::{Record, SavedUpload};
+use crate::stored::{EntriesRecord, Record, SavedUpload};
 
 /// Beyond this many, the upload that has waited longest is given up, and its last chunk will be refused.
 const UPLOADS_MAX: usize = 1024;
@@ -114,9 +114,11 @@ pub struct Uploads {
     crossings: Vec<Range<Offset>>,
     /// Messages that begin before this may cross unnoticed, since an older build stored them. They also end before it.
     tracked_from: Option<Offset>,
+    /// No chunk lies before this, unless in a ledger of format 2.
+    chunks_from: Option<Offset>,
     /// The latest row of chunks of which none is its message's last.
     early: Range<Offset>,
-    /// Whether the state ledger must be told of `confirmed` and `early`, of `crossings`, and of `tracked_from`.
+    /// Whether the state ledger must be told of `confirmed` and `early`, of `crossings`, and of the two offsets.
     is_changed: [bool; 3],
     charge: Option<Charge>,
 }
@@ -146,6 +148,8 @@ impl Uploads {
     /// Counts a chunk that has been confirmed, or that a takeover has found beyond the checkpoint.
     pub fn confirm(&mut self, piece: Piece, offset: Offset, chain: &Chain) {
         self.is_changed[0] = true;
+        self.is_changed[2] |= self.chunks_from.is_none();
+        self.chunks_from.get_or_insert(offset);
         if !piece.is_last() {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
@@ -171,6 +175,11 @@ impl Uploads {
     /// The end of the last whole message, of a topic whose entries end at `end`.
     pub fn whole_end(&self, end: Offset) -> Offset {
         if self.early.end == end { self.early.start } else { end }
+    }
+
+    /// Where a search for a message's earlier chunks may end.
+    pub fn chunks_from(&self, chain: &Chain) -> Offset {
+        self.chunks_from.filter(|_| !chain.has_format_2()).unwrap_or(0)
     }
 
     /// Notes that the replicator of this `origin` is at work.
@@ -264,6 +273,7 @@ impl Uploads {
         self.confirmed = Series::default();
         self.early = 0..0;
         self.tracked_from = None;
+        self.chunks_from = Some(0);
     }
 
     /// Brings what its namespace pays for it up to date. If that cannot pay, the oldest uploads are given up.
@@ -323,6 +333,10 @@ impl Uploads {
         self.tracked_from = Some(offset);
     }
 
+    pub fn load_chunks_from(&mut self, offset: Offset) {
+        self.chunks_from = Some(offset);
+    }
+
     fn records(&self, [uploads, crossings, tracking]: [bool; 3]) -> impl Iterator<Item = Record> + use<> {
         let saved = |&Upload { next, first, is_contested, .. }: &Upload| {
             let Piece { uuid, index, count, bytes, publish_time, origin } = next;
@@ -331,8 +345,8 @@ impl Uploads {
         let early = uploads.then(|| Record::EarlyChunks(self.early.clone()));
         let uploads = uploads.then(|| Record::Uploads(self.confirmed.0.iter().map(saved).collect()));
         let crossings = crossings.then(|| Record::Crossings(self.crossings.clone()));
-        [uploads, early, crossings, self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom)]
-            .into_iter()
-            .flatten()
+        let tracked_from = self.tracked_from.filter(|_| tracking).map(Record::TrackedFrom);
+        let chunks_from = self.chunks_from.filter(|_| tracking).map(EntriesRecord::ChunksFrom);
+        [uploads, early, crossings, tracked_from, chunks_from.map(Record::Entries)].into_iter().flatten()
     }
 }
