@@ -378,6 +378,28 @@ def growth_misses_subscription(folder):
         return not missed, f"in {missed} of {rounds} topics it never gets a message that was published after both had answered"
 
 
+def repeated_growth_revives_subscription(folder):
+    """A growth dies while it copies subscriptions. One of them is deleted, and the growth is repeated."""
+    with namespace(folder) as cluster:
+        path, partitions = f"{NS}/orders", 200
+        cluster.must("PUT", f"{path}/partitions", 2)
+        # The others keep the growth busy until the crash.
+        for name in ["audit", *(f"other-{index}" for index in range(60))]:
+            cluster.must("PUT", f"{path}/subscription/{name}")
+        if not CONTROL:
+            growth = BACKGROUND.submit(cluster.admin, "POST", f"{path}/partitions", partitions)
+            require(wait_until(lambda: cluster.metric("broker_topics", "broker") >= partitions, 30, 0.01), "it did not begin")
+            time.sleep(0.5)
+            cluster.kill("broker")
+            growth.result()
+            cluster.up("broker")
+            require(cluster.must("GET", f"{path}/partitions")["partitions"] == 2, "the crash came too late")
+        wait_until(lambda: cluster.admin("POST", "namespaces/t/n/unsubscribe/audit")[0] == 204, 30)
+        cluster.must("POST", f"{path}/partitions", partitions, timeout=200)
+        names = cluster.must("GET", f"{path}-partition-2/subscriptions")
+        return len(names) == 60 and "audit" not in names, f"an added partition has {len(names)} subscriptions, of 60"
+
+
 def slow_client_misses_partitions(folder):
     """Clients that counted two partitions subscribe when there are twelve. A broker dies before they find the others."""
     with namespace(folder, brokers=3) as cluster:
@@ -506,6 +528,7 @@ CASES = by_name(
     java_subscription_name,
     java_topic_name,
     growth_misses_subscription,
+    repeated_growth_revives_subscription,
     slow_client_misses_partitions,
     deletion_misses_growth,
     repeated_deletion,

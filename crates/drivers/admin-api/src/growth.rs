@@ -4,7 +4,7 @@
 //! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile. Just
 //! before that the first partition is told of them, and has them keep a bookmark for each subscription that comes later.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ::topics::MessageId;
 use ::topics::admin::{TopicReport, Verb};
@@ -17,7 +17,7 @@ use smol_str::SmolStr;
 
 use crate::api::{Api, DONE, Done};
 use crate::failure::Failure;
-use crate::owner::members_of;
+use crate::owner::{for_each, members_of};
 use crate::retention;
 
 /// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
@@ -48,6 +48,7 @@ pub async fn grow(api: &Api, topic: &TopicName, partitions: u32) -> Done {
         // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.
         let unacked_max = api.inspect(heirs.first, true).await?.unacked_max;
         api.change_if(added, &Verb::LimitUnacked(unacked_max), || heirs.is_wanted()).await?;
+        heirs.disinherit().await?;
         for _ in 0..COPIES_MAX {
             if !heirs.inherit().await? {
                 break;
@@ -85,6 +86,38 @@ struct Heirs<'a> {
 }
 
 impl Heirs<'_> {
+    /// Takes back what an earlier attempt has copied to those that are not listed, since no deletion has reached them.
+    /// One with messages is spared: it is a partition that a restore has forgotten.
+    async fn disinherit(&self) -> Result<(), Failure> {
+        let listed = self.api.partitions(self.topic).await?.len().saturating_sub(self.growth.from as usize);
+        let unlisted = self.added.get(listed..).unwrap_or_default();
+        let copies = for_each(unlisted, |heir| async move {
+            let report = self.api.inspect(heir, true).await?;
+            let copies =
+                report.subscriptions.into_iter().filter(|each| each.durable && report.ledgers.is_empty());
+            Ok(copies.map(|each| each.name).collect::<Vec<_>>())
+        });
+        let mut holders = BTreeMap::<SmolStr, Vec<TopicName>>::new();
+        for (heir, names) in unlisted.iter().zip(copies.await?) {
+            for name in names {
+                holders.entry(name).or_default().push(heir.clone());
+            }
+        }
+        for (name, heirs) in holders {
+            self.remove(name, &heirs).await?;
+        }
+        Ok(())
+    }
+
+    /// Spares a subscription that has consumers.
+    async fn remove(&self, name: SmolStr, heirs: &[TopicName]) -> Result<(), Failure> {
+        match self.api.change_if(heirs, &Verb::Unsubscribe { name, force: false }, || self.is_wanted()).await
+        {
+            Err(Failure { status: StatusCode::PRECONDITION_FAILED, .. }) | Ok(_) => Ok(()),
+            Err(failure) => Err(failure),
+        }
+    }
+
     /// Copies what they lack. Returns whether there was any subscription among that.
     async fn inherit(&mut self) -> Result<bool, Failure> {
         let TopicReport { mut subscriptions, unacked_max, .. } = self.api.inspect(self.first, true).await?;
@@ -95,11 +128,7 @@ impl Heirs<'_> {
         let names: BTreeSet<_> = subscriptions.iter().map(|each| each.name.clone()).collect();
         for name in self.copied.difference(&names) {
             // It was deleted while it was being copied.
-            let verb = Verb::Unsubscribe { name: name.clone(), force: false };
-            match self.api.change_if(self.added, &verb, || self.is_wanted()).await {
-                Err(Failure { status: StatusCode::PRECONDITION_FAILED, .. }) | Ok(_) => {}
-                Err(failure) => return Err(failure),
-            }
+            self.remove(name.clone(), self.added).await?;
         }
         if let Some(heir) = self.added.first().filter(|_| !self.copied.is_empty()) {
             // One that was copied may have been deleted since, and made anew on the old partitions alone.
