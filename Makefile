@@ -19,7 +19,7 @@ check: tools
 
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
 test: tools
-	scripts/provide java python go chromium promtool strace network haproxy linters python-linters
+	scripts/provide java python go chromium promtool prometheus strace network haproxy linters python-linters
 	scripts/together 'make lint' 'make test-programs' 'tests/cases/build'
 	scripts/together 'make scenarios' 'make crate-tests' 'make ci-cases'
 

@@ -12,6 +12,8 @@ tests:
       - {series: ledgerline_broker_limits_unconfirmed, values: 0x70}
       - {series: ledgerline_broker_roll_call_absent, values: 0x70}
       - {series: ledgerline_broker_throttled_clients, values: 0x70}
+      - {series: ledgerline_subscription_backlog_seconds, values: 4x68 400 400}
+      - {series: 'ledgerline_subscription_dropped_messages_total{reason="skipped"}', values: 0+9x70}
       - {series: ledgerline_meta_ready, values: 1x70}
       - {series: ledgerline_meta_database_used_bytes, values: 1e8x70}
       - {series: ledgerline_storage_full, values: 0x70}
@@ -43,6 +45,8 @@ tests:
       - {series: ledgerline_broker_limits_unconfirmed, values: 2x70}
       - {series: 'ledgerline_broker_roll_call_absent{node="storage-3"}', values: 1x70}
       - {series: ledgerline_broker_throttled_clients, values: 40x70}
+      - {series: ledgerline_subscription_backlog_seconds, values: 0+60x70}
+      - {series: 'ledgerline_subscription_dropped_messages_total{reason="expired"}', values: 0x65 137x4}
       - {series: ledgerline_meta_ready, values: 0x70}
       - {series: ledgerline_meta_database_used_bytes, values: 5e9x70}
       - {series: ledgerline_storage_full, values: 1x70}
@@ -61,4 +65,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{value: 20}]
+        exp_samples: [{value: 22}]

@@ -1,4 +1,4 @@
-# Each alert has a runbook of the same name in docs/operate/runbooks.md. A page means that traffic has stopped,
+# Each alert has a runbook of the same name in docs/operate/runbooks.md. A page means that traffic has stopped or lags,
 # or that one more failure would stop it or lose data.
 groups:
   - name: ledgerline
@@ -63,6 +63,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} runs but does not serve; its /ready says why"
+
+      - alert: SubscriptionBehind
+        expr: max by (namespace, subscription) (ledgerline_subscription_backlog_seconds) > 300
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.subscription }} in {{ $labels.namespace }} is {{ $value | humanizeDuration }} behind"
+
+      - alert: MessagesDropped
+        expr: sum by (namespace, subscription, reason) (increase(ledgerline_subscription_dropped_messages_total{reason!="skipped"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subscription }} in {{ $labels.namespace }} has lost unacked messages: {{ $labels.reason }}"
 
       - alert: StorageFilling
         expr: ledgerline_storage_free_bytes / (ledgerline_storage_free_bytes + ledgerline_storage_stored_bytes) < 0.15

@@ -24,6 +24,7 @@ mod scenarios {
     mod lost_data;
     mod maintenance;
     mod metadata_faults;
+    mod monitoring;
     mod node_faults;
     mod operations;
     mod other_clients;

@@ -179,6 +179,11 @@ impl Cluster {
         self.signal(nodes, Signal::CONT);
     }
 
+    /// For a program that a test runs beside the nodes.
+    pub fn spare_port(&self) -> u16 {
+        self._slot.base_port + 139
+    }
+
     pub fn process_id(&self, name: &str) -> u32 {
         self.running[name].id()
     }

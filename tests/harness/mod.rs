@@ -25,9 +25,10 @@ pub use cluster::{Cluster, LEAST_MEMORY};
 pub use disk::Snapshot;
 pub use http::{Answer, exchange, http, metrics_of, says_it_is_ready};
 pub use load::Load;
+pub use process::Process;
 pub use raw_client::{OTHER_ADDRESS, RawClient, socket_from};
 pub use slot::Slot;
-pub use toolchain::{GO, JAVA, PYTHON, Program, RUST, promtool};
+pub use toolchain::{GO, JAVA, PYTHON, Program, RUST, prometheus, promtool};
 
 /// How long anything may take. It ends a hung test, and is no limit on speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -58,6 +58,11 @@ pub fn promtool() -> Command {
     tool("promtool")
 }
 
+pub fn prometheus() -> Command {
+    prepare("prometheus");
+    tool("prometheus")
+}
+
 /// The copy in `target/tools` if one had to be fetched, and else the one on the path.
 fn tool(path: &str) -> Command {
     let fetched = tools().join(path);

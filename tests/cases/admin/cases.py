@@ -374,8 +374,10 @@ def growth_misses_subscription(folder):
             last = full(f"topic-{turn}-partition-63")
             send(client, last, ["a"])
             consumers.append(client.subscribe(last, "new"))
-        missed = sum(got != ["a"] for got in BACKGROUND.map(drain, consumers))
-        return not missed, f"in {missed} of {rounds} topics it never gets a message that was published after both had answered"
+        stats = lambda turn: cluster.must("GET", f"{NS}/topic-{turn}-partition-63/stats")["subscriptions"]["new"]
+        # Nothing is acked, so a move of the balancer brings the message again.
+        missed = {turn: (got, stats(turn)) for turn, got in enumerate(BACKGROUND.map(drain, consumers)) if set(got) != {"a"}}
+        return not missed, f"of {rounds} topics, these do not get just what was published after both had answered: {missed}"
 
 
 def repeated_growth_revives_subscription(folder):

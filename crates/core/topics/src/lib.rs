@@ -53,8 +53,8 @@ mod topics;
 pub use self::api::{
     Access, Ack, Address, Attach, Attachment, BatchIndex, ClientId, ConsumerOptions, ConsumerStats, Counting,
     Delivery, DropReason, Drops, EntryPart, Event, Events, Habits, Handle, Labels, LastId, Mark, MessageId,
-    NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Redeliver, Refusal, RefusalKind, Request, Role,
-    SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin,
+    NAME_BYTES_MAX, ProducerAttached, ProducerOptions, Rate, Redeliver, Refusal, RefusalKind, Request, Role,
+    SeekTarget, SendId, StartAt, SubscriptionKind, Weight, admin, census,
 };
 pub use self::connections::Connections;
 pub use self::entries::{is_stand_in, position_of};
@@ -63,8 +63,8 @@ pub use self::operations::invariants::Totals;
 pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
-    BudgetStats, Budgets, BusyTopic, Context, DropCounts, Errand, Errands, Laggard, Latencies, OTHER,
-    Policies, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach, Waitlist,
+    BudgetStats, Budgets, BusyTopic, Censuses, Context, DropCounts, Errand, Errands, HotProducer, Laggard,
+    Latencies, Policies, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach, Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

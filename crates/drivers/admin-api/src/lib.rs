@@ -41,7 +41,7 @@ pub use self::caller::Pauses;
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
 pub use self::owner::relay;
-pub use self::path::{escape, escape_subscription};
+pub use self::path::{CLUSTER, escape, escape_subscription};
 use self::route::Routes;
 
 fn routes() -> Routes {

@@ -123,6 +123,8 @@ fn describe(report: &TopicReport, options: &Options) -> Result<Value, Failure> {
     let publishers = report.producers.iter().filter(|_| !options.exclude_publishers).map(|producer| {
         json!({
             "producerName": producer.name,
+            "msgRateIn": producer.rate.messages,
+            "msgThroughputIn": producer.rate.bytes,
             "accessMode": if producer.exclusive { "Exclusive" } else { "Shared" },
             "clientVersion": producer.client.version,
             "metadata": producer.client.properties,
@@ -179,6 +181,8 @@ fn describe_subscription(report: &SubscriptionReport, options: &Options) -> Valu
         "droppedMessages": report.dropped.iter().map(|(reason, count)| (reason.name(), count)).collect::<Value>(),
         EARLIEST_TIMES[1]: report.oldest_stored_at.map_or(-1, |time| time.0.cast_signed()),
         "msgBacklog": report.backlog,
+        "msgRateOut": report.rate.messages,
+        "msgThroughputOut": report.rate.bytes,
         "msgBacklogNoDelayed": report.backlog.saturating_sub(report.delayed),
         "msgDelayed": report.delayed,
         "unackedMessages": report.consumers.iter().map(|consumer| consumer.unacked).sum::<u64>(),

@@ -5,6 +5,7 @@
 //! of the catalogue and of the admin API runs on two threads of its own.
 
 mod aside;
+mod backlog_metrics;
 mod config;
 mod control;
 mod error;

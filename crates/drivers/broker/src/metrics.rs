@@ -1,4 +1,4 @@
-//! The broker's metrics, summed over its lanes. The number of series is bounded, however many topics there are.
+//! The broker's metrics, summed over its lanes. None of these has a label for a topic or a shard.
 
 use topics::Latencies;
 use transport::status::Metrics;
@@ -85,15 +85,6 @@ pub fn export(reports: &[Report], metrics: &mut Metrics) {
     }
     let help = "Times that a limit refused a request, made one wait, or closed a connection";
     metrics.add("broker_limits_hit", help, limits_hit);
-    let dropped = Family::<[(&str, String); 3], Counter>::default();
-    for ((namespace, name), drops) in reports.iter().flat_map(|report| report.lane.dropped.iter()) {
-        for (reason, messages) in drops.iter() {
-            let labels =
-                [("namespace", namespace.as_str()), ("subscription", name), ("reason", reason.name())];
-            dropped.get_or_create(&labels.map(|(label, value)| (label, value.into()))).inc_by(messages);
-        }
-    }
-    metrics.add("subscription_dropped_messages", "Unacked messages that were dropped on purpose", dropped);
     let latencies =
         reports.iter().map(|report| &report.lane.latencies).fold(Latencies::default(), Latencies::merged);
     let help = "Time from reading a publish to writing its receipt";

@@ -195,6 +195,10 @@ impl Status for Overview {
         metrics.gauge("broker_ready", "Whether /ready answers 200", self.ready().is_ok().into());
         crate::metrics::export(&self.reports(), metrics);
     }
+
+    fn metrics_by_name(&self, metrics: &mut Metrics) {
+        crate::backlog_metrics::export(&web_console::Lanes::stats(self), metrics);
+    }
 }
 
 #[cfg(test)]

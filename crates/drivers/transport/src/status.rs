@@ -6,13 +6,13 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{RawQuery, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 pub use axum::{self, Router};
 pub use prometheus_client;
-use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
@@ -30,10 +30,19 @@ pub trait Status: Send + Sync + 'static {
     fn ready(&self) -> Result<(), String>;
 
     fn metrics(&self, metrics: &mut Metrics);
+
+    /// Those whose labels are names that clients choose. They may be thousands, so `/metrics?brief` leaves them out.
+    fn metrics_by_name(&self, _: &mut Metrics) {}
 }
 
-/// One scrape. Every name gets the prefix `ledgerline_`.
-pub struct Metrics(Registry);
+/// One scrape. Every name gets the prefix `ledgerline_`, unless it is added [as it is](Self::table).
+pub struct Metrics {
+    own: Registry,
+    unprefixed: Registry,
+}
+
+/// The labels of one series.
+pub type Labels = Vec<(&'static str, String)>;
 
 impl Metrics {
     /// The name gets the suffix `_total`.
@@ -52,7 +61,39 @@ impl Metrics {
 
     /// For live histograms and labelled families, whose clones share their values.
     pub fn add(&mut self, name: &str, help: &str, metric: impl Metric) {
-        self.0.register(name, help, metric);
+        self.own.register(name, help, metric);
+    }
+
+    /// A series for each row, under exactly this name. One that ends in `_total` is a counter.
+    pub fn table(&mut self, name: &str, help: &str, rows: impl IntoIterator<Item = (Arc<Labels>, f64)>) {
+        let (stem, rows) = (name.strip_suffix("_total"), rows.into_iter().collect());
+        self.unprefixed.register(stem.unwrap_or(name), help, Table { is_counter: stem.is_some(), rows });
+    }
+}
+
+#[derive(Debug)]
+struct Table {
+    is_counter: bool,
+    rows: Vec<(Arc<Labels>, f64)>,
+}
+
+impl EncodeMetric for Table {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        for (labels, value) in &self.rows {
+            let mut series = encoder.encode_family(&**labels)?;
+            if self.is_counter {
+                series.encode_counter::<NoLabelSet, _, u64>(&(*value as u64), None)?;
+            } else if value.fract() == 0.0 {
+                series.encode_gauge(&(*value as u64))?;
+            } else {
+                series.encode_gauge(value)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn metric_type(&self) -> MetricType {
+        if self.is_counter { MetricType::Counter } else { MetricType::Gauge }
     }
 }
 
@@ -103,14 +144,22 @@ async fn ready(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
     }
 }
 
-async fn metrics(State(status): State<Arc<dyn Status>>) -> impl IntoResponse {
-    let mut metrics = Metrics(Registry::with_prefix("ledgerline"));
+async fn metrics(State(status): State<Arc<dyn Status>>, RawQuery(query): RawQuery) -> impl IntoResponse {
+    let mut metrics = Metrics { own: Registry::with_prefix("ledgerline"), unprefixed: Registry::default() };
     export_build(&mut metrics);
     export_credentials(&mut metrics);
     status.metrics(&mut metrics);
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &metrics.0).expect("writing to memory cannot fail");
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+    // This thread has urgent work too.
+    let page = tokio::task::spawn_blocking(move || {
+        if query.as_deref() != Some("brief") {
+            status.metrics_by_name(&mut metrics);
+        }
+        let mut page = String::new();
+        text::encode_registry(&mut page, &metrics.own)?;
+        text::encode(&mut page, &metrics.unprefixed).map(|()| page)
+    });
+    let page = page.await.expect("a panic ends the process").expect("writing to memory cannot fail");
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], page)
 }
 
 /// Adds the metrics that name the build and its formats.

@@ -25,7 +25,7 @@ pub async fn visit(address: &str, connection: Option<Connection>, seen: Option<u
             Some(connection) => connection,
             None => Connection::open(address).await?,
         };
-        let sample = Sample::parse(&String::from_utf8_lossy(&get(&mut connection, "/metrics").await?));
+        let sample = Sample::parse(&String::from_utf8_lossy(&get(&mut connection, "/metrics?brief").await?));
         let (at, mut bulletin) = (Instant::now(), Bulletin::default());
         if let Some(seen) = seen {
             let page = get(&mut connection, &format!("/console/bulletin?seen={seen}")).await?;

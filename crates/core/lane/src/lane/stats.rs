@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use topics::admin::{Outcome, RequestId};
-use topics::{BudgetStats, DropCounts, Latencies, TopTen, TopicStats};
+use topics::{BudgetStats, Censuses, DropCounts, Latencies, TopTen, TopicStats};
 
 use super::Lane;
 use crate::links::Crossings;
@@ -57,6 +57,8 @@ pub struct LaneStats {
     pub latencies: Latencies,
     /// Its busiest topics and largest backlogs.
     pub leaders: TopTen,
+    /// What its shards' topics amount to.
+    pub censuses: Censuses,
     /// The unacked messages that it has dropped on purpose.
     pub dropped: DropCounts,
     /// One sentence for each shard that is stuck, saying what to do.
@@ -94,6 +96,7 @@ impl Lane {
             budgets: shards.shared.budgets.stats(),
             latencies: shards.shared.latencies,
             leaders: shards.shared.top_ten.clone(),
+            censuses: shards.shared.censuses.clone(),
             dropped: shards.shared.dropped.clone(),
             unreadable: self.unreadable.first().map(str::to_owned),
             alerts: shards.alerts.sentences().chain(out_of_room).collect(),

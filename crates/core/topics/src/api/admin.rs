@@ -16,6 +16,7 @@ use smol_str::SmolStr;
 
 use super::backlog::Drops;
 use super::event::LastId;
+use super::flow::Rate;
 use super::message_id::MessageId;
 use super::refusal::Refusal;
 
@@ -309,12 +310,14 @@ pub struct LedgerReport {
 }
 
 /// A producer that is attached.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProducerReport {
     /// The name that it chose or was given.
     pub name: SmolStr,
     /// What it says of itself.
     pub client: ClientReport,
+    /// What it has had stored.
+    pub rate: Rate,
     /// Whether it has exclusive access.
     pub exclusive: bool,
 }
@@ -329,7 +332,7 @@ pub struct ClientReport {
 }
 
 /// A subscription or a reader.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionReport {
     /// It is unique within its topic.
     pub name: SmolStr,
@@ -347,6 +350,8 @@ pub struct SubscriptionReport {
     pub backlog_bytes: u64,
     /// Since when the oldest has waited, if any does. A delayed message waits from its time, which may be still to come.
     pub waiting_since: Option<WallTime>,
+    /// What it sends to its consumers.
+    pub rate: Rate,
     /// The messages that have been acked on its behalf.
     pub dropped: Drops,
     /// When the oldest unacked entry was stored, or earlier by at most an eighth of its age. `None` without a backlog.

@@ -3,7 +3,9 @@
 mod address;
 pub mod admin;
 mod backlog;
+pub mod census;
 mod event;
+mod flow;
 mod habits;
 mod labels;
 mod message_id;
@@ -15,6 +17,7 @@ mod request;
 pub use self::address::{Address, Attachment, ClientId, Handle};
 pub use self::backlog::{DropReason, Drops, Weight};
 pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAttached, SendId};
+pub use self::flow::{Flow, Rate, per_second};
 pub use self::habits::{Counting, Habits};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;

@@ -13,12 +13,12 @@ use super::numbers::{Numbers, Sequence};
 use super::quirks::Count;
 use super::session::Session;
 use super::verdict::Stamp;
-use crate::api::{Address, Counting};
+use crate::api::{Address, Counting, Rate};
 use crate::settings::STORED_BYTE;
 
 /// What a name costs beside its text, its session and its history: itself, and its places in two indexes.
 const OVERHEAD_BYTES: usize = 232;
-const SESSION_BYTES: usize = 160;
+const SESSION_BYTES: usize = 184;
 /// The overhead also pays for storing this much of a name and its subject.
 const SHORT_TEXT_BYTES: usize = 48;
 
@@ -98,6 +98,11 @@ pub struct Name {
 }
 
 impl Name {
+    /// What its present producer has had stored lately.
+    pub fn rate(&self) -> Rate {
+        self.session.as_ref().map_or_else(Rate::default, |session| session.stored.rate)
+    }
+
     pub(super) fn new(text: SmolStr, subject: SmolStr) -> Self {
         Self {
             naming: Naming::of(&text),

@@ -11,7 +11,7 @@ use super::fingerprint::HashKey;
 use super::name::{Name, NameId};
 use super::review::Review;
 use super::session::Stage;
-use crate::api::Address;
+use crate::api::{Address, Rate};
 use crate::entries::{Bygone, Offset};
 
 /// The name of the *strays*: entries that a takeover found beyond the checkpoint, and that do not say who sent
@@ -71,6 +71,14 @@ impl Names {
     /// The attached producers, with their names.
     pub fn attached(&self) -> impl Iterator<Item = (Address, &Name)> {
         self.all.values().filter_map(|name| Some((name.producer()?, name.as_ref())))
+    }
+
+    /// An attached producer's name, and its rate over the time since the last call.
+    pub fn sample_rate(&mut self, id: NameId, elapsed: Duration) -> Option<(&SmolStr, Rate)> {
+        let name = self.all.get_mut(&id)?;
+        let stored = &mut name.session.as_mut()?.stored;
+        stored.sample(elapsed);
+        Some((&name.text, stored.rate))
     }
 
     /// Whether the name's producer has sent anything on this attachment.

@@ -15,7 +15,15 @@ use crate::settings::TopicTuning;
 
 impl Names {
     /// Remembers an entry that has been confirmed at `offset`.
-    pub fn store(&mut self, id: NameId, offset: Offset, stamp: Stamp, body: &Body, rule: Rule) {
+    pub fn store(
+        &mut self,
+        id: NameId,
+        offset: Offset,
+        stamp: Stamp,
+        body: &Body,
+        messages: u32,
+        rule: Rule,
+    ) {
         self.edit_count(id, |count| count.confirm(stamp.sequence.map(|_| (metadata_of(body), body))));
         let Some(name) = self.all.get_mut(&id) else { return };
         edit(id, name, &mut self.bytes, &mut self.changed, |name| {
@@ -26,6 +34,9 @@ impl Names {
             name.forget_zero();
             name.unconfirmed -= 1;
         });
+        if let Some(session) = &mut name.session {
+            session.stored.count(messages.into(), body.bytes.len() as u64);
+        }
         if !std::mem::replace(&mut name.is_changed, true) {
             self.changed.push(id);
         }

@@ -7,7 +7,7 @@ use super::naming::Naming;
 use super::numbers::Numbers;
 use super::quirks::SessionQuirks;
 use super::tally::Tally;
-use crate::api::{Address, Events, PingNumber};
+use crate::api::{Address, Events, Flow, PingNumber};
 use crate::connections::Connections;
 use crate::entries::Offset;
 
@@ -30,6 +30,8 @@ pub enum Stage {
 pub struct Session {
     pub producer: Address,
     pub stage: Stage,
+    /// What it has had stored.
+    pub stored: Flow,
     /// While it may be resending, the offset from which its next send is looked for. This only rises, so an
     /// entry is taken for the original of one send at most, and all of a session's searches together pass over the history once.
     pub resends_from: Option<Offset>,
@@ -59,6 +61,7 @@ impl Session {
         Self {
             producer,
             stage: Stage::Attaching,
+            stored: Flow::default(),
             resends_from: None,
             quirks: SessionQuirks::default(),
             accepted: Numbers::default(),

@@ -150,7 +150,7 @@ impl Publisher {
     fn publish(&mut self, offset: u64, body: &Body) {
         let verdict = self.names.judge(self.id, &body.metadata().unwrap(), body, Rule::Bytes, &self.tuning);
         let Verdict::New(stamp) = verdict else { panic!("{verdict:?}") };
-        self.names.store(self.id, offset, stamp, body, Rule::Bytes);
+        self.names.store(self.id, offset, stamp, body, 1, Rule::Bytes);
         self.names.receipt_sent(self.id, offset, &self.tuning, &mut self.connections, &mut Deaf);
     }
 }
@@ -200,7 +200,7 @@ fn a_name_without_a_producer_takes_no_more_than_it_is_charged() {
             names.welcome(id, Habits::default(), 0, Rule::Bytes);
             let verdict = names.judge(id, &body.metadata().unwrap(), &body, Rule::Bytes, &tuning);
             let Verdict::New(stamp) = verdict else { panic!("{verdict:?}") };
-            names.store(id, number, stamp, &body, Rule::Bytes);
+            names.store(id, number, stamp, &body, 1, Rule::Bytes);
             names.release(id, Rule::Bytes, &connections);
             names.save_changes(number, number + 1);
         }

@@ -26,6 +26,7 @@ pub fn is_any_sorting(shard: &Shard, now: Time) -> bool {
 /// an error that clients retry, and sends get no answer: their producers resend them.
 pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl Events, shared: &mut Shared) {
     shared.top_ten.withdraw(shard.id);
+    shared.censuses.withdraw(shard.id);
     for topic in shard.table.iter_mut() {
         for subscription in topic.subscriptions.iter() {
             let queued = subscription.queued(&topic.entries.chain, true);

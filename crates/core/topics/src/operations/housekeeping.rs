@@ -7,6 +7,7 @@ use ledger::log::Log;
 use ledger::{GenerationId, LedgerId, ShardId, Time};
 use records::{LimitKinds, Retention};
 
+use super::census::Count;
 use super::{create, readers, retention, watches};
 use crate::api::Events;
 use crate::deduplication::Elapsed;
@@ -99,7 +100,7 @@ impl Housekeeper {
         self.due_at = cx.now.time + Duration::from_millis(cx.shared.tuning.retention_interval_millis.max(1));
         let elapsed = cx.now.time - std::mem::replace(&mut self.last_at, cx.now.time);
         shard.shrink();
-        cx.shared.top_ten.withdraw(shard.id);
+        let mut count = Count::begin(shard.id, elapsed, cx.now.wall, cx.shared);
         let open_for = self.open_for(shard.id, cx);
         let mut expired_bytes = 0;
         let mut overdue_bytes = 0;
@@ -119,8 +120,6 @@ impl Housekeeper {
                 expired_bytes += clear_away(shard, ledger, cx);
                 continue;
             }
-            topic.meter.sample(elapsed);
-            topic.offer_to(&mut cx.shared.top_ten, shard.id);
             let policy = cx.shared.policies.retention_of(&topic.name);
             topic.review_ttl(&cx.shared.policies);
             if topic.attendances().map(|each| each.expire(cx.now.time)).filter(|&did| did).count() > 0 {
@@ -144,7 +143,9 @@ impl Housekeeper {
                 expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
                 overdue_bytes += overdue(&shard.table[ledger], policy, self.opened.0, open_for, cx.now.wall);
             }
+            count.visit(&mut shard.table[ledger], cx.shared);
         }
+        count.finish(shard, cx.shared);
         free_ledgers(shard, emptied, cx);
         let is_worth_it = expired_bytes.max(overdue_bytes) >= ROLL_BYTES_MIN;
         let interval = Duration::from_secs(cx.shared.tuning.small_roll_seconds);

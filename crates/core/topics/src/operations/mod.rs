@@ -5,6 +5,7 @@ pub mod attach;
 pub mod attach_consumer;
 pub mod attach_producer;
 pub mod bookmarks;
+mod census;
 pub mod create;
 pub mod dating;
 pub mod detach;

@@ -294,6 +294,7 @@ pub fn published(
         topic.entries.chain.end(),
         publish.stamp,
         &body,
+        summary.messages(),
         topic.producers.rule,
     );
     topic.sizes.push(Size::new(summary.messages(), body.bytes.len()));

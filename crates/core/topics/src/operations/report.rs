@@ -60,6 +60,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
             .map(|(address, name)| ProducerReport {
                 client: client_report(handle_of(address), false, shared),
                 name: name.text.clone(),
+                rate: name.rate(),
                 exclusive: topic.producers.epoch_of(address).is_some(),
             })
             .collect(),
@@ -100,6 +101,7 @@ impl Subscription {
             backlog_bytes: backlog.bytes,
             waiting_since: self.dispatcher.waiting_since(&self.cursor, &topic.entries.timeline),
             dropped: self.drops(),
+            rate: self.delivered.rate,
             oldest_stored_at: topic.entries.timeline.stored_at(self.cursor.floor()),
             delayed: self.dispatcher.delayed().min(self.cursor.backlog(chain.end())),
             acked_through: chain.id_before(self.cursor.floor()),

@@ -148,6 +148,11 @@ impl Roster {
         self.0.iter().map(|(&address, &handle)| (address, handle)).collect()
     }
 
+    pub fn producers(&self) -> impl Iterator<Item = (Address, Handle)> {
+        let all = self.0.iter().map(|(&address, &handle)| (address, handle));
+        all.filter(|(address, _)| matches!(address.attachment, Attachment::Producer(_)))
+    }
+
     /// Those of one connection, producers first.
     pub fn of(&self, client: ClientId) -> impl Iterator<Item = (Address, Handle)> {
         let first = Address { client, attachment: Attachment::Producer(0) };

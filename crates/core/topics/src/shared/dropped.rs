@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use smol_str::SmolStr;
 
+use crate::api::census::OTHER;
 use crate::api::{DropReason, Drops};
 
 /// Clients choose the names, so beyond this many the rest are counted together.
 const NAMES_MAX: usize = 200;
-/// Stands for the names that have no row of their own. No namespace can have it.
-pub const OTHER: &str = "(other)";
 /// Stands for all the readers of a namespace, whose names are mostly drawn at random.
 const READERS: &str = "(readers)";
 

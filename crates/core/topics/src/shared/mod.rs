@@ -4,6 +4,7 @@
 mod attachments;
 mod backlog_pace;
 mod budgets;
+mod censuses;
 mod context;
 mod dropped;
 mod effort;
@@ -26,15 +27,16 @@ pub use self::attachments::{Attached, Party, Presence, Producer, Roster, Subscri
 use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
+pub use self::censuses::Censuses;
 pub use self::context::Context;
-pub use self::dropped::{DropCounts, OTHER, Service};
+pub use self::dropped::{DropCounts, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::errands::{Errand, Errands, Identity};
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::stats::TopicStats;
-pub use self::top_ten::{BusyTopic, Laggard, TopTen};
+pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
@@ -59,6 +61,8 @@ pub struct Shared {
     pub latencies: Latencies,
     /// The busiest topics and the largest backlogs.
     pub top_ten: TopTen,
+    /// What each shard's topics amount to.
+    pub censuses: Censuses,
     /// The unacked messages that have been dropped on purpose.
     pub dropped: DropCounts,
     /// What each namespace holds.
@@ -95,6 +99,7 @@ impl Shared {
             errands: Errands::default(),
             latencies: Latencies::default(),
             top_ten: TopTen::default(),
+            censuses: Censuses::default(),
             dropped: DropCounts::default(),
             budgets: Budgets::new(&tuning.budgets),
             policies: Policies::default(),

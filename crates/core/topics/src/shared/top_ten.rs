@@ -1,6 +1,6 @@
-//! A lane's busiest topics, and its subscriptions that are furthest behind.
+//! A lane's busiest topics and producers, and its subscriptions that are furthest behind.
 //!
-//! Housekeeping visits every topic anyway, and offers each one here. So whoever asks reads two short
+//! Housekeeping visits every topic anyway, and offers each one here. So whoever asks reads three short
 //! lists, and no question ever makes a lane walk its topics.
 
 use ledger::ShardId;
@@ -8,16 +8,34 @@ use records::TopicName;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::api::Rate;
 use crate::api::admin::Traffic;
 
-/// The ten busiest topics and the ten largest backlogs. Both lists are sorted, with the first place first.
+/// Each list is sorted, with the first place first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(rename = "Leaders")]
 pub struct TopTen {
     /// The topics with the most messages in and out.
     pub busiest: Vec<BusyTopic>,
-    /// The subscriptions with the most unacked entries.
+    /// The subscriptions with the most unacked messages.
     pub behind: Vec<Laggard>,
+    /// The producers that send the most messages.
+    pub hottest: Vec<HotProducer>,
+}
+
+/// A producer that sends much.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotProducer {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Its topic, or its partition.
+    pub topic: TopicName,
+    /// The name that it chose or was given.
+    pub name: SmolStr,
+    /// Its library's name and version.
+    pub client: SmolStr,
+    /// What it has had stored.
+    pub rate: Rate,
 }
 
 /// A topic with much traffic.
@@ -40,8 +58,10 @@ pub struct Laggard {
     pub topic: TopicName,
     /// The subscription's name.
     pub subscription: SmolStr,
-    /// In entries.
+    /// In messages.
     pub backlog: u64,
+    /// For how long the oldest has waited.
+    pub millis: u64,
     /// How many are attached.
     pub consumers: usize,
 }
@@ -57,6 +77,9 @@ impl TopTen {
         for laggard in &other.behind {
             self.offer_laggard(laggard.backlog, || laggard.clone());
         }
+        for producer in &other.hottest {
+            self.offer_hot(producer.rate, || producer.clone());
+        }
         self
     }
 
@@ -64,11 +87,16 @@ impl TopTen {
     pub(crate) fn withdraw(&mut self, shard: ShardId) {
         self.busiest.retain(|busy| busy.shard != shard);
         self.behind.retain(|laggard| laggard.shard != shard);
+        self.hottest.retain(|producer| producer.shard != shard);
     }
 
     pub(crate) fn offer_busy(&mut self, rates: Traffic<f32>, entrant: impl FnOnce() -> BusyTopic) {
         let messages = |rates: Traffic<f32>| rates.messages_in + rates.messages_out;
         place(&mut self.busiest, |rival| messages(rival.rates) >= messages(rates), entrant);
+    }
+
+    pub(crate) fn offer_hot(&mut self, rate: Rate, entrant: impl FnOnce() -> HotProducer) {
+        place(&mut self.hottest, |rival| rival.rate.messages >= rate.messages, entrant);
     }
 
     pub(crate) fn offer_laggard(&mut self, backlog: u64, entrant: impl FnOnce() -> Laggard) {

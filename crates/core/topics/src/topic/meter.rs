@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::api::admin::Traffic;
+use crate::api::per_second;
 
 /// Counts a topic's traffic, and turns it into rates whenever it is sampled.
 #[derive(Debug, Default)]
@@ -16,7 +17,7 @@ impl Meter {
     pub fn sample(&mut self, elapsed: Duration) {
         let now = self.totals;
         let then = std::mem::replace(&mut self.sampled, now);
-        let rate = |now: u64, then: u64| (now - then) as f32 / elapsed.as_secs_f32().max(0.001);
+        let rate = |now: u64, then: u64| per_second(now - then, elapsed);
         self.rates = Traffic {
             messages_in: rate(now.messages_in, then.messages_in),
             bytes_in: rate(now.bytes_in, then.bytes_in),

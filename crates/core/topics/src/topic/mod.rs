@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use budget::Limit;
 use ledger::meta::LimitsVersion;
-use ledger::{GenerationId, LedgerId, ShardId, Time};
+use ledger::{GenerationId, LedgerId, Time};
 use message::Metadata;
 use records::TopicName;
 use records::intents::IntentId;
@@ -37,7 +37,7 @@ use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
 use crate::places::Places;
 use crate::quirks::Known;
-use crate::shared::{Budgets, BusyTopic, Demand, Laggard, Party, Shared, SubscriptionKey, TopTen};
+use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
 use crate::subscription::Subscription;
 
 /// Whether a topic exists, and if not, how much of it is left.
@@ -185,24 +185,6 @@ impl Topic {
             return Err(kind.because(shared.budgets.refusal(Limit::SubscriptionsPerTopic, &reason)));
         }
         shared.budgets.admit(self.name.namespace(), Subscription::base_bytes(name.len()), demand)
-    }
-
-    /// Enters it, and its subscriptions, for the lane's top ten.
-    pub fn offer_to(&self, top: &mut TopTen, shard: ShardId) {
-        let rates = self.meter.rates;
-        top.offer_busy(rates, || BusyTopic { shard, topic: self.name.clone(), rates });
-        for subscription in self.subscriptions.iter() {
-            let backlog = subscription.cursor.backlog(self.entries.chain.end());
-            if backlog > 0 {
-                top.offer_laggard(backlog, || Laggard {
-                    shard,
-                    topic: self.name.clone(),
-                    subscription: subscription.name.clone(),
-                    backlog,
-                    consumers: subscription.consumers.len(),
-                });
-            }
-        }
     }
 
     pub fn subscription_keys(&self) -> Vec<SubscriptionKey> {

@@ -11,6 +11,7 @@ use ledger::log::Log;
 use crate::api::Events;
 use crate::entries::{Offset, reserve_sparingly};
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
+use crate::shared::TopicStats;
 use crate::stored::SubscriptionId;
 use crate::subscription::{Round, Subscription};
 
@@ -88,9 +89,13 @@ impl Subscriptions {
         for subscription in later.iter_mut().chain(earlier) {
             if !round.is_spent() {
                 served += 1;
+                let TopicStats { delivered_messages, delivered_bytes, .. } = round.cx.shared.stats;
                 if let Some(offset) = subscription.serve(round) {
                     found.push((subscription.id, offset));
                 }
+                let stats = &round.cx.shared.stats;
+                let bytes = stats.delivered_bytes - delivered_bytes;
+                subscription.delivered.count(stats.delivered_messages - delivered_messages, bytes);
             }
             wanted = wanted.min(subscription.oldest_to_cache(round.chain.end()).unwrap_or(wanted));
         }

@@ -1,0 +1,131 @@
+//! Taking a shard's census, and entering its topics for the lane's top ten, while housekeeping visits them anyway.
+
+use std::time::Duration;
+
+use ledger::{ShardId, WallTime};
+
+use crate::api::DropReason;
+use crate::api::census::{Bounds, Census, Figures, Lag, Load, TopicFigures};
+use crate::shard::Shard;
+use crate::shared::{Attached, BusyTopic, HotProducer, Laggard, Party, Shared};
+use crate::subscription::Subscription;
+use crate::topic::Topic;
+
+/// So many topics and subscriptions of a cluster can be listed one by one, if they are spread evenly over its shards.
+const ROWS_IN_ALL: usize = 4_000;
+/// A shard lists this many more, since they never are.
+const ROWS_SPARE: usize = 32;
+/// A shard keeps this many namespaces apart, and as many names of subscriptions.
+const NAMES_MAX: usize = 500;
+
+/// One look's census.
+pub struct Count {
+    shard: ShardId,
+    /// Since the last look.
+    elapsed: Duration,
+    now: WallTime,
+    bounds: Bounds,
+    census: Census,
+}
+
+impl Count {
+    pub fn begin(shard: ShardId, elapsed: Duration, now: WallTime, shared: &mut Shared) -> Self {
+        shared.top_ten.withdraw(shard);
+        let rows = ROWS_SPARE + ROWS_IN_ALL / shared.shards as usize;
+        let bounds = Bounds { namespaces: NAMES_MAX, services: NAMES_MAX, topics_and_subscriptions: rows };
+        Self { shard, elapsed, now, bounds, census: Census::default() }
+    }
+
+    /// Samples a live topic's rates, and counts it.
+    pub fn visit(&mut self, topic: &mut Topic, shared: &mut Shared) {
+        let (shard, name) = (self.shard, &topic.name);
+        topic.meter.sample(self.elapsed);
+        let rates = topic.meter.rates;
+        shared.top_ten.offer_busy(rates, || BusyTopic { shard, topic: name.clone(), rates });
+        topic.subscriptions.iter_mut().for_each(|subscription| subscription.delivered.sample(self.elapsed));
+
+        let namespace = self.census.namespace(topic.name.namespace());
+        let is_listed =
+            namespace.lists_topics() && namespace.topics.len() < self.bounds.topics_and_subscriptions;
+        let load = Load {
+            topics: 1,
+            producers: topic.producers.count as u64,
+            rates,
+            stored_bytes: topic.entries.chain.bytes_from(0),
+            ..Load::default()
+        };
+        let mut own = Figures { load, ..Figures::default() };
+        for subscription in topic.subscriptions.iter() {
+            let lag = lag_of(topic, subscription, self.now);
+            own.load.consumers += lag.consumers;
+            if lag.behind > 0 {
+                shared.top_ten.offer_laggard(lag.backlog.messages, || Laggard {
+                    shard,
+                    topic: topic.name.clone(),
+                    subscription: subscription.name.clone(),
+                    backlog: lag.backlog.messages,
+                    millis: lag.millis,
+                    consumers: subscription.consumers.len(),
+                });
+            }
+            if subscription.durable {
+                own.load.backlog_bytes = own.load.backlog_bytes.max(lag.backlog.bytes);
+                namespace.sum.add_lag(&subscription.name, &lag);
+                own.lags.extend(is_listed.then(|| (subscription.name.clone(), lag)));
+            }
+        }
+        namespace.sum.load.add(&own.load);
+        if is_listed {
+            namespace.topics.push(TopicFigures {
+                name: topic.name.clone(),
+                totals: topic.meter.totals,
+                figures: own,
+            });
+        }
+    }
+
+    /// The producers are found by the roster, since a topic may have millions of names that none has.
+    pub fn finish(mut self, shard: &mut Shard, shared: &mut Shared) {
+        for (address, handle) in shard.roster.producers() {
+            let Attached { ledger, party: Party::Producer(producer), .. } = shared.attachments[handle] else {
+                continue;
+            };
+            let topic = &mut shard.table[ledger];
+            let sampled = topic.producers.names.sample_rate(producer.name, self.elapsed);
+            if let Some((name, rate)) = sampled.filter(|(_, rate)| rate.messages > 0.0) {
+                shared.top_ten.offer_hot(rate, || {
+                    let client = shared.connections.version(address.client);
+                    HotProducer {
+                        shard: self.shard,
+                        topic: topic.name.clone(),
+                        name: name.clone(),
+                        client,
+                        rate,
+                    }
+                });
+            }
+        }
+        self.census.bound(self.bounds);
+        shared.censuses.replace(self.shard, self.census);
+    }
+}
+
+fn lag_of(topic: &Topic, subscription: &Subscription, now: WallTime) -> Lag {
+    let mut lag = Lag {
+        subscriptions: 1,
+        consumers: subscription.consumers.len() as u64,
+        delivered: subscription.delivered.rate,
+        expired: subscription.drops()[DropReason::Expired],
+        ..Lag::default()
+    };
+    if subscription.cursor.floor() < topic.sizes.end() {
+        let since = subscription.dispatcher.waiting_since(&subscription.cursor, &topic.entries.timeline);
+        lag.behind = 1;
+        lag.backlog = topic.sizes.backlog(&subscription.cursor);
+        lag.delayed = subscription.dispatcher.delayed().min(lag.backlog.entries);
+        lag.lent = subscription.consumers.iter().map(|consumer| subscription.unacked_by(consumer)).sum();
+        lag.millis = since.map_or(0, |since| now.0.saturating_sub(since.0));
+        lag.worst = Some(topic.name.clone());
+    }
+    lag
+}
