@@ -33,6 +33,9 @@ Beyond 256 words of 64 entries with gaps, a span keeps the gaps' sum beside its 
 The first design summed all the gaps beyond that bound. But what a consumer holds at the moment of a look is a gap too, and is acked a moment later. Its size would have stayed in the gaps' mean,
 and each look would have added some. So a word in which a consumer holds an entry keeps its sizes.
 
+The first limit that evicts took what would be left from the sums alone. But a sum may cover several ledgers, and the simulator's limits are far below 16 KiB. One seed in 2,000 dropped a ledger too many.
+It now goes by the ledgers' own bytes wherever no gap follows.
+
 ## What it costs elsewhere
 
 - A limit no longer bounds the disk: one unacked message keeps every later ledger. A time to live does.

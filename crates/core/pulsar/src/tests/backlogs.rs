@@ -248,6 +248,23 @@ fn a_backlog_limit_leaves_that_much_unacked_and_counts_the_rest() {
 }
 
 #[test]
+fn a_small_limit_leaves_that_much_although_one_sum_of_sizes_covers_several_ledgers() {
+    let mut books = Books::new(Retention::default());
+    for bytes in [3_000, 8] {
+        (0..3).for_each(|_| _ = books.plain(bytes));
+        books.rig.roll();
+    }
+    (0..2).for_each(|_| books.rig.wait(LOOK));
+    books
+        .rig
+        .shared
+        .policies
+        .set_retention("public/default".into(), Some(limited(1_000, BacklogPolicy::Skip)));
+    books.rig.wait(LOOK);
+    assert_eq!(books.dropped(), []);
+}
+
+#[test]
 fn what_expires_is_counted_once_with_or_without_a_consumer_and_across_takeovers() {
     let mut books = Books::new(living(3));
     (0..137).for_each(|_| _ = books.delayed(8));

@@ -58,9 +58,14 @@ impl Topic {
         let mut left = self.sizes.backlog(cursor).bytes;
         let mut end = cursor.floor();
         let links = self.entries.chain.links();
-        for link in &links[links.partition_point(|link| link.end <= end)..] {
+        let links = &links[links.partition_point(|link| link.end <= end)..];
+        // A sum of sizes may reach across ledgers, and then only guesses where their bytes part. The chain knows.
+        let mut stored: u64 = links.iter().map(|link| link.bytes).sum();
+        for link in links {
+            stored -= link.bytes;
             left = left.saturating_sub(self.sizes.unacked_in(cursor, &(end..link.end)).bytes);
-            if left < limit || link.generation >= open {
+            let unacked = if link.end >= cursor.acked_end() { stored } else { left.min(stored) };
+            if unacked < limit || link.generation >= open {
                 break;
             }
             end = link.end;
