@@ -3,7 +3,7 @@
 //! After mere damage, whatever the node returns must be what was written. After forgery it must
 //! either stay up, or stop and name a file that it cannot read.
 
-use ledger::protocol::{Fence, Reply, Request};
+use ledger::protocol::{FIRST_ENTRY, Fence, Reply, Request, TailRead};
 use ledger::{Entry, Epoch, Extent, GenerationId, LedgerId, Payload, ShardId, Tenure};
 use storage_engine::{Fatal, Key, Maintenance, MaintenanceId, OpenError};
 
@@ -86,10 +86,14 @@ fn entry(key: Key, ledger: LedgerId, id: u64) -> Entry {
 
 fn fence(storage: &mut Storage, key: Key) -> Vec<Entry> {
     let fence = Fence { shard: key.shard, epoch: Epoch(2), generation: key.generation, tenure: key.tenure };
-    let replies = storage.ask(Request::Fence(vec![fence]));
+    let replies = storage.ask(Request::FenceInParts(vec![TailRead {
+        fence,
+        from: Some(FIRST_ENTRY),
+        bytes_max: u64::MAX,
+    }]));
     let fenced = replies
         .into_iter()
-        .find_map(|reply| if let Reply::Fenced(fenced) = reply { Some(fenced) } else { None });
+        .find_map(|reply| if let Reply::FencedPart(part) = reply { Some(part.fenced) } else { None });
     assert!(fenced.is_some() || storage.has_stopped, "every fence is answered");
     fenced.map_or(Vec::new(), |fenced| fenced.entries)
 }

@@ -165,13 +165,11 @@ fn hello() -> Request {
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
     match choices.below(16) {
         0..8 => Request::Append { incarnation, appends: choices.list(2, append) },
-        8 if choices.below(2) == 0 => Request::Fence(choices.list(2, fence)),
         8 => Request::FenceInParts(choices.list(2, tail_read)),
-        9 => Request::CopyPart(
+        9..11 => Request::CopyPart(
             choices.below(3) as u64,
             Copy { fence: fence(choices), entries: entries(choices) },
         ),
-        10 => Request::Copy(Copy { fence: fence(choices), entries: entries(choices) }),
         11..14 => Request::Read(choices.list(3, read)),
         14 => Request::Watch(choices.list(3, |choices| key(choices).shard)),
         _ => Request::Ping,

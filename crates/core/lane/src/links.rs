@@ -139,7 +139,6 @@ impl Links {
             Reply::Status(status) => env.nodes.set_status(&link.node, status),
             Reply::Appended(answers) if answers.is_empty() => env.nodes.mark_behind(&link.node, env.now.time),
             // These answer only requests that this build does not send.
-            Reply::Fenced(_) | Reply::Copied(_) => {}
             reply @ (Reply::Appended(_)
             | Reply::FencedPart(_)
             | Reply::CopiedPart(..)

@@ -21,7 +21,7 @@ use crate::{
 /// The version that a [`Hello`] names.
 pub const VERSION: u16 = formats::STORAGE_PROTOCOL.version as u16;
 
-/// The largest frame. Only what earlier builds ask for with [`Request::Fence`] can come near it.
+/// The largest frame.
 pub const FRAME_BYTES_MAX: usize = 256 << 20;
 
 /// What a frame can hold. These types, and all that they contain, make up [`formats::STORAGE_PROTOCOL`].
@@ -65,11 +65,6 @@ pub enum Request {
         /// In the order in which each shard's owner made them.
         appends: Vec<Append>,
     },
-    /// Each fence gets its own [`Reply::Fenced`], however large. Only brokers of earlier builds send it.
-    Fence(Vec<Fence>),
-    /// Answered with [`Reply::Copied`] once the entries are synced, and not at all if they cannot be stored. Only
-    /// brokers of earlier builds send it.
-    Copy(Copy),
     /// Each read gets a [`ReadResult`]; a reply may hold any of them.
     Read(Vec<Read>),
     /// Asks to be told when the owners of these shards seem to have failed. It replaces the connection's earlier
@@ -94,10 +89,6 @@ pub enum Reply {
     /// The outcomes of some appends, which may have come in different requests. A node that has stopped reading sends
     /// an empty list unasked, which says that it is alive but behind.
     Appended(Vec<Appended>),
-    /// The answer to one [`Fence`].
-    Fenced(Fenced),
-    /// The answer to one [`struct@Copy`].
-    Copied(Copied),
     /// The answers to some reads, which may have come in different requests.
     Read(Vec<ReadResult>),
     /// Every watched shard whose owner has closed its connection or gone silent. It is sent as soon as a connection

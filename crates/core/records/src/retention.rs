@@ -21,10 +21,8 @@ pub struct Retention {
     /// What happens to a subscription that lags by more.
     pub backlog_policy: BacklogPolicy,
     /// Messages count as acked by every subscription at this age.
-    #[serde(default)]
     pub ttl_seconds: Option<u64>,
     /// In a topic's own record, what replaces its namespace's [`Policies::deduplication`](crate::Policies).
-    #[serde(default)]
     pub deduplication: Option<bool>,
 }
 

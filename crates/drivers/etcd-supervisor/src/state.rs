@@ -22,7 +22,6 @@ pub struct Report {
     pub pid: Option<u32>,
     pub(super) disk: Disk,
     /// The cluster whose metadata its directory holds, once it has served it.
-    #[serde(default)]
     pub(super) cluster: Option<String>,
     pub(super) is_unbroken: bool,
     pub(super) leader: bool,

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use ledger::log::Ticket;
-use ledger::protocol::{self, Append, Class, Fence, Hello, Request};
+use ledger::protocol::{self, Append, Class, Fence, Hello, Request, TailRead};
 use ledger::{
     ClusterId, DiskId, Entry, Epoch, Extent, GenerationId, Incarnation, LedgerId, Payload, ShardId, Tenure,
     Time,
@@ -54,7 +54,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut node = timed("start", || open(&directory, 2));
     timed("fence the open generations", || {
         let fence = |Key { shard, generation, tenure }| Fence { shard, epoch: Epoch(2), generation, tenure };
-        node.handle(Time(0), CONNECTION, Request::Fence((0..args.open).map(key).map(fence).collect()));
+        let read = |fence| TailRead { fence, from: None, bytes_max: u64::MAX };
+        node.handle(
+            Time(0),
+            CONNECTION,
+            Request::FenceInParts((0..args.open).map(key).map(fence).map(read).collect()),
+        );
         settle(&mut node, &directory);
     });
     timed("survey every generation, on one thread", || {

@@ -383,11 +383,7 @@ impl Lane {
                     }
                 }
             }
-            Reply::Welcome(_)
-            | Reply::Unwelcome(_)
-            | Reply::Status(_)
-            | Reply::Fenced(_)
-            | Reply::Copied(_) => {
+            Reply::Welcome(_) | Reply::Unwelcome(_) | Reply::Status(_) => {
                 unreachable!("the links keep these")
             }
         }

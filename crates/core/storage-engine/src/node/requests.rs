@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use ledger::protocol::{
-    self, Append, Appended, Class, Copied, Copy, EntryKey, Fence, Hello, Read, ReadResult, Refusal, Reply,
-    Request, Room, TailRead, Welcome,
+    self, Append, Appended, Class, Copied, Copy, EntryKey, Hello, Read, ReadResult, Refusal, Reply, Request,
+    Room, TailRead, Welcome,
 };
 use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
 use probe::Bug;
@@ -27,20 +27,12 @@ impl Node {
             (Request::Read(reads), Some(class)) => self.read(from, class, reads),
             (Request::Ping, Some(_)) => self.reply(from, Reply::Status(self.status())),
             (Request::Append { incarnation, appends }, WRITER) => self.append(from, incarnation, appends),
-            (Request::Fence(fences), WRITER) => {
-                for fence in fences {
-                    self.fence(from, fence, None);
-                }
-            }
             (Request::FenceInParts(reads), WRITER) => {
                 for read in reads {
-                    self.fence(from, read.fence, Some(read));
+                    self.fence(from, read);
                 }
             }
-            (Request::Copy(copy), WRITER) => self.copy(from, copy, Reply::Copied),
-            (Request::CopyPart(part, copy), WRITER) => {
-                self.copy(from, copy, |copied| Reply::CopiedPart(part, copied))
-            }
+            (Request::CopyPart(part, copy), WRITER) => self.copy(from, part, copy),
             (Request::Watch(shards), WRITER) => self.witness.watch(from, shards),
             (_, None | Some(Class::Tail | Class::Backlog)) => {}
         }
@@ -124,7 +116,8 @@ impl Node {
         bytes
     }
 
-    fn fence(&mut self, from: ConnectionId, fence: Fence, read: Option<TailRead>) {
+    fn fence(&mut self, from: ConnectionId, read: TailRead) {
+        let fence = read.fence;
         self.stats.fences += 1;
         self.witness.heard(from, fence.shard, fence.epoch);
         let key = fence.key();
@@ -171,12 +164,7 @@ impl Node {
     }
 
     /// A copy that cannot be stored gets no reply, and the recovery turns to another node.
-    fn copy(
-        &mut self,
-        from: ConnectionId,
-        Copy { fence, entries }: Copy,
-        reply: impl FnOnce(Copied) -> Reply,
-    ) {
+    fn copy(&mut self, from: ConnectionId, part: u64, Copy { fence, entries }: Copy) {
         self.witness.heard(from, fence.shard, fence.epoch);
         let has_room =
             !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(Arena::cost).sum());
@@ -187,7 +175,7 @@ impl Node {
         self.replica.observe(fence.key());
         self.stats.entries_copied += entries.len() as u64;
         self.take(fence.key(), entries, &[]);
-        let reply = reply(Copied { fence });
+        let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {
             self.reply(from, reply);
         } else {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::protocol::{Reply, Request};
+use ledger::protocol::{Reply, TailPart};
 use ledger::{EntryId, LedgerId, Time};
 use probe::Bug;
 use rand::rngs::StdRng;
@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use storage_engine::{Fatal, Key, Maintenance, MaintenanceResult, Node};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{Rig, entries, entry, fence, key, setup};
+use crate::rig::{Rig, entries, entry, key, setup};
 
 /// Trimmed, so nothing is promised of it. It is large, so that rewrites are worth their while.
 const DEAD_LEDGER: u32 = 9;
@@ -46,7 +46,7 @@ impl Workload {
             let key = key(self.random.random_range(0..SHARDS), 1 + u64::from(step / 200));
             match self.random.random_range(0..20) {
                 0 if self.task.is_none() => self.start_task(rig, key),
-                1 if step % 200 > 150 => rig.send(Request::Fence(vec![fence(key)])),
+                1 if step % 200 > 150 => rig.send_fence(key),
                 2..8 if rig.node.accepts_appends() => self.append(rig, key),
                 _ if rig.jobs.is_empty() => {}
                 _ => rig.run_job(self.random.random_range(0..rig.jobs.len()))?,
@@ -90,7 +90,7 @@ impl Workload {
                 Reply::Appended(appended) if appended[0].outcome.is_ok() => {
                     self.vouched.extend(&self.sent[appended[0].tickets.start.0 as usize]);
                 }
-                Reply::Fenced(fenced) => {
+                Reply::FencedPart(TailPart { fenced, .. }) => {
                     let key = fenced.fence.key();
                     self.vouched.extend(fenced.entries.iter().map(|entry| (key, entry.ledger.0, entry.id)));
                 }

@@ -1,11 +1,11 @@
 //! A full node refuses appends, serves everything else, and resumes by itself.
 
 use ledger::LedgerId;
-use ledger::protocol::{Refusal, Reply, Request, Room};
+use ledger::protocol::{Refusal, Reply, Room, TailPart};
 use storage_engine::{Maintenance, MaintenanceResult, Settings, Setup};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{KEY, Rig, confirmed_end, entries, entry, fence, key, setup};
+use crate::rig::{KEY, Rig, confirmed_end, entries, entry, key, setup};
 
 /// Appends until the node is full and has measured that it is. Returns how many entries it took.
 fn fill_up(rig: &mut Rig) -> u64 {
@@ -150,9 +150,11 @@ fn a_journal_without_room_answers_a_fence_and_never_acknowledges_what_it_left_ou
     rig.settle();
     assert!(rig.replies.iter().all(|reply| matches!(reply, Reply::Status(_))), "the journal had room");
 
-    rig.send(Request::Fence(vec![fence(KEY)]));
+    rig.send_fence(KEY);
     rig.settle();
-    let Some(Reply::Fenced(fenced)) = rig.replies.pop() else { panic!("the fence has no answer") };
+    let Some(Reply::FencedPart(TailPart { fenced, .. })) = rig.replies.pop() else {
+        panic!("the fence has no answer")
+    };
     assert_eq!((fenced.entries, fenced.damaged), (entries(KEY, 1, 0..2), false));
 
     rig.disk.capacity.set(None);

@@ -1,21 +1,21 @@
 //! Ways in which other ledger stores have lost data, by their numbers in `tests/EVIDENCE.md`.
 
-use ledger::protocol::{Refusal, Reply, Request};
+use ledger::protocol::{Refusal, Reply, TailPart};
 use storage_engine::{Disk, Maintenance, Queue};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{KEY, Rig, entries, entry, fence, key, setup};
+use crate::rig::{KEY, Rig, entries, entry, key, setup};
 
 #[test]
 fn failure_02_a_fence_is_answered_only_after_the_sync() {
     let mut rig = Rig::new();
     rig.send_append(KEY, entries(KEY, 1, 0..1), vec![], 0);
-    rig.send(Request::Fence(vec![fence(KEY)]));
+    rig.send_fence(KEY);
     rig.settle_but(&[Queue::Journal]);
     assert_eq!(rig.replies, []);
     rig.settle();
     assert!(
-        matches!(&rig.replies[..], [Reply::Appended(_), Reply::Fenced(fenced)] if fenced.entries.len() == 1)
+        matches!(&rig.replies[..], [Reply::Appended(_), Reply::FencedPart(TailPart { fenced, .. })] if fenced.entries.len() == 1)
     );
 }
 

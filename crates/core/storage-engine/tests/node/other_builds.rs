@@ -6,7 +6,7 @@ use ledger::protocol::{Read, ReadId, Request, Span};
 use storage_engine::{Access, Disk, Fatal, Maintenance, OpenError};
 
 use crate::disk::FaultyDisk;
-use crate::rig::{KEY, Rig, entries, fence, setup};
+use crate::rig::{KEY, Rig, entries, setup};
 
 const BATCH_HEADER_BYTES: usize = 28;
 const CHUNK_PREFIX_BYTES: usize = 12;
@@ -128,7 +128,7 @@ fn an_unreadable_chunk_stops_the_node_before_it_denies_or_rewrites_anything() {
     let read = Read { id: ReadId(1), shard: KEY.shard, tenure: KEY.tenure, span };
     let uses: [&dyn Fn(&mut Rig); 6] = [
         &|rig| rig.send(Request::Read(vec![read.clone()])),
-        &|rig| rig.send(Request::Fence(vec![fence(KEY)])),
+        &|rig| rig.send_fence(KEY),
         &|rig| rig.start_task(Maintenance::Survey(KEY)),
         &|rig| rig.start_task(Maintenance::Scrub(KEY)),
         &|rig| rig.start_task(Maintenance::Reclaim(KEY, vec![])),

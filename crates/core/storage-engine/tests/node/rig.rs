@@ -178,28 +178,31 @@ impl Rig {
         self.fill(key(999, 1), 1, 0..400);
     }
 
-    /// The whole answer, which must be the same when it is fetched in parts.
-    pub fn fence(&mut self, key: Key) -> Fenced {
-        let in_parts = self.fence_in_parts(key);
-        self.send(Request::Fence(vec![fence(key)]));
-        assert_eq!(self.answer(), Some(Reply::Fenced(in_parts.clone())));
-        in_parts
+    /// Asks for as much of the answer as one part can hold.
+    pub fn send_fence(&mut self, key: Key) {
+        self.send(Request::FenceInParts(vec![TailRead {
+            fence: fence(key),
+            from: Some(FIRST_ENTRY),
+            bytes_max: u64::MAX,
+        }]));
     }
 
-    fn fence_in_parts(&mut self, key: Key) -> Fenced {
-        const PART_BYTES: u64 = 2_000;
+    /// The whole answer, which must be the same in parts of any size.
+    pub fn fence(&mut self, key: Key) -> Fenced {
+        let in_small_parts = self.fence_in_parts(key, 2_000);
+        assert_eq!(self.fence_in_parts(key, u64::MAX), in_small_parts);
+        in_small_parts
+    }
+
+    fn fence_in_parts(&mut self, key: Key, bytes_max: u64) -> Fenced {
         let (mut from, mut whole) = (Some(FIRST_ENTRY), None::<Fenced>);
         while from.is_some() {
-            self.send(Request::FenceInParts(vec![TailRead {
-                fence: fence(key),
-                from,
-                bytes_max: PART_BYTES,
-            }]));
+            self.send(Request::FenceInParts(vec![TailRead { fence: fence(key), from, bytes_max }]));
             let Some(Reply::FencedPart(TailPart { fenced, next, .. })) = self.answer() else {
                 panic!("no part")
             };
             assert!(
-                fenced.entries.split_last().is_none_or(|(_, rest)| ledger::payload_bytes(rest) < PART_BYTES)
+                fenced.entries.split_last().is_none_or(|(_, rest)| ledger::payload_bytes(rest) < bytes_max)
             );
             assert!(next.is_none() || next > from);
             from = next;
@@ -213,8 +216,8 @@ impl Rig {
     }
 
     pub fn copy(&mut self, key: Key, entries: Vec<Entry>) -> bool {
-        self.send(Request::Copy(Copy { fence: fence(key), entries }));
-        matches!(self.answer(), Some(Reply::Copied(_)))
+        self.send(Request::CopyPart(0, Copy { fence: fence(key), entries }));
+        matches!(self.answer(), Some(Reply::CopiedPart(0, _)))
     }
 
     pub fn read_once(&mut self, key: Key, ledger: u32, ids: Range<EntryId>, bytes_max: u32) -> Vec<Payload> {

@@ -166,7 +166,6 @@ pub enum Relayed {
         /// Whether a reader will name that id when it attaches again.
         will_name_it: bool,
         /// The index of the message that it has named, if it must be told that as its cursor.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
         index: Option<u32>,
     },
     /// A seek to a publish time.

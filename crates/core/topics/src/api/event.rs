@@ -122,7 +122,6 @@ pub struct LastId {
     /// The subscription has acked everything up to here.
     pub acked_through: MessageId,
     /// If there is one, `acked_through` is instead the entry to which the reader has sought, and this is the message in it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sought_index: Option<u32>,
 }
 

@@ -58,8 +58,7 @@ impl SpanRead {
 /// asked for, which ends sooner as more entries turn up, so it never holds much more than its reply will.
 #[derive(Debug)]
 pub(crate) struct Tail {
-    /// `None` asks for all of it.
-    read: Option<TailRead>,
+    read: TailRead,
     confirmed_ends: BTreeMap<LedgerId, Extent>,
     entries: BTreeMap<EntryKey, Entry>,
     weight: u64,
@@ -69,7 +68,7 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    pub fn new(read: Option<TailRead>) -> Self {
+    pub fn new(read: TailRead) -> Self {
         let (confirmed_ends, entries) = Default::default();
         Self { read, confirmed_ends, entries, weight: 0, next: None, is_damaged: false }
     }
@@ -92,7 +91,7 @@ impl Tail {
         }
         self.weight += weight(&entry);
         self.entries.insert((entry.ledger, entry.id), entry);
-        let bytes_max = self.read.map_or(u64::MAX, |read| read.bytes_max.clamp(1, ANSWER_BYTES_MAX));
+        let bytes_max = self.read.bytes_max.clamp(1, ANSWER_BYTES_MAX);
         while let Some(last) = self.entries.last_entry()
             && self.weight - weight(last.get()) >= bytes_max
         {
@@ -104,9 +103,7 @@ impl Tail {
     pub fn into_reply(mut self, fence: Fence, watermark: Key) -> Reply {
         let from = self.from();
         let size = self.weight + CONFIRMED_END_BYTES * self.confirmed_ends.len() as u64;
-        let is_too_large =
-            |read: TailRead| read.from.is_none() && (self.next.is_some() || size > read.bytes_max);
-        if self.read.is_some_and(is_too_large) {
+        if self.read.from.is_none() && (self.next.is_some() || size > self.read.bytes_max) {
             self.next = Some(from);
         }
         let entries = std::mem::take(&mut self.entries).into_values();
@@ -116,14 +113,11 @@ impl Tail {
             ends.take_while(|&(ledger, _)| self.next.is_none_or(|next| (ledger, 0) < next)).collect();
         let damaged = self.is_damaged && !probe::planted(Bug::DamageIsAbsence);
         let fenced = Fenced { fence, confirmed_ends, entries, damaged, watermark };
-        match self.read {
-            Some(_) => Reply::FencedPart(TailPart { fenced, from, next: self.next }),
-            None => Reply::Fenced(fenced),
-        }
+        Reply::FencedPart(TailPart { fenced, from, next: self.next })
     }
 
     fn from(&self) -> EntryKey {
-        self.read.and_then(|read| read.from).unwrap_or(FIRST_ENTRY)
+        self.read.from.unwrap_or(FIRST_ENTRY)
     }
 
     fn confirmed_end(&self, ledger: LedgerId) -> Extent {
