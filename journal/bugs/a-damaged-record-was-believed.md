@@ -28,6 +28,12 @@ The pass reads every closed generation, and rests for eight times as long as it 
 written. To compare it with the storage nodes would find some damage, but not all. A ledger whose end is one too low looks like one whose last entry was stored but not yet confirmed when its owner
 rolled and died, and that entry rightly counts for nothing. Other kinds of record have no checksum.
 
-**Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, which ends with `known_issue_a_damaged_record_from_an_earlier_build_is_not_believed`, and
-`two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it.
-`a_broker_that_starts_adds_the_checksums_that_an_earlier_build_did_not_write` shows that the pass runs.
+**Since format 3** every record has a checksum inside, which covers its key too, and [the upgrade](../upgrade-to-format-3.md) has replaced the late checksums. Until then a flipped bit could change a topic's
+number of partitions, a schema or a namespace's policy unnoticed.
+
+- A client that reads a damaged record asks the next member. If all have the damage, whatever needs the record waits. A broker needs every record that it watches but a shard's or a retention.
+- The second checksum stays for those three kinds, because only it shows a missing record or an uncovered earlier revision. Every such record has one now, so a checksum without its record is always damage.
+  Before, a storage node took a generation whose key was damaged for trimmed, unless a second member contradicted that.
+- A record of another kind whose key is damaged so that it leaves its prefix is still just absent, until the members are compared.
+
+**Tests.** `crates/drivers/metadata/tests/etcd/checksums.rs`, `two_members_with_the_same_damage_do_not_replace_the_sound_one` in `members.rs` beside it, and `crates/drivers/upgrade/tests/records.rs`.

@@ -39,6 +39,9 @@ const STRANGERS: &[(&str, &[&str])] = &[
     ("pulsar", &["storage-engine"]),
 ];
 
+/// Each crate that only one other may depend on. No server may come to rely on old layouts.
+const PRIVATE: &[(&str, &str)] = &[("upgrade", "ledgerline")];
+
 /// Each crate, and the modules of other crates that it must not name.
 const FOREIGN_MODULES: &[(&str, &[&str])] =
     &[("pulsar", &["ledger::protocol", "ledger::owner", "ledger::log"])];
@@ -48,7 +51,9 @@ pub fn upward_imports(member: &Crate, crates: &[Crate]) -> Vec<String> {
     let mut forbidden = BTreeSet::new();
     for dependency in &member.dependencies {
         let is_above = crates.iter().any(|other| other.name == *dependency && other.layer > member.layer);
-        if is_above || (member.layer == Layer::Core && RUNTIMES.contains(&dependency.as_str())) {
+        let is_anothers = PRIVATE.iter().any(|(name, user)| name == dependency && *user != member.name);
+        if is_above || is_anothers || (member.layer == Layer::Core && RUNTIMES.contains(&dependency.as_str()))
+        {
             forbidden.insert(dependency.as_str());
         }
     }

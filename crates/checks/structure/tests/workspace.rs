@@ -33,11 +33,17 @@ fn an_upward_dependency_is_found_unless_only_tests_have_it() {
     let crates = [
         ("core/a", "[dependencies]\nc = '1'\nd = '1'\nio = { package = 'mio' }"),
         ("drivers/b", "[dependencies]\ntokio = '1'\n[target.unix.dependencies]\nt = '1'"),
-        ("drivers/e", "[dev-dependencies]\nt = '1'"),
+        ("drivers/e", "[dependencies]\nupgrade = '1'\n[dev-dependencies]\nt = '1'"),
         ("core/topics", "[dependencies]\nmiddle = '1'"),
         ("core/middle", "[dependencies]\npulsar-wire = '1'"),
     ];
-    let expected = ["a depends on d", "a depends on mio", "b depends on t", "topics depends on pulsar-wire"];
+    let expected = [
+        "a depends on d",
+        "a depends on mio",
+        "b depends on t",
+        "e depends on upgrade",
+        "topics depends on pulsar-wire",
+    ];
     assert_eq!(breaches_of(&crates, &[]), expected);
 }
 
