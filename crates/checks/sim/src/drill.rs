@@ -8,6 +8,7 @@ use ledger::meta::Move;
 use ledger::{NodeName, Revision, ShardId, ShardRecord};
 use records::Change;
 
+use crate::aside::Separation;
 use crate::check::ensure;
 use crate::client::Client;
 use crate::fault::Fault;
@@ -22,13 +23,15 @@ pub enum Drill {
     Failure(Fault, Duration),
     /// A broker joins. It must be given its share of the load, and then nothing may move.
     Growth,
+    /// A cut that lasts. Only a broker whose own fault it is may stand aside.
+    Separation(Separation),
 }
 
 const fn within(millis: u64, fault: Fault) -> Drill {
     Drill::Failure(fault, Duration::from_millis(millis))
 }
 
-pub const DRILLS: [Drill; 11] = [
+pub const DRILLS: [Drill; 14] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
     within(2_500, Fault::PauseBroker),
@@ -40,6 +43,9 @@ pub const DRILLS: [Drill; 11] = [
     within(2_000, Fault::PowerOffStorage),
     within(0, Fault::CutMetadata),
     Drill::Growth,
+    Drill::Separation(Separation::OneFromStorage),
+    Drill::Separation(Separation::AllFromStorage),
+    Drill::Separation(Separation::OneFromClients),
 ];
 
 /// Long enough for every topic to have an owner.
@@ -54,6 +60,7 @@ impl World {
         match drill {
             Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
             Drill::Growth => self.drill_growth(),
+            Drill::Separation(separation) => self.drill_separation(separation),
         }
     }
 

@@ -6,6 +6,7 @@ use ledger::Time;
 use strum::EnumIter;
 
 use crate::agenda::Agenda;
+use crate::aside::Look;
 use crate::check::Checker;
 use crate::dice::Dice;
 use crate::fault::Act;
@@ -22,6 +23,8 @@ pub enum Event {
     /// A process's timer. A broker has one for each lane.
     Wake(Address),
     Start(Host),
+    /// The end of a broker's look at the others.
+    Look(Box<Look>),
     Question(Box<Question>),
     Answer(Box<Answer>),
     Work(usize, Box<Work>),

@@ -13,29 +13,40 @@ use crate::world::World;
 
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 
-/// When each was last renewed, and what a storage node said then.
+/// When each was last renewed, and what was said then.
 #[derive(Default)]
-pub struct Leases(BTreeMap<Host, (Time, Option<Presence>)>);
+pub struct Leases(BTreeMap<Host, (Time, Said)>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Said {
+    Broker { is_aside: bool },
+    Storage(Option<Presence>),
+}
 
 impl World {
-    fn presence(&self, host: Host) -> Option<Presence> {
-        if let Host::Storage(node) = host { self.storage[node].presence() } else { None }
+    fn said(&self, host: Host) -> Said {
+        match host {
+            Host::Broker(broker) => Said::Broker { is_aside: self.brokers[broker].is_aside },
+            _ => Said::Storage(self.storage[host.number()].presence()),
+        }
     }
 
     pub fn announce(&mut self, host: Host) {
         if self.metadata.rehearsing.is_some_and(|(rehearsing, _)| rehearsing == host) {
             return;
         }
-        let presence = self.presence(host);
-        match host {
-            Host::Broker(broker) => {
-                let record = self.brokers[broker].record.clone().expect("a running broker has a record");
+        let said = self.said(host);
+        match said {
+            Said::Broker { is_aside } => {
+                let mut record =
+                    self.brokers[host.number()].record.clone().expect("a running broker has a record");
+                record.leaving |= is_aside;
                 self.metadata.store.put_broker(&host.name(), record);
             }
-            _ => self.metadata.store.set_presence(&host.name(), presence),
+            Said::Storage(presence) => self.metadata.store.set_presence(&host.name(), presence),
         }
         self.metadata.notify(&mut self.env);
-        self.leases.0.insert(host, (self.env.now(), presence));
+        self.leases.0.insert(host, (self.env.now(), said));
     }
 
     pub fn expire_lease(&mut self, host: Host) {
@@ -51,7 +62,7 @@ impl World {
     /// A restored store has the leases of its backup, and starts them all afresh.
     pub fn restart_leases(&mut self) {
         for host in self.nodes() {
-            self.leases.0.insert(host, (self.env.now(), self.presence(host)));
+            self.leases.0.insert(host, (self.env.now(), self.said(host)));
         }
     }
 
@@ -73,9 +84,9 @@ impl World {
                     _ => {}
                 }
             }
-            let presence = self.presence(host);
+            let says = self.said(host);
             match self.leases.0.get_mut(&host) {
-                Some((renewed, said)) if is_awake && is_in_touch && *said == presence => *renewed = now,
+                Some((renewed, said)) if is_awake && is_in_touch && *said == says => *renewed = now,
                 _ if is_awake && is_in_touch => self.announce(host),
                 Some((renewed, _)) if now - *renewed > self.scenario.lease => self.expire_lease(host),
                 _ => {}

@@ -6,6 +6,7 @@
 //! cluster must serve everyone; then the power fails and everything must still be there.
 
 mod agenda;
+mod aside;
 mod broker;
 mod check;
 mod client;
@@ -32,8 +33,10 @@ mod unreached;
 mod workload;
 mod world;
 
+pub use aside::Separation;
 pub use check::{Promise, Violation};
 pub use client::Kind;
+pub use drill::Drill;
 pub use fault::{Fault, Script};
 pub use run::{Report, Run};
 pub use soak::{Soak, Tally};

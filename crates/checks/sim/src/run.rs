@@ -10,6 +10,7 @@ use probe::Bug;
 use crate::check::{Promise, Violation};
 use crate::client::Kind;
 use crate::dice::Dice;
+use crate::drill::Drill;
 use crate::fault::{Fault, Script};
 use crate::scenario::Scenario;
 use crate::world::World;
@@ -29,8 +30,8 @@ pub struct Run {
     pub is_short_of_memory: bool,
     /// Whether rounds of dispatch are cut short all the time, and attaches often wait for another turn.
     pub is_short_of_steps: bool,
-    /// Whether to begin with the balancer's drill, which few seeds would draw.
-    pub drills_growth: bool,
+    /// A drill to begin with. Few seeds would draw it.
+    pub drill: Option<Drill>,
     /// Every client is of this family, and every topic has a reader that seeks all the time.
     pub seekers: Option<Kind>,
     /// Whether to keep a trace in words, which is many times slower.
@@ -64,7 +65,7 @@ impl Run {
             script: None,
             is_short_of_memory: false,
             is_short_of_steps: false,
-            drills_growth: false,
+            drill: None,
             seekers: None,
             traced: false,
         }
@@ -72,8 +73,10 @@ impl Run {
 
     pub fn execute(self) -> Report {
         let mut dice = Dice::new(self.seed);
-        let draw = if self.drills_growth { Scenario::draw_growth } else { Scenario::draw };
-        let mut scenario = draw(&mut dice.fork());
+        let mut scenario = match self.drill {
+            Some(drill) => Scenario::draw_drill(drill, &mut dice.fork()),
+            None => Scenario::draw(&mut dice.fork()),
+        };
         if self.faults == Some(&[Fault::RestoreMetadata]) || self.script.is_some() {
             // Alone it would have nothing to lose, so it keeps the seed's other faults.
             scenario = Scenario::draw_restored(&mut dice.fork());

@@ -122,9 +122,9 @@ impl Scenario {
         self.tuning.topics.producer_memory_seconds != TopicTuning::default().producer_memory_seconds
     }
 
-    /// As [`Self::draw`], but it is certain to begin with the balancer's drill.
-    pub fn draw_growth(dice: &mut Dice) -> Self {
-        Self::draw_usual(dice).into_drill(Drill::Growth, dice)
+    /// As [`Self::draw`], but it is certain to begin with this drill.
+    pub fn draw_drill(drill: Drill, dice: &mut Dice) -> Self {
+        Self::draw_usual(dice).into_drill(drill, dice)
     }
 
     /// The last topics of the balancer's drill, which only its steady load uses.

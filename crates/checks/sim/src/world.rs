@@ -191,6 +191,7 @@ impl World {
             Event::Arrive(socket) => Some(self.env.network.address(*socket).host),
             Event::Wake(address) => Some(address.host),
             Event::Answer(answer) => Some(answer.caller.address.host),
+            Event::Look(look) => Some(Host::Broker(look.broker)),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
         }
@@ -213,6 +214,7 @@ impl World {
                 Host::Metadata => self.renew_leases(),
             },
             Event::Start(host) => self.start(host),
+            Event::Look(look) => self.end_look(*look),
             Event::Question(question) => {
                 if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {
                     self.check_release(key, &before, &after);
@@ -282,6 +284,7 @@ impl World {
         }
         if let Host::Broker(broker) = host {
             self.brokers[broker].start(&mut self.env, &self.scenario);
+            self.begin_look(broker, 0);
         } else if let Host::Storage(node) = host {
             match self.storage[node].start(&mut self.env, &self.scenario) {
                 Ok(record) => drop(self.metadata.store.register_storage(&host.name(), record)),

@@ -1,12 +1,12 @@
 //! The balancer's drill, which only three of the fixed seeds in a thousand would draw.
 
 use probe::Bug;
-use sim::{Promise, Run, Violation};
+use sim::{Drill, Promise, Run, Violation};
 
 const SEEDS: u64 = 12;
 
 fn drill(seed: u64, bug: Option<Bug>) -> Option<Violation> {
-    Run { bug, drills_growth: true, ..Run::new(seed) }.execute().violation
+    Run { bug, drill: Some(Drill::Growth), ..Run::new(seed) }.execute().violation
 }
 
 #[test]

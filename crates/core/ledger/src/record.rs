@@ -155,7 +155,7 @@ pub struct Repair {
 }
 
 /// A live broker. The record is tied to a lease, and vanishes some seconds after the process does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BrokerRecord {
     /// Tells this run from the broker's earlier ones, whose shards it does not own.
     pub incarnation: Incarnation,

@@ -135,6 +135,12 @@ pub enum Bug {
     MisreadsState,
     /// A message counts as stored at the time that its producer's clock shows.
     TrustProducersClock,
+    /// A broker that cannot reach storage stands aside although no other can either.
+    #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
+    AsideWithoutHeir,
+    /// A broker that has no clients stands aside although none was sent to it.
+    #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
+    IdleIsUnreached,
     /// A roll call is held only if an operator says that the metadata store was restored.
     RollCallOnlyIfDeclared,
     /// A swap is acknowledged in a Raft term that nobody has vouched for.

@@ -7,7 +7,7 @@
 mod aside;
 mod backlog_metrics;
 mod config;
-mod control;
+mod control_thread;
 mod error;
 mod event_loop;
 mod handle;
@@ -21,10 +21,8 @@ mod relays;
 mod shutdown;
 mod status;
 mod threads;
-mod unreached;
-mod vantage;
 mod watchdog;
 
 pub use config::Config;
-pub use control::run;
+pub use control_thread::run;
 pub use error::Error;

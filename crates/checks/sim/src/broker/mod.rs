@@ -1,16 +1,20 @@
 //! A broker process: the real [`lane::Server`]s, under a driver that takes its input in batches of any size.
 
+mod process;
 mod thread;
 mod wiring;
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use control::aside::Own;
 use lane::LaneConfig;
 use ledger::{BrokerRecord, Incarnation, Owner, ShardId};
 use pulsar::{Input, Pulsar};
 use records::Change;
 use topics::admin;
 
+use self::process::Process;
 use self::thread::Thread;
 use self::wiring::Wiring;
 use crate::check::violated;
@@ -30,18 +34,22 @@ pub struct Broker {
     dice: Dice,
     /// Present while the process runs.
     pub record: Option<BrokerRecord>,
+    /// Whether its record is to say that it is leaving, although it is not stopping.
+    pub is_aside: bool,
     threads: Vec<Thread>,
 }
 
 impl Broker {
     pub fn new(number: usize, mut dice: Dice, scenario: &Scenario) -> Self {
         let clock = Clock::new(&mut dice, scenario.has_skew);
-        Self { host: Host::Broker(number), clock, dice, record: None, threads: Vec::new() }
+        Self { host: Host::Broker(number), clock, dice, record: None, is_aside: false, threads: Vec::new() }
     }
 
     pub fn start(&mut self, env: &mut Env, scenario: &Scenario) -> &BrokerRecord {
         let (incarnation, lanes) = (Incarnation(self.dice.any()), self.dice.within(1..=scenario.lanes_max));
         note!(env, "{} starts as {incarnation} with {lanes} lanes", self.host);
+        let me = Owner { name: self.host.name(), incarnation };
+        let process = Rc::new(Process::new(&me, scenario.settings));
         for port in 0..lanes {
             let mut tuning = scenario.tuning.clone();
             if scenario.is_crowded {
@@ -49,7 +57,7 @@ impl Broker {
                 tuning.topics.budgets.fixed_bytes = self.dice.scale(3_000..=40_000) as usize;
             }
             let config = LaneConfig {
-                me: Owner { name: self.host.name(), incarnation },
+                me: me.clone(),
                 lane: port,
                 settings: scenario.settings,
                 tuning,
@@ -58,7 +66,7 @@ impl Broker {
             };
             let address = Address { host: self.host, port };
             let now = self.clock.read(env.now());
-            let wiring = Wiring::new(address, incarnation, scenario, now.time);
+            let wiring = Wiring::new(address, process.clone(), scenario, now.time);
             let mut thread = Thread::new(Pulsar::alone(config, None, now), wiring);
             thread.alarm.set(&mut env.agenda, ledger::Time(0), Event::Wake(address));
             self.threads.push(thread);
@@ -78,12 +86,33 @@ impl Broker {
 
     pub fn stop(&mut self, env: &mut Env, silently: bool) {
         self.record = None;
+        self.is_aside = false;
         for thread in self.threads.drain(..) {
             let Wiring { clients, links, .. } = &thread.wiring;
             env.abandon(clients.keys().chain(links.values()).copied().chain(thread.watch), silently);
             for socket in thread.unread_sockets() {
                 env.agenda.at(env.now(), Event::Arrive(socket));
             }
+        }
+    }
+
+    /// Present while it runs.
+    pub fn process(&self) -> Option<&Process> {
+        Some(&self.threads.first()?.wiring.process)
+    }
+
+    pub fn own(&self) -> Own {
+        Own {
+            lanes: self.threads.iter().map(|thread| thread.server.lane.stats()).collect(),
+            is_unwell: self.record.as_ref().is_none_or(|record| record.leaving),
+            is_throttling: self.threads.iter().any(|thread| thread.wiring.traffic.throttled_clients() > 0),
+        }
+    }
+
+    pub fn ping_clients(&mut self, env: &mut Env) {
+        for index in 0..self.threads.len() {
+            self.threads[index].handle(env, self.clock.read(env.now()), Input::Cluster(lane::Input::Doubted));
+            self.flush_soon(env, index);
         }
     }
 

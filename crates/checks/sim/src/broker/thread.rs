@@ -150,6 +150,10 @@ impl Thread {
     }
 
     pub fn handle(&mut self, env: &mut Env, now: Now, input: Input) {
+        // Each simulated lane has a watch of its own, and the first one's serves for the control thread's.
+        if let (Input::Cluster(lane::Input::Change(change)), 0) = (&input, self.wiring.address.port) {
+            self.wiring.process.observe(change);
+        }
         self.server.handle(now, input, &mut Port { wiring: &mut self.wiring, env, now: now.time });
         self.server.lane.check_invariants();
     }

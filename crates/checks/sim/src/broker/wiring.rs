@@ -1,6 +1,7 @@
 //! A lane's connections, and its way out through them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
 use budget::{Gather, Gathering};
@@ -15,6 +16,7 @@ use pulsar::Clients;
 use pulsar_wire::{Command, Frame};
 use records::catalogue::Question;
 
+use super::process::Process;
 use crate::env::{Env, Moment};
 use crate::host::Address;
 use crate::metadata::{self, Caller, Inquiry};
@@ -24,6 +26,7 @@ use crate::scenario::Scenario;
 pub struct Wiring {
     pub address: Address,
     pub incarnation: Incarnation,
+    pub process: Rc<Process>,
     pub traffic: Traffic,
     unread_max: usize,
     has_small_frames: bool,
@@ -69,11 +72,12 @@ pub fn socket_of(client: ClientId) -> Socket {
 }
 
 impl Wiring {
-    pub fn new(address: Address, incarnation: Incarnation, scenario: &Scenario, now: Time) -> Self {
+    pub fn new(address: Address, process: Rc<Process>, scenario: &Scenario, now: Time) -> Self {
         let limits = Default::default();
         Self {
             address,
-            incarnation,
+            incarnation: process.incarnation,
+            process,
             traffic: Traffic::new(&limits, scenario.pacing, pulsar_wire::DEFAULT_MAX_FRAME, now),
             unread_max: scenario.unread_max,
             has_small_frames: scenario.has_small_frames,

@@ -39,7 +39,7 @@ pub fn run(config: Config) -> Result<(), Error> {
 
 async fn serve(config: &Config) -> Result<(), Error> {
     let mut signals = Signals::new()?;
-    let overview = Arc::new(Overview::new(config.name.clone()));
+    let overview = Arc::new(Overview::default());
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone(), config));
@@ -73,7 +73,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
         fatal = catalogue.client().fatal() => return Err(fatal.into()),
         Some(error) = failure.recv() => return Err(error),
         () = watchdog::until_a_lane_is_lost(|| overview.has_hung_lane()) => return Err(Error::HungLane),
-        never = aside::while_cut_off(config, &overview, &membership) => match never {},
+        never = aside::look_for_ever(config, &overview, &membership) => match never {},
         () = until_handed_over => {}
     }
     shutdown::leave(membership).await;
@@ -136,7 +136,7 @@ async fn start(
     }
     desk.open(catalogue.clone(), handles.clone());
     console.start(client.clone())?;
-    overview.started(me.incarnation, client.settings(), handles.clone());
+    overview.started(me.clone(), client.settings(), handles.clone());
 
     let overview = Arc::clone(overview);
     let desk = Arc::clone(desk);

@@ -4,19 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::NodeName;
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
 
-pub const PATH: &str = "/vantage";
-
-/// So many brokers are asked at a time, or the calls would grow with the square of the cluster.
-const ASKED: usize = 4;
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a look lasts at least, and how long an heir has to answer.
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// How a broker that is ready stands.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Vantage {
+    /// Its own.
     pub name: NodeName,
     /// How long ago a client last attached or followed a redirect, or an attached one was heard.
     pub client_heard: Option<Duration>,
@@ -31,20 +27,17 @@ pub struct Vantage {
 impl Vantage {
     /// Whether this broker reaches every storage node that the other does, and one of the `wanted` besides. No chain of
     /// brokers that outreach each other can close.
-    pub fn outreaches(&self, other: &Self, wanted: &BTreeSet<NodeName>) -> bool {
+    pub(super) fn outreaches(&self, other: &Self, wanted: &BTreeSet<NodeName>) -> bool {
         self.storage_nodes_down.is_subset(&other.storage_nodes_down)
             && other.storage_nodes_down.difference(&self.storage_nodes_down).any(|node| wanted.contains(node))
     }
 }
 
-/// Asks some of these brokers, each at its origin, and returns the answers of those that are ready.
-pub async fn ask(brokers: Vec<(NodeName, String)>) -> Vec<Vantage> {
-    let ask = |(name, origin): (NodeName, String)| async move {
-        let body = transport::call::get(&format!("{origin}{PATH}"), ANSWER_PATIENCE).await.ok()?;
-        // A mistyped address may lead to another broker.
-        serde_json::from_slice(&body).ok().filter(|vantage: &Vantage| vantage.name == name)
-    };
-    let chosen = brokers.into_iter().sample(&mut rand::rng(), ASKED);
-    let calls: JoinSet<_> = chosen.into_iter().map(ask).collect();
-    calls.join_all().await.into_iter().flatten().collect()
+/// What has come of a [`Survey`](super::Survey).
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// The answers of the heirs that are ready.
+    pub heirs: Vec<Vantage>,
+    /// `None` if it did not try.
+    pub reaches_itself: Option<bool>,
 }

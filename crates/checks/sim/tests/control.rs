@@ -1,0 +1,31 @@
+//! The machines of the crate `control`, in drills that few of the fixed seeds would draw.
+
+use probe::Bug;
+use sim::{Drill, Promise, Run, Separation, Violation};
+
+const SEEDS: u64 = 10;
+
+fn drill(drill: Drill, seed: u64, bug: Option<Bug>) -> Option<Violation> {
+    Run { bug, drill: Some(drill), ..Run::new(seed) }.execute().violation
+}
+
+#[test]
+fn a_broker_stands_aside_for_a_fault_of_its_own_and_for_no_other() {
+    use Separation::*;
+    for separation in [OneFromStorage, AllFromStorage, OneFromClients, None] {
+        for seed in 0..SEEDS {
+            assert_eq!(drill(Drill::Separation(separation), seed, Option::None), Option::None, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_broker_that_stands_aside_needlessly_is_caught() {
+    for (bug, separation) in
+        [(Bug::AsideWithoutHeir, Separation::AllFromStorage), (Bug::IdleIsUnreached, Separation::None)]
+    {
+        let is_seen = |it: Violation| it.promise == Promise::Detection && it.evidence.contains("needlessly");
+        let is_caught = |seed| drill(Drill::Separation(separation), seed, Some(bug)).is_some_and(is_seen);
+        assert!((0..SEEDS).any(is_caught), "{bug} escaped");
+    }
+}

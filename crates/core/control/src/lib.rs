@@ -1,0 +1,8 @@
+//! What takes several steps across a cluster, and belongs to no one lane.
+//!
+//! Each part is a state machine without I/O. It says what is to be asked of whom, and is told the answers and the time.
+//! The drivers only make the calls, so the simulator runs the same decisions under faults.
+
+#![warn(missing_docs)]
+
+pub mod aside;
