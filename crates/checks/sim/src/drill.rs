@@ -25,13 +25,15 @@ pub enum Drill {
     Growth,
     /// A cut that lasts. Only a broker whose own fault it is may stand aside.
     Separation(Separation),
+    /// The limits change while an owner cannot hear of it.
+    Lease,
 }
 
 const fn within(millis: u64, fault: Fault) -> Drill {
     Drill::Failure(fault, Duration::from_millis(millis))
 }
 
-pub const DRILLS: [Drill; 14] = [
+pub const DRILLS: [Drill; 15] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
     within(2_500, Fault::PauseBroker),
@@ -43,6 +45,7 @@ pub const DRILLS: [Drill; 14] = [
     within(2_000, Fault::PowerOffStorage),
     within(0, Fault::CutMetadata),
     Drill::Growth,
+    Drill::Lease,
     Drill::Separation(Separation::OneFromStorage),
     Drill::Separation(Separation::AllFromStorage),
     Drill::Separation(Separation::OneFromClients),
@@ -60,6 +63,7 @@ impl World {
         match drill {
             Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
             Drill::Growth => self.drill_growth(),
+            Drill::Lease => self.drill_lease(),
             Drill::Separation(separation) => self.drill_separation(separation),
         }
     }

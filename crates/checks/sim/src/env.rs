@@ -11,6 +11,7 @@ use crate::check::Checker;
 use crate::dice::Dice;
 use crate::fault::Act;
 use crate::host::{Address, Host};
+use crate::limits_lease;
 use crate::metadata::{Answer, Question};
 use crate::network::{Network, Packet, Socket};
 use crate::storage::Work;
@@ -25,6 +26,7 @@ pub enum Event {
     Start(Host),
     /// The end of a broker's look at the others.
     Look(Box<Look>),
+    Lease(Box<limits_lease::Step>),
     Question(Box<Question>),
     Answer(Box<Answer>),
     Work(usize, Box<Work>),

@@ -84,6 +84,9 @@ impl World {
                     _ => {}
                 }
             }
+            if let (Host::Storage(node), true) = (host, is_awake && is_in_touch) {
+                self.keep_limits(node);
+            }
             let says = self.said(host);
             match self.leases.0.get_mut(&host) {
                 Some((renewed, said)) if is_awake && is_in_touch && *said == says => *renewed = now,
@@ -97,6 +100,7 @@ impl World {
             }
         }
         self.renew_budget();
+        self.check_limits_in_force();
         self.env.agenda.after(RENEW_EVERY, Event::Wake(METADATA));
     }
 

@@ -21,6 +21,7 @@ mod growth;
 mod host;
 mod layout;
 mod lease;
+mod limits_lease;
 mod metadata;
 mod network;
 mod operator;

@@ -16,6 +16,7 @@ use crate::env::{Env, Event, Moment};
 use crate::fault::{Act, Nemesis};
 use crate::host::{Address, Host};
 use crate::lease::Leases;
+use crate::limits_lease::LimitsLease;
 use crate::metadata::{Answer, Finding, Metadata, Rewritten, is_in_touch};
 use crate::network::Network;
 use crate::operator::Scrutiny;
@@ -42,6 +43,7 @@ pub struct World {
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub leases: Leases,
+    pub limits_lease: LimitsLease,
     pub under_scrutiny: Vec<Scrutiny>,
     /// The shards of whose state the operator has given up a part.
     pub salvaged: BTreeSet<ShardId>,
@@ -71,6 +73,7 @@ impl World {
             paused: BTreeMap::new(),
             events: 0,
             leases: Leases::default(),
+            limits_lease: LimitsLease::default(),
             under_scrutiny: Vec::new(),
             salvaged: BTreeSet::new(),
             scenario,
@@ -191,6 +194,7 @@ impl World {
             Event::Arrive(socket) => Some(self.env.network.address(*socket).host),
             Event::Wake(address) => Some(address.host),
             Event::Answer(answer) => Some(answer.caller.address.host),
+            Event::Lease(step) => step.addressee(),
             Event::Look(look) => Some(Host::Broker(look.broker)),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
@@ -214,6 +218,7 @@ impl World {
                 Host::Metadata => self.renew_leases(),
             },
             Event::Start(host) => self.start(host),
+            Event::Lease(step) => self.on_lease_step(*step),
             Event::Look(look) => self.end_look(*look),
             Event::Question(question) => {
                 if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {

@@ -29,3 +29,22 @@ fn a_broker_that_stands_aside_needlessly_is_caught() {
         assert!((0..SEEDS).any(is_caught), "{bug} escaped");
     }
 }
+
+#[test]
+fn no_owner_keeps_a_lease_for_limits_that_have_been_replaced() {
+    for seed in 0..2 * SEEDS {
+        assert_eq!(drill(Drill::Lease, seed, None), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lease_that_outlasts_a_change_of_the_limits_is_caught() {
+    for bug in [Bug::NoteBeforeWordEnds, Bug::OneSeatSpeaksForEtcd] {
+        let is_seen =
+            |it: Violation| it.promise == Promise::RightAnswer && it.evidence.contains("is in force");
+        assert!(
+            (0..2 * SEEDS).any(|seed| drill(Drill::Lease, seed, Some(bug)).is_some_and(is_seen)),
+            "{bug} escaped"
+        );
+    }
+}

@@ -21,7 +21,7 @@ mod directory;
 mod errands;
 mod failover;
 mod lane;
-mod limits;
+mod lease_renewal;
 mod links;
 mod lookups;
 mod port;

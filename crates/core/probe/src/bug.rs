@@ -141,6 +141,12 @@ pub enum Bug {
     /// A broker that has no clients stands aside although none was sent to it.
     #[strum(props(caught_by = "a_broker_that_stands_aside_needlessly_is_caught"))]
     IdleIsUnreached,
+    /// A storage node notes a change of the limits although a broker may still rely on its word for the old ones.
+    #[strum(props(caught_by = "a_lease_that_outlasts_a_change_of_the_limits_is_caught"))]
+    NoteBeforeWordEnds,
+    /// One seat of each shard is enough to say that the limits are current.
+    #[strum(props(caught_by = "a_lease_that_outlasts_a_change_of_the_limits_is_caught"))]
+    OneSeatSpeaksForEtcd,
     /// A roll call is held only if an operator says that the metadata store was restored.
     RollCallOnlyIfDeclared,
     /// A swap is acknowledged in a Raft term that nobody has vouched for.

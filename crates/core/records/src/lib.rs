@@ -26,6 +26,6 @@ pub mod watchers;
 
 pub use change::Change;
 pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
-pub use retention::{BacklogPolicy, LIMITS_LEASE, LimitKinds, Retention};
+pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
 pub use schema::{Compatibility, Schema, SchemaVersion};
 pub use topic_name::{DEFAULT_NAMESPACE, TopicName, TopicNameError, TopicPath, namespace_of};

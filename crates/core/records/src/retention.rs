@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// A broker drops messages only for this long after it has asked the store whether its limits are current. So whoever
 /// changes a limit knows, this much later, that the old one drops nothing more.
 pub const LIMITS_LEASE: Duration = Duration::from_secs(3);
+/// The same by another machine's clock. The tenth allows for clocks that run at different rates.
+pub const LIMITS_LEASE_AT_MOST: Duration = LIMITS_LEASE.saturating_add(LIMITS_LEASE.checked_div(10).unwrap());
 
 /// How long a namespace's or a topic's messages are kept. The default keeps everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use budget::Budget;
+use control::lease::Seats;
 use lane::traffic::Traffic;
 use lane::{Input, LaneConfig};
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
@@ -19,10 +20,10 @@ use web_console::Console;
 
 use crate::event_loop::EventLoop;
 use crate::handle::{Batch, LaneHandle};
-use crate::limits::Seats;
 use crate::operator::Desk;
 use crate::ports::{Connections, Metadata, Peer, Wiring};
 use crate::relays::Relays;
+use crate::seat_polls::SeatPolls;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
 use crate::{Config, Error, aside, memory, protocols, threads, watchdog};
@@ -117,13 +118,13 @@ async fn start(
     catalogue.joined(membership.clone());
     let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
-    let seats = Arc::new(Seats::new(me.clone(), client.settings().replication.ack_quorum()));
+    let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
     for lane in lanes {
         let metadata = Metadata {
             membership: membership.clone(),
             catalogue: catalogue.clone(),
             relays: relays.clone(),
-            seats: seats.clone(),
+            polls: polls.clone(),
         };
         lane.spawn(
             config,
@@ -145,7 +146,11 @@ async fn start(
             handle.send(changes.iter().cloned().map(Input::Change).collect());
         }
         desk.observe(&changes);
-        seats.observe(&changes);
+        {
+            // A poll must not begin between two changes of one revision.
+            let mut seats = polls.seats();
+            changes.iter().for_each(|change| seats.observe(change));
+        }
         overview.observe(&changes);
         console.observe(&changes);
     });

@@ -103,7 +103,7 @@ impl admin_api::Broker for Desk {
 
     fn limits_aged(&self) -> u64 {
         let (revision, since) = *self.limits_heard.lock().expect("a panic ends the process");
-        if since.elapsed() > metadata::limits::LEASE_AT_MOST { revision } else { 0 }
+        if since.elapsed() > records::LIMITS_LEASE_AT_MOST { revision } else { 0 }
     }
 
     fn unacked_entries_max(&self) -> u32 {

@@ -21,8 +21,8 @@ use rustc_hash::FxHashMap;
 use transport::{Clock, ConnectionId, Network, OutputChange};
 
 use crate::handle::{LaneHandle, SocketStats};
-use crate::limits::Seats;
 use crate::relays::Relays;
+use crate::seat_polls::SeatPolls;
 
 /// Who is at the other end of a connection. A client's id is its connection's.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,7 @@ pub struct Metadata {
     /// For the questions that only another broker can answer.
     pub relays: Relays,
     /// For the limits, while the store does not answer.
-    pub seats: Arc<Seats>,
+    pub polls: Arc<SeatPolls>,
 }
 
 /// The count of client connections. All lanes share it, as they share the process's file descriptors.
@@ -248,16 +248,9 @@ impl Peers for Ports<'_> {
     fn meta(&mut self, id: MetaId, request: MetaRequest) {
         let lane = self.wiring.lane.clone();
         let reply = move |reply| lane.send(vec![lane::Input::Meta(id, reply)]);
-        let Metadata { membership, seats, .. } = &self.wiring.metadata;
-        if let MetaRequest::Swap(swap) = &request {
-            seats.foresee(swap);
-        }
-        match request {
-            MetaRequest::CheckLimits(to_judge) if to_judge.is_empty() && seats.replace_etcd() => {
-                seats.ask(reply)
-            }
-            request => membership.request(request, reply),
-        }
+        let Metadata { membership, polls, .. } = &self.wiring.metadata;
+        let is_for_seats = polls.seats().intercept(&request);
+        if is_for_seats { polls.ask(reply) } else { membership.request(request, reply) }
     }
 
     fn catalogue(&mut self, id: MetaId, question: Question) {

@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
+use control::lease::{Question, Seating};
+use ledger::meta::LimitsVersion;
 use ledger::{GenerationId, Incarnation, Key, Revision, RollCallId, ShardId};
 use storage_engine::{Inventory, Maintenance, MaintenanceResult};
 use transport::status::axum::extract::{Path, State};
@@ -11,19 +13,19 @@ use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
 use crate::hub::Hub;
-use crate::limits::Word;
+use crate::limits_keeper::SharedWord;
 use crate::reconcile::Reconciling;
 use crate::{Directory, Server};
 
 pub struct NodeStatus {
-    pub word: Word,
+    pub word: SharedWord,
     waiting_for: Mutex<&'static str>,
     serving: OnceLock<(Arc<Hub>, Arc<Directory>, Arc<Reconciling>)>,
 }
 
 impl Default for NodeStatus {
     fn default() -> Self {
-        Self { word: Word::default(), waiting_for: Mutex::new("etcd"), serving: OnceLock::new() }
+        Self { word: SharedWord::default(), waiting_for: Mutex::new("etcd"), serving: OnceLock::new() }
     }
 }
 
@@ -64,21 +66,30 @@ async fn caught_up(State(status): State<Arc<NodeStatus>>) -> impl IntoResponse {
 }
 
 /// Says whether the node knows of no change of the limits after this revision. The query is the asker's roll call, and
-/// perhaps the shard, generation and incarnation of a seat that it takes this node to have. No change waits for a former seat.
+/// perhaps the shard, generation and incarnation of a seat that it takes this node to have.
 async fn limits(State(status): State<Arc<NodeStatus>>, Path(changed): Path<u64>, uri: Uri) -> StatusCode {
     let numbers: Vec<u64> =
         uri.query().unwrap_or_default().split('&').map_while(|it| it.parse().ok()).collect();
-    if let [_, shard, generation, incarnation] = numbers[..] {
-        let (Ok(shard), Some((hub, ..))) = (shard.try_into().map(ShardId), status.serving.get()) else {
-            return StatusCode::CONFLICT;
-        };
-        let (generation, incarnation) = (GenerationId(generation), Incarnation(incarnation));
-        if hub.call(|core, _| core.node.replica().is_unseated(shard, generation, incarnation)) {
-            return StatusCode::CONFLICT;
+    let (roll_call, seating) = match numbers[..] {
+        [roll_call] => (roll_call, None),
+        [roll_call, shard, generation, incarnation] if shard <= u32::MAX.into() => {
+            let (generation, incarnation) = (GenerationId(generation), Incarnation(incarnation));
+            (roll_call, Some(Seating { shard: ShardId(shard as u32), generation, incarnation }))
         }
+        _ => return StatusCode::BAD_REQUEST,
+    };
+    let version = LimitsVersion { roll_call: RollCallId(roll_call), changed: Revision(changed) };
+    let is_seated = |Seating { shard, generation, incarnation }| {
+        let serving = status.serving.get();
+        serving.is_some_and(|(hub, ..)| {
+            !hub.call(|core, _| core.node.replica().is_unseated(shard, generation, incarnation))
+        })
+    };
+    if status.word.give(&Question { version, seating }, is_seated) {
+        StatusCode::NO_CONTENT
+    } else {
+        StatusCode::CONFLICT
     }
-    let roll_call = numbers.first().copied().map(RollCallId);
-    if status.word.give(Revision(changed), roll_call) { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }
 }
 
 /// Reads a whole generation from the disk, and lists each ledger's intact entries.

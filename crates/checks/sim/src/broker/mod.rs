@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use control::aside::Own;
 use lane::LaneConfig;
-use ledger::{BrokerRecord, Incarnation, Owner, ShardId};
+use ledger::{BrokerRecord, Incarnation, Owner, Revision, ShardId};
 use pulsar::{Input, Pulsar};
 use records::Change;
 use topics::admin;
@@ -107,6 +107,17 @@ impl Broker {
             is_unwell: self.record.as_ref().is_none_or(|record| record.leaving),
             is_throttling: self.threads.iter().any(|thread| thread.wiring.traffic.throttled_clients() > 0),
         }
+    }
+
+    pub fn has_heard_of_limits(&self, changed: Revision) -> bool {
+        self.threads.iter().all(|thread| thread.server.lane.limits_heard() >= changed)
+    }
+
+    /// The limits by which it could drop this shard's messages now, if there are any.
+    pub fn leased_limits(&self, env: &Env, shard: ShardId) -> Option<Revision> {
+        let wall = self.clock.read(env.now()).wall;
+        let mut lanes = self.threads.iter().map(|thread| &thread.server.lane);
+        Some(lanes.find(|lane| lane.has_lease_for(shard, wall))?.limits_heard())
     }
 
     pub fn ping_clients(&mut self, env: &mut Env) {
@@ -208,6 +219,9 @@ impl Broker {
         }
         let deadline = thread.end_turn(env, now);
         env.checker.on_flushed(thread.wiring.incarnation);
+        for shard in thread.server.lane.lost_shards() {
+            thread.wiring.process.seats.borrow_mut().forget(shard);
+        }
         // Simulated brokers cannot call each other.
         let relays: Vec<_> = thread.server.lane.relays().map(|(id, _)| id).collect();
         let deadline = if relays.is_empty() { deadline } else { now.time };

@@ -17,8 +17,9 @@ use pulsar_wire::{Command, Frame};
 use records::catalogue::Question;
 
 use super::process::Process;
-use crate::env::{Env, Moment};
+use crate::env::{Env, Event, Moment};
 use crate::host::Address;
+use crate::limits_lease::Step;
 use crate::metadata::{self, Caller, Inquiry};
 use crate::network::{Packet, Socket};
 use crate::scenario::Scenario;
@@ -273,7 +274,11 @@ impl Peers for Port<'_> {
         if matches!(request, MetaRequest::Swap(_)) {
             self.env.pass(Moment::SwapSent, address.host);
         }
-        metadata::ask(self.env, Caller { address, incarnation }, Inquiry::Broker(id, request.into()));
+        let caller = Caller { address, incarnation };
+        if self.wiring.process.seats.borrow_mut().intercept(&request) {
+            return self.env.agenda.after(Duration::ZERO, Event::Lease(Box::new(Step::Poll(caller, id))));
+        }
+        metadata::ask(self.env, caller, Inquiry::Broker(id, request.into()));
     }
 
     fn catalogue(&mut self, id: MetaId, question: Question) {

@@ -84,6 +84,8 @@ pub enum Fault {
     StrandOwner,
     MisleadRecovery,
     RivalRecoveries,
+    /// An operator sets the limits again, and waits until that is in force.
+    ChangeLimits,
 }
 
 /// A fault hits the broker or the storage node, whichever suits it.
@@ -299,6 +301,7 @@ impl World {
             Fault::RestoreMetadata if self.scenario.script.is_some() => return None,
             Fault::RestoreMetadata => self.back_up_metadata(),
             Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
+            Fault::ChangeLimits => self.change_limits()?,
             Fault::Meddle => self.meddle(broker)?,
             Fault::DeleteTopic => self.delete_topic(broker)?,
             Fault::StrandOwner => self.strand_owner()?,

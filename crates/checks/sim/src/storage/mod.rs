@@ -1,6 +1,7 @@
 //! A storage process: the real [`Node`] on a faulty disk, with its jobs run in any order, at any pace.
 
 mod inspection;
+mod limits_keeper;
 mod overlap;
 mod reconciling;
 
@@ -57,6 +58,8 @@ pub struct Storage {
     pub job_micros_max: u64,
     dice: Dice,
     process: Option<Process>,
+    /// It stands for a file that no fault harms.
+    limits_saved: Option<ledger::meta::LimitsVersion>,
 }
 
 struct Process {
@@ -69,6 +72,7 @@ struct Process {
     /// Sockets whose next frame is an append that the node has no room for.
     throttled: Vec<Socket>,
     word: Word,
+    limits: limits_keeper::LimitsKeeper,
     reconciling: Reconciling,
     /// The scrubs that an operator has asked for, with what each has found.
     scrubs: Vec<(Key, Option<Ranges>)>,
@@ -78,7 +82,17 @@ impl Storage {
     pub fn new(number: usize, mut dice: Dice, scenario: &Scenario) -> Self {
         let (clock, job_micros_max) = (Clock::new(&mut dice, scenario.has_skew), scenario.job_micros_max);
         let rack = scenario.layout.rack_of(number, scenario.all_storage_nodes());
-        Self { number, rack, clock, disk: Disk::default(), backup: None, job_micros_max, dice, process: None }
+        Self {
+            number,
+            rack,
+            clock,
+            disk: Disk::default(),
+            backup: None,
+            job_micros_max,
+            dice,
+            process: None,
+            limits_saved: None,
+        }
     }
 
     pub fn host(&self) -> Host {
@@ -129,6 +143,7 @@ impl Storage {
             sockets: BTreeSet::new(),
             throttled: Vec::new(),
             word: Word::default(),
+            limits: Default::default(),
             scrubs: Vec::new(),
             reconciling: Reconciling::new(self.host(), &seat, scenario),
         });

@@ -29,7 +29,7 @@ use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
 use crate::errands;
 use crate::failover::{Failover, Reason};
-use crate::limits::LimitsCheck;
+use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
 use crate::lookups::Lookups;
 use crate::port::{Input, Peers, Protocol};

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ledger::{Now, Revision, ShardId, WallTime};
 use topics::admin::{Outcome, RequestId};
 use topics::{BudgetStats, Censuses, DropCounts, Latencies, TopTen, TopicStats};
 
@@ -117,6 +118,17 @@ impl Lane {
     /// The `broker_url` of a location is only `host:port` here, and the protocol adds its scheme.
     pub fn admin_outcomes(&mut self) -> impl Iterator<Item = (RequestId, Outcome)> {
         self.shards.shared.outcomes.drain(..)
+    }
+
+    /// When a limit was last written, as far as the lane has heard.
+    pub fn limits_heard(&self) -> Revision {
+        self.limits.heard
+    }
+
+    /// Whether it serves this shard, and could drop its messages by those limits if the wall clock showed `wall`.
+    pub fn has_lease_for(&self, shard: ShardId, wall: WallTime) -> bool {
+        self.shards.table.get(shard).is_some_and(|owned| owned.open().is_some())
+            && self.shards.shared.policies.licence.allows(None, Now { wall, ..self.cluster.env.now })
     }
 
     /// A reason to stop the broker.

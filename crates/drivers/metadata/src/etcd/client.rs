@@ -137,8 +137,8 @@ impl Client {
 
     /// Keeps trying until it has noted that a node has saved this version of the limits.
     pub async fn note_limits_saved(&self, node: &str, version: LimitsVersion) -> Result<(), Fatal> {
-        let note = || self.transact(Txn::of([Op::put(key::limits_saved(node), &version.changed.0)]));
-        persist("noting that the limits are saved", note).await.map(drop)
+        let note = || crate::limits::note_saved(self, node, version);
+        persist("noting that the limits are saved", note).await
     }
 
     /// Passes a fatal error on to [`Self::fatal`].

@@ -1,0 +1,64 @@
+//! The calls by which a broker's [`Seats`] answer for etcd.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use control::lease::{Question, Seating, Seats, Tally};
+use ledger::meta::{LimitsVersion, MetaReply};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+pub struct SeatPolls {
+    thread: Handle,
+    seats: Mutex<Seats>,
+}
+
+impl SeatPolls {
+    /// The questions are asked on the calling thread.
+    pub fn new(seats: Seats) -> Self {
+        Self { thread: Handle::current(), seats: Mutex::new(seats) }
+    }
+
+    pub fn seats(&self) -> MutexGuard<'_, Seats> {
+        self.seats.lock().expect("a panic ends the process")
+    }
+
+    /// Answers as etcd would, if enough seats of every shard say that the limits are current.
+    pub fn ask(self: &Arc<Self>, reply: impl FnOnce(MetaReply) + Send + 'static) {
+        let polls = Arc::clone(self);
+        self.thread.spawn(async move {
+            let due = Instant::now() + Seats::PATIENCE;
+            if let Some(version) = polls.confirmed().await {
+                return reply(MetaReply::LimitsBySeats(version));
+            }
+            sleep_until(due).await;
+            reply(MetaReply::Unknown);
+        });
+    }
+
+    async fn confirmed(&self) -> Option<LimitsVersion> {
+        let mut poll = self.seats().poll()?;
+        let mut words = JoinSet::new();
+        for (name, address, question) in poll.questions.drain(..) {
+            let url = url_of(&address, question);
+            words.spawn(async move { transport::call::get(&url, Seats::PATIENCE).await.ok().map(|_| name) });
+        }
+        while let Some(word) = words.join_next().await {
+            if let Ok(Some(node)) = word
+                && let Tally::Confirmed(version) = self.seats().on_word(&mut poll, node)
+            {
+                return Some(version);
+            }
+        }
+        None
+    }
+}
+
+fn url_of(address: &str, question: Question) -> String {
+    let Question { version: LimitsVersion { roll_call, changed }, seating } = question;
+    let mut url = format!("http://{address}/limits/{}?{}", changed.0, roll_call.0);
+    if let Some(Seating { shard, generation, incarnation }) = seating {
+        url += &format!("&{}&{}&{}", shard.0, generation.0, incarnation.0);
+    }
+    url
+}
