@@ -5,7 +5,7 @@ use golden::Golden;
 use ledger::{GenerationId, LedgerId, Payload, Position, ShardId};
 
 use crate::deduplication::HashKey;
-use crate::entries::Chain;
+use crate::entries::Numbering;
 use crate::stored::{Header, Record, Spacing};
 
 #[test]
@@ -34,9 +34,9 @@ fn message_ids_and_key_slots() {
     let mut golden = Golden::new(METADATA, "clients");
     golden.heading("The ID of entry 9 of generation 5, among 1,024 shards");
     for (shard, ordinal) in [(0, 1), (7, 1), (7, 2), (1023, 100_000), (1023, 200_000)] {
-        let mut chain = Chain::default();
-        chain.set_tag(ordinal, ShardId(shard), 1024);
-        let id = chain.id_at(Position { generation: GenerationId(5), entry: 9 });
+        let mut numbering = Numbering::default();
+        numbering.set_tag(ordinal, ShardId(shard), 1024);
+        let id = numbering.id_at(Position { generation: GenerationId(5), entry: 9 });
         golden.value(
             format!("topic {ordinal} of shard {shard}"),
             format_args!("{:#x}:{}", id.ledger, id.entry),
@@ -46,20 +46,20 @@ fn message_ids_and_key_slots() {
     golden.value("dense", Spacing::Dense.number_of(9));
     golden.heading("The ledger number of topic 2 of shard 7, after one skip and after two");
     for generation in [GenerationId(4).after_loss(), GenerationId(3).after_loss().after_loss()] {
-        let mut chain = Chain::default();
-        chain.set_tag(2, ShardId(7), 1024);
+        let mut numbering = Numbering::default();
+        numbering.set_tag(2, ShardId(7), 1024);
         golden.value(
             format!("generation {generation}"),
-            format_args!("{:#x}", chain.ledger_number(generation)),
+            format_args!("{:#x}", numbering.ledger_number(generation)),
         );
     }
     golden.heading("The same for the second late topic of shard 7, without a skip and after one");
     for generation in [GenerationId(5), GenerationId(4).after_loss()] {
-        let mut chain = Chain::default();
-        chain.set_tag((1 << 32) + 1, ShardId(7), 1024);
+        let mut numbering = Numbering::default();
+        numbering.set_tag((1 << 32) + 1, ShardId(7), 1024);
         golden.value(
             format!("generation {generation}"),
-            format_args!("{:#x}", chain.ledger_number(generation)),
+            format_args!("{:#x}", numbering.ledger_number(generation)),
         );
     }
     golden.heading("The slot of a key, in a Key_Shared subscription");

@@ -98,7 +98,7 @@ impl Sizes {
     /// in format 2, each ledger's entries are taken to be alike, and to be single messages, until they are read.
     pub fn fit_to(&mut self, chain: &Chain, checkpoint: Offset) {
         let mut start = chain.base().offset;
-        if self.start() <= chain.start().offset && self.end() == checkpoint {
+        if self.start() <= chain.start() && self.end() == checkpoint {
             return;
         }
         *self = Self { fresh_from: checkpoint, standing: Standing::Unsaved, ..Self::default() };
@@ -116,7 +116,7 @@ impl Sizes {
     /// Panics unless it has a size for each of the chain's entries.
     pub fn check_invariants(&self, chain: &Chain) {
         assert!(
-            self.start() <= chain.start().offset && self.end() == chain.end(),
+            self.start() <= chain.start() && self.end() == chain.stored_end(),
             "{self:?} misses {chain:?}"
         );
         let mut end = self.start();

@@ -33,7 +33,7 @@ struct Needs<'a> {
 impl Sizes {
     /// Returns whether it has something new for the state ledger.
     pub fn tidy(&mut self, entries: &Entries, subscriptions: &[Box<Subscription>]) -> bool {
-        let start = entries.chain.start().offset;
+        let start = entries.chain.start();
         let is_loose =
             |span: &Span| span.end <= start || !matches!(span.detail, Detail::Summed(Sum { gaps: None, .. }));
         if self.fresh.is_empty() && !self.spans.iter().any(is_loose) {

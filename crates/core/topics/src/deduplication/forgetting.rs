@@ -176,7 +176,7 @@ impl Names {
 
     /// The id of the entry at `offset`, which retention may have deleted.
     pub fn id_of(&self, chain: &Chain, offset: Offset) -> Option<MessageId> {
-        if (chain.base().offset..chain.end()).contains(&offset) {
+        if (chain.base().offset..chain.stored_end()).contains(&offset) {
             return Some(chain.id(offset));
         }
         self.bygone.id_of(offset)

@@ -2,8 +2,11 @@
 
 mod bygone;
 mod chain;
+mod fetched;
 mod growth;
+mod ids;
 mod late;
+mod numbering;
 mod recovered;
 mod spacing;
 mod timeline;
@@ -13,9 +16,11 @@ use ledger::{AppendTime, Position, WallTime};
 use message::Metadata;
 
 pub use self::bygone::Bygone;
-pub use self::chain::{Chain, Link, Offset, Start, is_stand_in, position_of};
+pub use self::chain::{Chain, LedgerStart, Link, Offset};
+pub use self::fetched::Fetched;
 pub use self::growth::reserve_sparingly;
 pub use self::late::Late;
+pub use self::numbering::{Numbering, is_stand_in, position_of};
 pub use self::recovered::Recovered;
 pub use self::timeline::{Candidates, Timeline, tolerance_millis};
 pub use self::window::{CachedEntry, Summary, Window, body_of, metadata_of};
@@ -36,7 +41,7 @@ pub struct Entries {
     /// The state ledger's producer names and times account for every entry before this.
     pub checkpoint: Offset,
     /// Where the state ledger has the newest ledger begin. It shows whether a chain that is loaded has shifted.
-    pub anchor: Option<Start>,
+    pub anchor: Option<LedgerStart>,
 }
 
 fn is_early_chunk(metadata: &Metadata) -> bool {
@@ -97,11 +102,11 @@ impl Entries {
 
     /// Gives back what traffic has left allocated and empty, and thins the timeline.
     pub fn shrink(&mut self, now: WallTime) {
-        self.timeline.thin(self.chain.start().offset, now);
+        self.timeline.thin(self.chain.start(), now);
         self.recovered.retain(|end, appended| {
             let stored_by = self.timeline.stored_by(end.saturating_sub(1)).unwrap_or(appended);
             let tolerance = tolerance_millis(now.0.saturating_sub(stored_by.0));
-            end > self.chain.start().offset && stored_by.0.saturating_sub(appended.0) > tolerance
+            end > self.chain.start() && stored_by.0.saturating_sub(appended.0) > tolerance
         });
         self.tail.shrink();
     }

@@ -8,13 +8,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledger::log::{Log, Ticket};
-use ledger::{GenerationId, LedgerId, Now, WallTime};
+use ledger::{LedgerId, Now, WallTime};
 use records::SchemaVersion;
 
 use crate::api::admin::{Outcome, RequestId};
 use crate::api::{Address, ClientId, Event, Handle, Redeliver, SeekTarget, SendId};
 use crate::deduplication::{NameId, Stamp};
-use crate::entries::{Offset, Summary};
+use crate::entries::{LedgerStart, Offset, Summary};
 
 /// Numbers the appends and barriers that the topics have asked for. Once a confirmation has arrived, this broker is
 /// known to have owned the shard at some time after it was asked for. Tickets would not do: the next one cannot be
@@ -71,7 +71,7 @@ pub enum Action {
     /// Deletes a topic's old ledgers, now that the state ledger durably says that they are not needed.
     Trim {
         ledger: LedgerId,
-        keep_from: GenerationId,
+        keep_from: LedgerStart,
     },
     /// Serves a topic whose consumers now have usable permits.
     Wake(LedgerId),

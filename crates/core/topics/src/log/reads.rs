@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use ledger::LedgerId;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId, Span};
+use ledger::{LedgerId, Payload};
 
 use crate::api::admin::RequestId;
-use crate::entries::Offset;
+use crate::entries::{Fetched, Offset};
 use crate::shared::SubscriptionKey;
 
 /// Who waits for a read.
@@ -50,8 +50,11 @@ impl Reads {
         self.0.get_mut(&id)
     }
 
-    pub fn finish(&mut self, id: ReadId) -> Option<Read> {
-        self.0.remove(&id)
+    /// Ends a read, unless it has been cancelled, and gives each of its entries its offset.
+    pub fn finish(&mut self, id: ReadId, payloads: Vec<Payload>) -> Option<(Read, Fetched)> {
+        let read = self.0.remove(&id)?;
+        let fetched = Fetched::new(read.offset, payloads);
+        Some((read, fetched))
     }
 
     pub fn cancel(&mut self, id: ReadId, log: &mut impl Log) {

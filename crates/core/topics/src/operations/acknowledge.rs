@@ -45,7 +45,7 @@ fn apply_ack(
         Err(fault) => return Err(refuse(shard, address, fault, cx)),
     };
     cx.shared.stats.acks += entries.len() as u64;
-    let (durable, has_work) = (subscription.durable, subscription.oldest_unsent() < chain.end());
+    let (durable, has_work) = (subscription.durable, subscription.oldest_unsent() < chain.readable_end());
     if durable {
         shard.writer.touch(key.ledger, cx.now);
     }
@@ -122,7 +122,7 @@ pub fn redeliver(
 ) {
     let Some(key) = cx.shared.attachments.subscription_of(handle) else { return };
     let (subscription, chain) = shard.table.subscription(key);
-    let offsets = request.ids.iter().filter_map(|id| chain.find(id.ledger, id.entry).ok());
+    let offsets = request.ids.iter().filter_map(|id| chain.find(*id).ok());
     let offsets: Vec<_> = offsets.collect();
     let oldest = offsets.iter().min().copied();
     let offsets = (!request.ids.is_empty()).then_some(offsets);

@@ -212,7 +212,7 @@ pub fn add_consumer(
         epoch: consumer.epoch,
         is_durable: subscription.durable,
         is_alone: subscription.consumers.is_empty() && !subscription.attendance.is_awaited(cx.now.time),
-        end: chain.end(),
+        end: chain.stored_end(),
     };
     subscription.quirks.on_join(&mut consumer.quirks, joining, cx.now.time);
     subscription.attach(consumer, kind);
@@ -314,9 +314,9 @@ fn admit(
 fn start_of(request: &ConsumerOptions, topic: &Topic) -> Offset {
     let chain = &topic.entries.chain;
     match request.start {
-        StartAt::Id(id) => chain.offset_from(id.ledger, id.entry),
-        StartAt::Earliest => chain.start().offset,
+        StartAt::Id(id) => chain.offset_from(id),
+        StartAt::Earliest => chain.start(),
         StartAt::Latest if request.durable => bookmarks::latest(topic, &request.subscription),
-        StartAt::Latest => chain.end(),
+        StartAt::Latest => chain.stored_end(),
     }
 }

@@ -147,7 +147,7 @@ pub fn admit_producer(
     if let Some(name) = request.initial_subscription.as_deref()
         && shard.table[ledger].subscriptions.named(name).is_none()
     {
-        let start = shard.table[ledger].entries.chain.start().offset;
+        let start = shard.table[ledger].entries.chain.start();
         create::create_subscription(shard, ledger, name, true, start, cx);
     }
     let is_doubtful =

@@ -67,7 +67,10 @@ pub fn set(
 /// Where a durable subscription of this name starts, if it is made now and asks for the latest.
 pub fn latest(topic: &Topic, name: &str) -> Offset {
     let chain = &topic.entries.chain;
-    topic.places.get(key_of(name)).map_or(chain.end(), |it| it.floor.clamp(chain.start().offset, chain.end()))
+    topic
+        .places
+        .get(key_of(name))
+        .map_or(chain.stored_end(), |it| it.floor.clamp(chain.start(), chain.stored_end()))
 }
 
 /// Forgets the bookmark of a subscription that is being made or deleted.

@@ -57,7 +57,7 @@ pub fn create_subscription(
     let id = topic.subscriptions.next_id();
     // On a non-persistent topic, a consumer gets only what is published while it is there.
     let (durable, start) =
-        if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.end()) };
+        if topic.name.is_persistent() { (durable, start) } else { (false, topic.entries.chain.stored_end()) };
     let mut subscription = Subscription::new(id, name.into(), durable);
     subscription.reset(start);
     subscription.quirks.on_creation();

@@ -72,7 +72,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
     }
     cx.shared.budgets.effort.spend(|| topic.name.namespace(), steps);
     if topic.producers.intake == Intake::Closed {
-        topic.subscriptions.announce_end(topic.entries.chain.end(), cx.events);
+        topic.subscriptions.announce_end(topic.entries.chain.stored_end(), cx.events);
     }
     if has_expired_any {
         shard.writer.touch(ledger, cx.now);

@@ -32,7 +32,7 @@ pub fn carry_out(
     let place = reader.and_then(|reader| topic.places.get(reader));
     let floor = subscription.map(|it| it.cursor.floor()).or(place.map(|it| it.floor));
     if request == Relayed::LastId {
-        let floor = floor.unwrap_or(topic.entries.chain.end());
+        let floor = floor.unwrap_or(topic.entries.chain.stored_end());
         return Ok(Some(Outcome::LastId(questions::last_id_of(topic, floor, reader, cx.log))));
     }
     kept_start::check_room(topic, reader, cx.shared)?;
@@ -52,7 +52,7 @@ pub fn carry_out(
                 ledger,
                 name,
                 false,
-                floor.clamp(chain.start().offset, chain.end()),
+                floor.clamp(chain.start(), chain.stored_end()),
                 cx,
             )
         }
@@ -132,8 +132,8 @@ fn note_late_ack(shard: &mut Shard, address: Address, ack: &Ack, cx: &mut Contex
         let chain = &topic.entries.chain;
         // After a seek, it is acking what it had from before.
         if let Some(place) = topic.places.edit(reader).filter(|place| place.asked.is_some())
-            && chain.find(id.ledger, id.entry) == Ok(place.floor)
-            && !chain.is_foreign(id.ledger)
+            && chain.find(*id) == Ok(place.floor)
+            && !chain.is_foreign(*id)
             && is_whole
             && unacked.is_empty()
         {

@@ -16,7 +16,7 @@ use crate::shared::Context;
 use crate::stored::Record;
 
 pub fn mark(shard: &Shard, topic: &TopicName, log: &impl Log) -> Mark {
-    let end = shard.table.find(topic).map_or(0, |ledger| shard.table[ledger].entries.chain.end());
+    let end = shard.table.find(topic).map_or(0, |ledger| shard.table[ledger].entries.chain.stored_end());
     Mark { generation: log.open_generation(), changes: shard.changes.count, end }
 }
 

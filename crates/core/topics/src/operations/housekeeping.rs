@@ -131,7 +131,7 @@ impl Housekeeper {
             save_postponed(shard, ledger, cx);
             let topic = &mut shard.table[ledger];
             let between = Elapsed { since_start: elapsed, since_end };
-            topic.producers.names.begin_review(between, topic.entries.chain.end(), &cx.shared.tuning);
+            topic.producers.names.begin_review(between, topic.entries.chain.stored_end(), &cx.shared.tuning);
             if !review_names(shard, ledger, quota, cx) {
                 self.unreviewed.push_back(ledger);
             }
@@ -141,7 +141,7 @@ impl Housekeeper {
                 retention::apply_ttl(shard, ledger, cx);
                 retention::limit_backlog(shard, ledger, policy, cx);
                 expired_bytes += retention::apply_retention(shard, ledger, policy, cx);
-                overdue_bytes += overdue(&shard.table[ledger], policy, self.opened.0, open_for, cx.now.wall);
+                overdue_bytes += overdue(&shard.table[ledger], policy, cx.log, open_for, cx.now.wall);
             }
             count.visit(&mut shard.table[ledger], cx.shared);
         }

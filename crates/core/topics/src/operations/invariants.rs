@@ -47,7 +47,7 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     let (mut consumers, mut present) = (0, Clients::NONE);
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {
         present = present.and(topic.attendance.present());
-        if topic.entries.checkpoint == topic.entries.chain.end() {
+        if topic.entries.checkpoint == topic.entries.chain.stored_end() {
             topic.sizes.check_invariants(&topic.entries.chain);
         }
         totals.name_bytes += topic.producers.names.recount_bytes();

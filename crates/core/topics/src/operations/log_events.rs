@@ -60,7 +60,7 @@ pub fn on_confirmed(
                 seek::seek(shard, address, handle, request_id, asked.0, cx)
             }
             Action::Redeliver(handle, request) => acknowledge::redeliver(shard, handle, &request, cx),
-            Action::Trim { ledger, keep_from } => cx.log.trim(ledger, keep_from),
+            Action::Trim { ledger, keep_from } => keep_from.delete_before(ledger, cx.log),
             Action::Outcome(id, outcome) => cx.shared.outcomes.push((id, outcome)),
             Action::Deleted(ledger) => shard.table[ledger].life = Life::Deleted,
             Action::Terminated(ledger) => operator::terminated(shard, ledger),
@@ -85,19 +85,19 @@ pub fn on_read(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     // The answer may have been on its way when the read was cancelled.
-    let Some(read) = shard.reads.finish(id) else { return };
+    let Some((read, fetched)) = shard.reads.finish(id, payloads) else { return };
     match read.reader {
-        Reader::StateLoader => phase.on_state_read(shard, &read, payloads, cx),
-        Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, read.offset, payloads, cx),
-        Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, &read, payloads))),
+        Reader::StateLoader => phase.on_state_read(shard, &read, fetched, cx),
+        Reader::Replay(ledger) => phase.on_tail_read(shard, ledger, fetched, cx),
+        Reader::Operator(id) => cx.shared.outcomes.push((id, peek::peeked(shard, read.span.ledger, fetched))),
         Reader::Subscription(key) => {
             let topic = &mut shard.table[key.ledger];
             let subscription = topic.subscriptions.with_id(key.id).expect("a removal cancels the reads");
             let will_ack = subscription.durable && !subscription.seek.is_under_way();
-            let offsets = read.offset..read.offset + payloads.len() as u64;
+            let offsets = fetched.offsets();
             let fetcher = subscription.dispatcher.fetchers_mut().find(|fetcher| fetcher.awaits(id));
             let fetcher = fetcher.expect("a read that is given up is cancelled");
-            fetcher.on_read(read.offset, payloads, cx.shared);
+            fetcher.on_read(fetched, cx.shared);
             if will_ack {
                 topic.sizes.learn(&offsets, &fetcher.window);
             }

@@ -97,7 +97,7 @@ fn apply_verb(
         Verb::PeekId(at) => {
             let ledger = ledger?;
             let chain = &shard.table[ledger].entries.chain;
-            let offset = chain.find(at.ledger, at.entry).ok().filter(|_| !chain.is_foreign(at.ledger));
+            let offset = chain.find(at).ok().filter(|_| !chain.is_foreign(at));
             return Ok(peek::peek(shard, id, ledger, offset, cx));
         }
         Verb::PeekUnacked { name, nth } => {
@@ -114,8 +114,8 @@ fn apply_verb(
         Verb::SeekId { name, id: to, unacked } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let chain = &shard.table[key.ledger].entries.chain;
-            let offset = place_of(to, chain)?.min(asked_end.max(chain.start().offset));
-            let is_there = chain.find(to.ledger, to.entry) == Ok(offset);
+            let offset = place_of(to, chain)?.min(asked_end.max(chain.start()));
+            let is_there = chain.find(to) == Ok(offset);
             seek::move_cursor(
                 shard,
                 key,
@@ -139,7 +139,7 @@ fn apply_verb(
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
-            let end = subscription.cursor.after_unacked(entries).min(chain.end()).min(asked_end);
+            let end = subscription.cursor.after_unacked(entries).min(chain.readable_end()).min(asked_end);
             skip_to(shard, key, end, cx);
         }
         Verb::Unsubscribe { name, force } => {
@@ -158,10 +158,10 @@ fn apply_verb(
 
 /// Another topic's id says nothing of this one's messages, and taking it at its word would skip some, if it has any.
 fn place_of(id: MessageId, chain: &Chain) -> Result<Offset, Outcome> {
-    if chain.names_another_topic(id.ledger) && !chain.links().is_empty() {
+    if chain.names_another_topic(id) && !chain.links().is_empty() {
         return Err(Outcome::Refused(format!("{id} is the id of a message in another topic or partition")));
     }
-    Ok(chain.offset_from(id.ledger, id.entry))
+    Ok(chain.offset_from(id))
 }
 
 fn key_of(shard: &Shard, ledger: LedgerId, name: &str) -> Result<SubscriptionKey, Outcome> {

@@ -1,13 +1,13 @@
 //! Showing an operator one entry, without moving any cursor.
 
+use ledger::LedgerId;
 use ledger::log::Log;
 use ledger::protocol::Class;
-use ledger::{LedgerId, Payload};
 
 use crate::api::Events;
 use crate::api::admin::{Outcome, RequestId};
-use crate::entries::Offset;
-use crate::log::{Read, Reader};
+use crate::entries::{Fetched, Offset};
+use crate::log::Reader;
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -20,7 +20,7 @@ pub fn peek(
     cx: &mut Context<impl Log, impl Events>,
 ) -> Option<Outcome> {
     let chain = &shard.table[ledger].entries.chain;
-    let Some(offset) = offset.filter(|&offset| offset < chain.end()) else {
+    let Some(offset) = offset.filter(|&offset| offset < chain.stored_end()) else {
         return Some(Outcome::NoEntry);
     };
     let span = chain.span(ledger, offset..offset + 1, cx.shared.tuning.read_bytes);
@@ -29,10 +29,10 @@ pub fn peek(
 }
 
 /// The answer, once the read has returned.
-pub fn peeked(shard: &Shard, read: &Read, payloads: Vec<Payload>) -> Outcome {
-    match payloads.into_iter().next().filter(|payload| !payload.bytes.is_empty()) {
-        Some(payload) => {
-            Outcome::Entry(shard.table[read.span.ledger].entries.chain.id(read.offset), payload.bytes)
+pub fn peeked(shard: &Shard, ledger: LedgerId, mut fetched: Fetched) -> Outcome {
+    match fetched.next().filter(|(_, payload)| !payload.is_lost()) {
+        Some((offset, payload)) => {
+            Outcome::Entry(shard.table[ledger].entries.chain.id(offset), payload.bytes)
         }
         None => Outcome::NoEntry,
     }

@@ -27,7 +27,7 @@ pub fn flow(
 
 fn wake_if_behind(shard: &mut Shard, key: SubscriptionKey) {
     let (subscription, chain) = shard.table.subscription(key);
-    if subscription.oldest_unsent() < chain.end() {
+    if subscription.oldest_unsent() < chain.readable_end() {
         shard.agenda.wake(key.ledger);
     }
 }

@@ -103,7 +103,7 @@ pub fn publish(
                                    send the whole message again";
                     return fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx);
                 }
-                uploads.track_from(topic.entries.chain.end());
+                uploads.track_from(topic.entries.chain.stored_end());
                 uploads.append(piece, sender);
             }
             if let Some(uploads) = &mut topic.producers.uploads
@@ -291,7 +291,7 @@ pub fn published(
     topic.meter.totals.bytes_in += body.bytes.len() as u64;
     topic.producers.names.store(
         publish.name,
-        topic.entries.chain.end(),
+        topic.entries.chain.stored_end(),
         publish.stamp,
         &body,
         summary.messages(),
@@ -378,7 +378,7 @@ pub fn fail_send(
 /// The planted bug: shows an entry under the id that it will probably get.
 fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<impl Log, impl Events>) {
     let topic = &shard.table[ledger];
-    let last = topic.entries.chain.id_before(topic.entries.chain.end());
+    let last = topic.entries.chain.id_before(topic.entries.chain.stored_end());
     let id = MessageId { entry: last.entry + 4, ..last };
     let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
     for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {

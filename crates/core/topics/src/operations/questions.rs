@@ -1,6 +1,5 @@
 //! A consumer's questions: where its topic ends, and how the broker sees it.
 
-use ledger::Position;
 use ledger::log::Log;
 
 use crate::api::{Address, ConsumerStats, Event, Events, Handle, LastId, MessageId, Request, StartAt};
@@ -33,7 +32,8 @@ pub fn last_message_id(
 /// Where a topic ends, for a subscription with this floor.
 pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: &impl Log) -> LastId {
     let chain = &topic.entries.chain;
-    let end = end_before_lost(topic, log);
+    // A reader would wait for ever for entries that an operator has given up.
+    let end = chain.end_before_lost(topic.whole_end(), topic.ledger, log);
     let id = chain.id_before(end);
     let batch_size =
         topic.entries.last_batch_size.filter(|_| id != MessageId::EARLIEST && end == topic.whole_end());
@@ -42,7 +42,7 @@ pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: 
     // Go's reader that has once sought to a time takes the cursor for its start, although it has sought to an id since.
     // Unless it is inclusive, it then sees no message if the cursor is in the last entry, so there none may follow.
     if let Some(&Place { asked: Some(StartAt::Id(sought)), sought_index: Some(index), .. }) = place
-        && let Ok(offset) = chain.find(sought.ledger, sought.entry)
+        && let Ok(offset) = chain.find(sought)
         && (offset + 1 < end
             || (sought == id && end == topic.whole_end() && index + 1 == batch_size.unwrap_or(1)))
     {
@@ -57,20 +57,6 @@ pub fn last_id_of(topic: &Topic, floor: Offset, reader: Option<ReaderKey>, log: 
     });
     let acked_through = if has_taken_all { id } else { chain.id_before(floor.min(end)) };
     LastId { id, batch_size, partition, acked_through, sought_index: None }
-}
-
-/// Leaves out the last entries if an operator has given them up, since a reader would wait for them for ever.
-fn end_before_lost(topic: &Topic, log: &impl Log) -> Offset {
-    let (chain, closed) = (&topic.entries.chain, log.closed());
-    let mut end = topic.whole_end();
-    while end > chain.start().offset {
-        let Position { generation, entry } = chain.position(end - 1);
-        let record = closed.binary_search_by_key(&generation, |it| it.id).ok().map(|index| &closed[index]);
-        let ranges = record.and_then(|record| record.lost.get(&topic.ledger));
-        let Some(lost) = ranges.into_iter().flatten().find(|lost| lost.contains(&entry)) else { break };
-        end -= entry + 1 - lost.start;
-    }
-    end
 }
 
 /// Tells a consumer how the broker sees it.
@@ -90,7 +76,7 @@ pub fn consumer_stats(
         permits: consumer.permits.total().max(0).cast_unsigned(),
         unacked: subscription.unacked_by(consumer),
         is_blocked: consumer.is_blocked(),
-        backlog: subscription.cursor.backlog(chain.end()),
+        backlog: subscription.cursor.backlog(chain.stored_end()),
     };
     cx.events.emit(consumer.address, Event::Stats(request_id, Ok(stats)));
 }

@@ -82,8 +82,8 @@ pub fn note_ack(
         // Its subscription takes no note of an ack for what it had before its return.
         for EntryPart { id, unacked } in ack.entries.iter().flatten() {
             if let Some(id) = entries.chain.meant_by_ack(*id, ack.is_cumulative)
-                && let Ok(offset) = entries.chain.find(id.ledger, id.entry)
-                && !entries.chain.is_foreign(id.ledger)
+                && let Ok(offset) = entries.chain.find(id)
+                && !entries.chain.is_foreign(id)
                 && places
                     .get(reader)
                     .is_some_and(|it| it.floor == offset || (ack.is_cumulative && it.floor < offset))
@@ -106,8 +106,8 @@ pub fn note_queued(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let Topic { entries, places, .. } = &mut shard.table[ledger];
-    if let Ok(offset) = entries.chain.find(last.ledger, last.entry)
-        && !entries.chain.is_foreign(last.ledger)
+    if let Ok(offset) = entries.chain.find(last)
+        && !entries.chain.is_foreign(last)
         && let Some(place) = places.edit(reader).filter(|it| it.asked.is_some() && it.subscription.is_none())
     {
         place.floor = place.floor.max(offset + 1);
@@ -149,7 +149,7 @@ pub fn note_all_given_back(
     let Some(place) = place.and_then(|reader| places.get_mut(reader)) else { return };
     place.nacks.epoch = epoch;
     if subscription.consumers.active() == Some(handle) && place.nacks.awaited.is_some() {
-        subscription.begin_earlier(place.floor.max(entries.chain.start().offset));
+        subscription.begin_earlier(place.floor.max(entries.chain.start()));
         edit_places(shard, key, |it| it.handle == handle, cx, Place::start_at);
     }
 }
@@ -191,7 +191,7 @@ pub fn note_seek(
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let (start, now) = (shard.table[ledger].entries.chain.start().offset, cx.now.time);
+    let (start, now) = (shard.table[ledger].entries.chain.start(), cx.now.time);
     let Some(place) = shard.table[ledger].places.edit(reader) else { return };
     let own = known.filter(|&(id, _)| place.may_seek_by_itself(id, start, now));
     // Only the first of a run is noted, so that a reader which keeps seeking onwards is not taken for its client for ever.

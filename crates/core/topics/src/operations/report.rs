@@ -2,9 +2,7 @@
 
 use ledger::LedgerId;
 
-use crate::api::admin::{
-    ClientReport, ConsumerReport, LedgerReport, ProducerReport, SubscriptionReport, TopicReport,
-};
+use crate::api::admin::{ClientReport, ConsumerReport, ProducerReport, SubscriptionReport, TopicReport};
 use crate::api::{Handle, MessageId};
 use crate::shard::Shard;
 use crate::shared::Shared;
@@ -30,17 +28,6 @@ fn client_report(handle: Handle, is_short: bool, shared: &Shared) -> ClientRepor
 /// Lists only the first producer, or the first consumer of each subscription, if all of them would be too large.
 pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     let topic = &shard.table[ledger];
-    let mut start = topic.entries.chain.start().offset;
-    let ledgers = topic.entries.chain.links().iter().map(|link| {
-        let entries = link.end.saturating_sub(start);
-        start += entries;
-        LedgerReport {
-            generation: link.generation,
-            number: topic.entries.chain.ledger_number(link.generation),
-            entries,
-            bytes: link.bytes,
-        }
-    });
     let handle_of = |address| shard.roster.get(address).expect("a name's producer is attached");
     let producers =
         topic.producers.names.attached().map(|(address, name)| weigh(handle_of(address), &name.text, shared));
@@ -52,7 +39,7 @@ pub fn report(shard: &Shard, ledger: LedgerId, shared: &Shared) -> TopicReport {
     TopicReport {
         totals: topic.meter.totals,
         rates: topic.meter.rates,
-        ledgers: ledgers.collect(),
+        ledgers: topic.entries.chain.report(),
         last: last.map(|id| (id, topic.entries.last_batch_size)),
         unacked_max: topic.subscriptions.own_unacked_max,
         exclusive_epoch: topic.producers.exclusive_epoch,
@@ -103,7 +90,7 @@ impl Subscription {
             dropped: self.drops(),
             rate: self.delivered.rate,
             oldest_stored_at: topic.entries.timeline.stored_at(self.cursor.floor()),
-            delayed: self.dispatcher.delayed().min(self.cursor.backlog(chain.end())),
+            delayed: self.dispatcher.delayed().min(self.cursor.backlog(chain.stored_end())),
             acked_through: chain.id_before(self.cursor.floor()),
             acked_ranges: self.cursor.ranges() as u64,
             consumers: self

@@ -3,13 +3,13 @@
 //! A trim is recorded in the same commit as the cursors and the checkpoint that allow it, and the
 //! ledgers are deleted only once that is confirmed. So no successor can need what is gone.
 
+use ledger::LedgerId;
 use ledger::log::Log;
-use ledger::{GenerationId, LedgerId};
 use records::Retention;
 
 use super::{detach, peek};
 use crate::api::{DropReason, Events};
-use crate::entries::{Offset, Start};
+use crate::entries::{LedgerStart, Offset};
 use crate::log::Action;
 use crate::shard::Shard;
 use crate::shared::Context;
@@ -83,9 +83,9 @@ pub fn limit_backlog(
 
 /// Acks whole closed ledgers. Readers are spared: they may see whatever the retention keeps.
 fn skip_backlog(shard: &mut Shard, ledger: LedgerId, limit: u64, cx: &mut Context<impl Log, impl Events>) {
-    let open = cx.log.open_generation();
+    let closed_end = shard.table[ledger].entries.chain.closed_end(cx.log);
     let end_of = |topic: &Topic, each: &Subscription| {
-        if each.durable { topic.excess_end(&each.cursor, limit, open) } else { 0 }
+        if each.durable { topic.excess_end(&each.cursor, limit, closed_end) } else { 0 }
     };
     drop_unacked(shard, ledger, DropReason::BacklogLimit, end_of, cx);
 }
@@ -100,22 +100,21 @@ pub fn apply_retention(
 ) -> u64 {
     tidy_uploads(shard, ledger, retention, cx);
     let start = expired_start(&shard.table[ledger], retention, cx.now.wall);
-    if start > shard.table[ledger].entries.chain.start().offset {
+    if start > shard.table[ledger].entries.chain.start() {
         probe::reached("retention: a topic's start moves");
         let_go_before(shard, ledger, start, cx);
         shard.table[ledger].entries.chain.start_at(start);
         shard.writer.record(ledger, &Record::Entries(EntriesRecord::StartsAt(start)), cx.now);
     }
     let topic = &shard.table[ledger];
-    let last_closed = cx.log.closed().last().map_or(GenerationId(0), |generation| generation.id);
     let links = topic.entries.chain.links();
     let expired = expired_links(topic, retention, cx.now.wall);
-    let closed = links[..expired].partition_point(|link| link.generation <= last_closed);
-    let open = links.last().filter(|link| link.generation > last_closed);
+    let closed = links[..expired].partition_point(|link| !link.is_open(cx.log));
+    let open = links.last().filter(|link| link.is_open(cx.log));
     let wants_roll = closed < expired || open.is_some_and(|open| is_outgrown(open, retention));
     let expired_bytes = open.filter(|_| wants_roll).map_or(0, |open| open.bytes.max(1));
     if let Some(last) = links[..closed].last() {
-        trim(shard, ledger, Start { generation: last.generation.next(), offset: last.end }, cx);
+        trim(shard, ledger, last.next_start(), cx);
     }
     expired_bytes
 }
@@ -133,7 +132,7 @@ fn tidy_uploads(
     }
     let unwanted_end = unwanted_end(topic, retention, cx.now.wall);
     let uploads = topic.producers.uploads.get_or_insert_default();
-    if uploads.tidy(topic.entries.chain.start().offset, unwanted_end, &cx.shared.tuning, cx.now.time) {
+    if uploads.tidy(topic.entries.chain.start(), unwanted_end, &cx.shared.tuning, cx.now.time) {
         shard.writer.touch(ledger, cx.now);
     }
     topic.settle_uploads(&mut cx.shared.budgets);
@@ -157,7 +156,7 @@ fn let_go_before(
     shard.writer.touch(ledger, cx.now);
 }
 
-fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl Log, impl Events>) {
+fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Context<impl Log, impl Events>) {
     probe::reached("retention: a chain is trimmed");
     let_go_before(shard, ledger, start.offset, cx);
     let topic = &mut shard.table[ledger];
@@ -170,5 +169,5 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: Start, cx: &mut Context<impl
     shard.writer.record(ledger, &Record::trimmed(start), cx.now);
     shard.writer.release_closed(cx.log);
     peek::cancel_peeks(shard, ledger, cx);
-    shard.writer.when_durable(Action::Trim { ledger, keep_from: start.generation });
+    shard.writer.when_durable(Action::Trim { ledger, keep_from: start });
 }

@@ -105,8 +105,8 @@ pub fn seek_entry(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     let (subscription, chain) = shard.table.subscription(key);
-    let offset = chain.offset_from(part.id.ledger, part.id.entry);
-    let is_there = chain.find(part.id.ledger, part.id.entry) == Ok(offset);
+    let offset = chain.offset_from(part.id);
+    let is_there = chain.find(part.id) == Ok(offset);
     let unacked = if is_there { part.unacked.as_slice() } else { &[] };
     subscription.seek.end();
     move_knowingly(shard, key, offset, unacked, asker, Some((part.id, index)), cx);
@@ -178,7 +178,7 @@ fn tells_of_its_end(
     let topic = &shard.table[key.ledger];
     let Some(place) = reader.and_then(|reader| topic.places.get(reader)) else { return false };
     // A part grants nothing after a seek that it has made by itself.
-    !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start().offset, now))
+    !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start(), now))
 }
 
 /// An application that seeks to its topic's start asks for whatever is left, so it is refused only if nothing is.
@@ -193,7 +193,7 @@ fn check_expiry(
     topic.review_ttl(&cx.shared.policies);
     let is_operator = matches!(asker, Asker::Operator(id) if !Errands::is_errand(id));
     let chain = &topic.entries.chain;
-    if !is_operator && offset == chain.start().offset && topic.expired_end(cx.now.wall) < chain.end() {
+    if !is_operator && offset == chain.start() && topic.expired_end(cx.now.wall) < chain.readable_end() {
         return Ok(());
     }
     let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);
@@ -257,7 +257,7 @@ fn move_knowingly(
     }
     let (subscription, chain) = shard.table.subscription(key);
     subscription.reset(offset);
-    subscription.quirks.on_seek(offset, chain.end());
+    subscription.quirks.on_seek(offset, chain.stored_end());
     if !unacked.is_empty() {
         subscription.ack(offset, unacked);
     }

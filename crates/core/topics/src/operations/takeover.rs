@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use ledger::log::Log;
 use ledger::meta::Cause;
 use ledger::protocol::Class;
-use ledger::{LedgerId, Payload, Time};
+use ledger::{LedgerId, Time};
 
 use crate::api::Events;
 use crate::backlog::Size;
-use crate::entries::{Offset, body_of, metadata_of};
+use crate::entries::{Fetched, Offset, body_of, metadata_of};
 use crate::log::{Read, Reader};
 use crate::places::PLACE_BYTES;
 use crate::settings::{RETURN_AFTER_TAKEOVER, TIMER_RESOLUTION};
@@ -41,8 +41,7 @@ pub enum Phase {
 /// The entries that have been read and not yet replayed. A topic has one read's at most.
 #[derive(Debug, Default)]
 pub struct Tails {
-    /// Each with the offset of its first.
-    waiting: VecDeque<(LedgerId, Offset, VecDeque<Payload>)>,
+    waiting: VecDeque<(LedgerId, Fetched)>,
     /// When to go on with them, once a turn has had no steps left.
     resume_at: Option<Time>,
 }
@@ -54,9 +53,9 @@ impl Tails {
             return;
         }
         self.resume_at = None;
-        while let Some((ledger, offset, payloads)) = self.waiting.front_mut() {
+        while let Some((ledger, fetched)) = self.waiting.front_mut() {
             let topic = &mut shard.table[*ledger];
-            while let Some(payload) = payloads.front() {
+            while let Some((offset, payload)) = fetched.peek() {
                 let (appended, body) = (payload.time, body_of(payload.clone()));
                 let metadata = metadata_of(&body);
                 if metadata.compression != 0
@@ -69,15 +68,14 @@ impl Tails {
                     self.resume_at = Some(cx.now.time + TIMER_RESOLUTION);
                     return;
                 }
-                topic.entries.replay(*offset, appended, &metadata);
+                topic.entries.replay(offset, appended, &metadata);
                 topic.sizes.push(Size::new(metadata.batch_size.unwrap_or(1), body.bytes.len()));
-                topic.producers.names.replay(*offset, &metadata, &body);
-                topic.note_chunk(*offset, &metadata);
-                payloads.pop_front();
-                *offset += 1;
+                topic.producers.names.replay(offset, &metadata, &body);
+                topic.note_chunk(offset, &metadata);
+                fetched.next();
             }
             shard.writer.touch(topic.ledger, cx.now);
-            replay_from(shard, *ledger, *offset, cx);
+            replay_from(shard, *ledger, fetched.offsets().end, cx);
             self.waiting.pop_front();
         }
     }
@@ -96,30 +94,29 @@ impl Phase {
         &mut self,
         shard: &mut Shard,
         read: &Read,
-        payloads: Vec<Payload>,
+        fetched: Fetched,
         cx: &mut Context<impl Log, impl Events>,
     ) {
         let Phase::Loading(loader) = self else { return };
-        match loader.on_read(read, payloads, &mut shard.reads, cx) {
+        match loader.on_read(read, fetched, &mut shard.reads, cx) {
             Ok(()) => self.advance(shard, cx),
             Err(error) => self.fail(shard, &error, cx.log),
         }
     }
 
-    /// Takes a topic's entries from `first` on, which lie beyond its checkpoint.
+    /// Takes a topic's entries that lie beyond its checkpoint.
     pub fn on_tail_read(
         &mut self,
         shard: &mut Shard,
         ledger: LedgerId,
-        first: Offset,
-        payloads: Vec<Payload>,
+        fetched: Fetched,
         cx: &mut Context<impl Log, impl Events>,
     ) {
         probe::reached("takeover: a tail is replayed");
         let Phase::Replaying(tails) = self else {
             unreachable!("a shard replays until all its tails have come")
         };
-        tails.waiting.push_back((ledger, first, payloads.into()));
+        tails.waiting.push_back((ledger, fetched));
         self.advance(shard, cx);
     }
 
@@ -229,8 +226,8 @@ impl Phase {
 
 fn replay_from(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &mut Context<impl Log, impl Events>) {
     let chain = &shard.table[ledger].entries.chain;
-    if offset < chain.end() {
-        let span = chain.span(ledger, offset..chain.end(), cx.shared.tuning.read_bytes);
+    if offset < chain.stored_end() {
+        let span = chain.span(ledger, offset..chain.stored_end(), cx.shared.tuning.read_bytes);
         shard.reads.start(Reader::Replay(ledger), offset, span, Class::Tail, cx.log);
     }
 }
@@ -255,13 +252,9 @@ fn open_names(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 fn forget_lost_entries(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     shard.writer.replace_lost(cx.log, cx.now.time);
     for generation in cx.log.closed() {
-        for (&ledger, lost) in &generation.lost {
+        for &ledger in generation.lost.keys() {
             let Some(topic) = shard.table.get_mut(ledger) else { continue };
-            let link = topic.entries.chain.links().iter().find(|link| link.generation == generation.id);
-            let Some((link, extent)) = link.zip(generation.ledgers.get(&ledger)) else { continue };
-            let first = link.end - extent.entries;
-            let lost: Vec<_> =
-                lost.iter().map(|entries| first + entries.start..first + entries.end).collect();
+            let Some(lost) = topic.entries.chain.lost_in(generation, ledger) else { continue };
             topic.producers.names.forget_lost(&lost);
             if let Some((uploads, last)) = topic.producers.uploads.as_mut().zip(lost.last()) {
                 uploads.forget_lost(last.end);

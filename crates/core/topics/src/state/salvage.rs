@@ -279,18 +279,18 @@ pub fn link_chains(table: &mut Table, closed: &[ClosedGeneration], namer: LostTo
     for topic in table.iter_mut().filter(|topic| !(is_whole && fits(topic))) {
         tracing::warn!(topic = %topic.name, "its subscriptions go back to the start");
         topic.entries.chain.start_at(0);
-        topic.entries.checkpoint = topic.entries.chain.end();
+        topic.entries.checkpoint = topic.entries.chain.stored_end();
         topic.entries.anchor = None;
         topic.sizes = Default::default();
         topic.entries.timeline = Timeline::default();
         topic.entries.recovered = Recovered::default();
         topic.producers.names.forget_entries();
-        topic.places.rewind(topic.entries.chain.start().offset);
+        topic.places.rewind(topic.entries.chain.start());
         topic.producers.uploads.get_or_insert_default().forget_progress();
         topic
             .subscriptions
             .iter_mut()
-            .for_each(|subscription| subscription.reset(topic.entries.chain.start().offset));
+            .for_each(|subscription| subscription.reset(topic.entries.chain.start()));
     }
 }
 
@@ -313,7 +313,7 @@ fn separate_ordinals(table: &mut Table) {
 
 /// Whether the topic's cursors and checkpoint speak only of what its chain holds.
 pub fn fits(topic: &Topic) -> bool {
-    let held = topic.entries.chain.start().offset..=topic.entries.chain.end();
+    let held = topic.entries.chain.start()..=topic.entries.chain.stored_end();
     held.contains(&topic.entries.checkpoint)
         && topic.entries.anchor.is_none_or(|anchor| topic.entries.chain.agrees_with(anchor))
         && topic.entries.timeline.end() <= topic.entries.checkpoint

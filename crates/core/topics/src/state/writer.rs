@@ -16,7 +16,7 @@ use ledger::{ClosedGeneration, GenerationId, LedgerId, Now, Payload, Position, S
 
 use super::snapshot::Snapshot;
 use crate::api::Events;
-use crate::entries::{Chain, Offset, Start};
+use crate::entries::{Chain, LedgerStart, Offset};
 use crate::ledger_list::LedgerList;
 use crate::log::{Action, Pending};
 use crate::settings::CLIENT_BACKOFF;
@@ -135,14 +135,14 @@ impl Writer {
 
     /// Lets go of the closed generations that only the state ledger would keep alive.
     pub fn release_closed(&mut self, log: &impl Log) {
-        let oldest = self.chain.links().first().map(|link| link.generation);
+        let oldest = self.chain.generations().map(|all| *all.start());
         self.snapshot_wanted |=
             oldest.zip(log.closed().last()).is_some_and(|(oldest, last)| oldest <= last.id);
     }
 
     /// The generation of the last entry that is confirmed.
     pub fn last_generation(&self) -> GenerationId {
-        self.chain.links().last().map(|link| link.generation).unwrap_or_default()
+        self.chain.generations().map(|all| *all.end()).unwrap_or_default()
     }
 
     /// Writes a snapshot at once if an operator has given up entries that a successor would read. Only this owner's
@@ -150,9 +150,7 @@ impl Writer {
     pub fn replace_lost(&mut self, log: &impl Log, now: Time) {
         let needed_from = self.snapshot_at.unwrap_or(0);
         let is_needed = |generation: &ClosedGeneration| {
-            let link = self.chain.links().iter().find(|link| link.generation == generation.id)?;
-            let first = link.end - generation.ledgers.get(&LedgerId::STATE)?.entries;
-            Some(first + generation.lost.get(&LedgerId::STATE)?.last()?.end > needed_from)
+            Some(self.chain.lost_in(generation, LedgerId::STATE)?.last()?.end > needed_from)
         };
         let with_losses = log.closed().iter().filter(|closed| closed.lost.contains_key(&LedgerId::STATE));
         if with_losses.filter_map(is_needed).any(|is_needed| is_needed) {
@@ -234,7 +232,7 @@ impl Writer {
         } else {
             self.gap_bytes += bytes.len() + ENTRY_COST;
         }
-        let first = self.chain.end();
+        let first = self.chain.stored_end();
         let (unfinished, answers) = (is_snapshot.then(Snapshot::new), self.waiting.len());
         self.commit =
             Some(Commit { first, next: first, bytes, appended: 0, is_snapshot, unfinished, answers });
@@ -325,8 +323,8 @@ impl Writer {
     pub fn trim(&mut self, log: &mut impl Log) {
         let Some(snapshot_at) = self.snapshot_at else { return };
         let Position { generation, entry } = self.chain.position(snapshot_at);
-        if self.chain.links()[0].generation < generation {
-            self.chain.trim(Start { generation, offset: snapshot_at - entry });
+        if self.chain.generations().is_some_and(|all| *all.start() < generation) {
+            self.chain.trim(LedgerStart { generation, offset: snapshot_at - entry });
             log.trim(LedgerId::STATE, generation);
         }
     }

@@ -55,8 +55,8 @@ impl Subscription {
         let mut outcome = AckOutcome::default();
         for EntryPart { id, unacked } in entries {
             let Some(id) = chain.meant_by_ack(*id, ack.is_cumulative) else { continue };
-            match chain.find(id.ledger, id.entry) {
-                _ if chain.is_foreign(id.ledger) => outcome.bad_id = Some("that id is another topic's"),
+            match chain.find(id) {
+                _ if chain.is_foreign(id) => outcome.bad_id = Some("that id is another topic's"),
                 Ok(offset) | Err(offset) if offset >= meaning.stale_from && ack.request_id.is_none() => {}
                 Ok(offset)
                     if meaning.may_be_of_chunks && self.dispatcher.is_unsent(&self.consumers, offset) => {}
@@ -67,7 +67,9 @@ impl Subscription {
                     }
                 }
                 // Entry -1 is how clients name the place before a ledger.
-                Err(next) if ack.is_cumulative && id.entry < 0 && next < chain.end() => self.ack_before(next),
+                Err(next) if ack.is_cumulative && id.entry < 0 && next < chain.stored_end() => {
+                    self.ack_before(next)
+                }
                 // The entry has been trimmed, so there is nothing left to ack.
                 Err(_) if chain.has_trimmed(id) => {}
                 Ok(_) | Err(_) => outcome.bad_id = Some("this topic has no message with that id"),

@@ -7,13 +7,13 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
+use ledger::Time;
 use ledger::log::Log;
 use ledger::protocol::{Class, ReadId};
-use ledger::{Payload, Time};
 
 use super::round::Round;
 use crate::api::Events;
-use crate::entries::{CachedEntry, Offset, Window};
+use crate::entries::{CachedEntry, Fetched, Offset, Window};
 use crate::log::{Reader, Reads};
 use crate::settings::{CLIENT_BACKOFF, READ_BUDGET_POLL};
 use crate::shared::{Booking, Context, Shared, SubscriptionKey, weight};
@@ -59,12 +59,12 @@ impl Fetcher {
             let used = self.last_start.map_or(0, |last| last.abs_diff(offsets.start));
             offsets.end = offsets.end.min(offsets.start + (2 * used).max(READ_ENTRIES_MIN));
         }
-        let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.end());
+        let cached = round.tail.first().filter(|&first| first > offsets.start).unwrap_or(chain.stored_end());
         let span =
             chain.span(round.ledger, offsets.start..offsets.end.min(cached), cx.shared.tuning.read_bytes);
         let age = cx.now.wall.0.saturating_sub(chain.link_of(offsets.start).newest.0);
         let mean_bytes = chain.mean_bytes(offsets.start);
-        let behind_bytes = (chain.end() - offsets.start - 1).saturating_mul(mean_bytes);
+        let behind_bytes = (chain.stored_end() - offsets.start - 1).saturating_mul(mean_bytes);
         let (class, budget) = if behind_bytes > TAIL_BYTES || Duration::from_millis(age) > CLIENT_BACKOFF {
             let entries =
                 (span.entries.end - span.entries.start).min(u64::from(span.bytes_max).div_ceil(mean_bytes));
@@ -111,19 +111,19 @@ impl Fetcher {
     /// A read reserves what its entries are likely to take, and a producer can make that guess very wrong by
     /// hiding a large entry among small ones. If the budget has no room for the difference, the entries are
     /// dropped, and are read again once there is room for their true size.
-    pub fn on_read(&mut self, first: Offset, payloads: Vec<Payload>, shared: &mut Shared) {
+    pub fn on_read(&mut self, fetched: Fetched, shared: &mut Shared) {
         let reserved = self.read.map_or(0, |(_, reserved)| reserved as usize);
         let total = &mut shared.stats.read_bytes;
         self.release(total);
         let bytes: usize =
-            payloads.iter().map(|payload| payload.bytes.len() + size_of::<CachedEntry>()).sum();
+            fetched.payloads().map(|payload| payload.bytes.len() + size_of::<CachedEntry>()).sum();
         self.dropped_bytes = 0;
         if bytes > 2 * reserved && *total + bytes > shared.tuning.read_budget_bytes {
             probe::reached("dispatch: a read brought more than the budget holds");
             self.dropped_bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
             return;
         }
-        for (offset, payload) in (first..).zip(payloads) {
+        for (offset, payload) in fetched {
             self.window.push(offset, CachedEntry::parse(payload), total);
         }
     }

@@ -28,7 +28,7 @@ impl Subscription {
 
     /// The host of the last owner's consumer, if that could lose a message by reconnecting now. It takes two to skip one.
     pub fn host_that_may_skip(&self, entries: &Entries) -> Option<Host> {
-        let backlog = self.cursor.backlog(entries.chain.end());
+        let backlog = self.cursor.backlog(entries.chain.stored_end());
         let has_several = backlog > 1 || (backlog == 1 && entries.last_batch_size > Some(1));
         self.quirks.host_at_risk().filter(|_| has_several && self.attendance.saved().is_some())
     }

@@ -70,7 +70,7 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
     /// How long the topic took to store as many entries as the subscription has not acked. The age of its oldest would not
     /// do, since a consumer that keeps up may still leave a few for later.
     pub fn lag(&self) -> Duration {
-        let since = self.timeline.stored_at(self.chain.end() - self.backlog);
+        let since = self.timeline.stored_at(self.chain.stored_end() - self.backlog);
         Duration::from_millis(since.map_or(0, |since| self.cx.now.wall.0.saturating_sub(since.0)))
     }
 

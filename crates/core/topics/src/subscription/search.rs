@@ -61,7 +61,7 @@ impl Search {
     pub fn for_seek(time: WallTime, entries: &Entries, asker: Asker) -> Box<Self> {
         let mut search = Self::among(entries.timeline.first_published(time), time, Some(asker));
         // The timeline may be thinking of an entry that has been trimmed, so the answer can lie beyond the candidates.
-        search.end = entries.chain.end();
+        search.end = entries.chain.readable_end();
         search
     }
 
@@ -84,7 +84,7 @@ impl Search {
 
     /// It will end no earlier than this.
     pub fn earliest(&self, chain: &Chain) -> Offset {
-        self.candidates.start.clamp(chain.start().offset, chain.end())
+        self.candidates.start.clamp(chain.start(), chain.readable_end())
     }
 
     /// Carries the search on as far as the entries at hand allow. Returns the offset once it is found.
@@ -95,7 +95,7 @@ impl Search {
         round: &mut Round<impl Log, impl Events>,
     ) -> Option<Offset> {
         let Range { start, end } = &mut self.candidates;
-        *start = (*start).max(round.chain.start().offset);
+        *start = (*start).max(round.chain.start());
         // A lost entry has no time. To stop short of it skips nothing.
         let is_before = |entry: &CachedEntry, time| entry.summary.published < time && !entry.is_lost();
         while start < end {

@@ -14,7 +14,7 @@ impl Subscription {
     /// Carries its seek on, or else sends what its consumers can take. Returns the offset that the seek has found.
     #[inline]
     pub fn serve(&mut self, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
-        round.backlog = self.cursor.backlog(round.chain.end());
+        round.backlog = self.cursor.backlog(round.chain.stored_end());
         if let Some(search) = self.seek.search() {
             return search.advance(self.id, self.dispatcher.fetcher(), round);
         }

@@ -29,7 +29,7 @@ impl Topic {
         let (entries, limit) = (&self.entries, WallTime(now.0.saturating_sub(ttl)));
         entries
             .stored_before(limit, now)
-            .max(entries.recovered.appended_before(limit).min(entries.chain.end()))
+            .max(entries.recovered.appended_before(limit).min(entries.chain.readable_end()))
     }
 
     /// The entries before this have outlived it for good, and may be dropped. Those that a takeover has recovered may yet be
@@ -39,7 +39,7 @@ impl Topic {
         let Some(ttl) = self.ttl_millis() else { return 0 };
         let sure = self.entries.stored_before(WallTime(now.0.saturating_sub(ttl)), now);
         let outlived = self.outlived_end(now);
-        if outlived == sure || outlived == self.entries.chain.end() {
+        if outlived == sure || outlived == self.entries.chain.readable_end() {
             return sure;
         }
         let patience = tolerance_millis(ttl).min(CLIENT_BACKOFF.as_millis() as u64);

@@ -164,7 +164,7 @@ impl Topic {
 
     /// Where its last whole message ends. A reader would wait for the chunks after that, and might never get them.
     pub fn whole_end(&self) -> Offset {
-        let end = self.entries.chain.end();
+        let end = self.entries.chain.readable_end();
         self.producers.uploads.as_ref().map_or(end, |uploads| uploads.whole_end(end))
     }
 

@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use ledger::{GenerationId, WallTime};
+use ledger::WallTime;
+use ledger::log::Log;
 use records::{BacklogPolicy, Retention};
 
 use super::Topic;
@@ -53,8 +54,8 @@ impl Topic {
         }
     }
 
-    /// The end of the oldest ledgers before `open` that a subscription could skip, and still have `limit` bytes unacked.
-    pub fn excess_end(&self, cursor: &Cursor, limit: u64, open: GenerationId) -> Offset {
+    /// The end of the oldest ledgers up to `closed_end` that a subscription could skip, and still have `limit` bytes unacked.
+    pub fn excess_end(&self, cursor: &Cursor, limit: u64, closed_end: Offset) -> Offset {
         let mut left = self.sizes.backlog(cursor).bytes;
         let mut end = cursor.floor();
         let links = self.entries.chain.links();
@@ -65,7 +66,7 @@ impl Topic {
             stored -= link.bytes;
             left = left.saturating_sub(self.sizes.unacked_in(cursor, &(end..link.end)).bytes);
             let unacked = if link.end >= cursor.acked_end() { stored } else { left.min(stored) };
-            if unacked < limit || link.generation >= open {
+            if unacked < limit || link.end > closed_end {
                 break;
             }
             end = link.end;
@@ -96,17 +97,14 @@ impl Topic {
 pub fn overdue(
     topic: &Topic,
     retention: Retention,
-    open: GenerationId,
+    log: &impl Log,
     open_for: Duration,
     now: WallTime,
 ) -> u64 {
     let is_late = |age| open_for >= OPEN_FOR_MIN.max(Duration::from_secs(age) / 4);
-    let is_reached =
-        || topic.entries.chain.anchor().is_some_and(|newest| released(topic, retention, now) > newest.offset);
+    let is_reached = || released(topic, retention, now) > topic.entries.chain.closed_end(log);
     match topic.entries.chain.links().last() {
-        Some(link)
-            if link.generation == open && retention.age_seconds.is_some_and(is_late) && is_reached() =>
-        {
+        Some(link) if link.is_open(log) && retention.age_seconds.is_some_and(is_late) && is_reached() => {
             link.bytes
         }
         Some(_) | None => 0,
@@ -118,7 +116,7 @@ pub fn expired_start(topic: &Topic, retention: Retention, now: WallTime) -> Offs
     let limit = retention.age_seconds.map(|age| WallTime(now.0.saturating_sub(age.saturating_mul(1000))));
     let aged = limit.map_or(0, |limit| topic.entries.stored_before(limit, now));
     let chain = &topic.entries.chain;
-    let aged = if aged > chain.start().offset { aged.min(released(topic, retention, now)) } else { 0 };
+    let aged = if aged > chain.start() { aged.min(released(topic, retention, now)) } else { 0 };
     let wanted = aged.max(unwanted_end(topic, retention, now));
     topic.producers.uploads.as_ref().map_or(wanted, |uploads| uploads.start_by(wanted, chain))
 }
@@ -129,7 +127,7 @@ pub fn expired_links(topic: &Topic, retention: Retention, now: WallTime) -> usiz
     let released = released(topic, retention, now);
     let needed =
         topic.producers.uploads.as_ref().map_or(released, |uploads| uploads.needed_from(released, chain));
-    let behind_start = chain.links().partition_point(|link| link.end <= chain.start().offset);
+    let behind_start = chain.links().partition_point(|link| link.end <= chain.start());
     unwanted_links(topic, retention, needed, now).max(behind_start)
 }
 
@@ -168,5 +166,5 @@ fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
         .iter()
         .map(|each| each.cursor.floor().max(if each.durable { 0 } else { beyond_limits }));
     let awaited = topic.places.awaited_floors().map(|floor| floor.max(beyond_limits));
-    floors.chain(awaited).min().unwrap_or(Offset::MAX)
+    floors.chain(awaited).fold(topic.entries.chain.readable_end(), Offset::min)
 }

@@ -84,7 +84,7 @@ impl Subscriptions {
     ) -> Offset {
         let first = self.first.min(self.by_id.len());
         let (earlier, later) = self.by_id.split_at_mut(first);
-        let mut wanted = round.chain.end();
+        let mut wanted = round.chain.stored_end();
         let mut served = 0;
         for subscription in later.iter_mut().chain(earlier) {
             if !round.is_spent() {
@@ -97,7 +97,7 @@ impl Subscriptions {
                 let bytes = stats.delivered_bytes - delivered_bytes;
                 subscription.delivered.count(stats.delivered_messages - delivered_messages, bytes);
             }
-            wanted = wanted.min(subscription.oldest_to_cache(round.chain.end()).unwrap_or(wanted));
+            wanted = wanted.min(subscription.oldest_to_cache(round.chain.stored_end()).unwrap_or(wanted));
         }
         if round.is_spent() {
             probe::reached("dispatch: a round runs out of steps");

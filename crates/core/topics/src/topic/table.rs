@@ -11,7 +11,7 @@ use super::meter::Meter;
 use super::producers::Producers;
 use super::{Life, Topic};
 use crate::deduplication::Leftovers;
-use crate::entries::{Chain, Late};
+use crate::entries::{Chain, Late, Numbering};
 use crate::places::Places;
 use crate::shared::SubscriptionKey;
 use crate::subscription::Subscription;
@@ -87,7 +87,7 @@ impl Table {
     /// The ordinal that a new topic gets, unless message ids could not tell it from those that exist.
     pub fn next_ordinal(&self, shard: ShardId, shards: u32) -> Option<u64> {
         let next = self.topics.iter().map(|topic| topic.ordinal).max().unwrap_or(0) + 1;
-        if Chain::has_tag_for(next, shard, shards) {
+        if Numbering::has_tag_for(next, shard, shards) {
             return Some(next);
         }
         let live = self.topics.iter().filter(|topic| topic.life == Life::Live);

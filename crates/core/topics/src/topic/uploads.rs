@@ -153,7 +153,7 @@ impl Uploads {
         if !piece.is_last() {
             self.early = if self.early.end == offset { self.early.start } else { offset }..offset + 1;
         }
-        let held = chain.start().offset..offset;
+        let held = chain.start()..offset;
         let Some(first) = self.confirmed.advance(piece, offset, None).filter(|first| held.contains(first))
         else {
             return;
@@ -197,7 +197,7 @@ impl Uploads {
     /// A subscription has passed the chunk at `offset`. If it is not known where that message ends, the chunk is kept for
     /// as long as any entry that may be its last.
     pub fn note_passed(&mut self, offset: Offset, chain: &Chain) {
-        let untracked = offset..self.track_from(chain.end()).saturating_sub(1);
+        let untracked = offset..self.track_from(chain.stored_end()).saturating_sub(1);
         let covers = |it: &Range<Offset>| it.start <= untracked.start && it.end >= untracked.end;
         if offset < untracked.end && !self.crossings.iter().any(covers) {
             self.crossings.retain(|it| it.start < untracked.start || it.end > untracked.end);
@@ -209,7 +209,7 @@ impl Uploads {
     /// The first entry that is needed for a message whose last chunk is at `released` or later, or has yet to come. The
     /// topic's last message is needed for as long as its last chunk stays, since readers are told that it is there.
     pub fn needed_from(&self, released: Offset, chain: &Chain) -> Offset {
-        let last = self.whole_end(chain.end()).checked_sub(1).filter(|&last| last >= chain.start().offset);
+        let last = self.whole_end(chain.stored_end()).checked_sub(1).filter(|&last| last >= chain.start());
         let is_needed = |crossing: &&Range<Offset>| crossing.end >= released || Some(crossing.end) == last;
         let crossings = self.crossings.iter().filter(is_needed).map(|crossing| crossing.start);
         crossings.chain(self.confirmed.0.iter().map(|upload| upload.first)).fold(released, Offset::min)
@@ -218,9 +218,9 @@ impl Uploads {
     /// The latest offset up to `wanted` that is known to lie inside no message, or else zero. Where the messages within one
     /// ledger begin is not kept.
     pub fn start_by(&self, wanted: Offset, chain: &Chain) -> Offset {
-        let whole_end = self.whole_end(chain.end());
+        let whole_end = self.whole_end(chain.stored_end());
         let first_unfinished = self.confirmed.0.iter().map(|upload| upload.first).min();
-        if self.early.end <= chain.start().offset && self.crossings.is_empty() {
+        if self.early.end <= chain.start() && self.crossings.is_empty() {
             wanted
         } else if whole_end <= wanted && first_unfinished.is_none_or(|first| first >= whole_end) {
             wanted.min(first_unfinished.unwrap_or(wanted))

@@ -59,7 +59,7 @@ impl Dispatcher {
         if parts.consumers.are_shared() {
             self.update_charges(parts.cursor);
         }
-        if self.oldest_unsent(parts.cursor) < round.chain.end() {
+        if self.oldest_unsent(parts.cursor) < round.chain.readable_end() {
             self.await_permits(parts, round);
         }
     }
@@ -75,7 +75,7 @@ impl Dispatcher {
         }
         for index in 0..parts.consumers.len() {
             let Some(queue) = parts.consumers[index].quirks.empty_queue() else { continue };
-            let is_all_sent = self.oldest_unsent(parts.cursor) >= round.chain.end();
+            let is_all_sent = self.oldest_unsent(parts.cursor) >= round.chain.readable_end();
             self.sharing.may_unpark |= queue.review(parts.cursor, round);
             if let Some(nacks) = queue.take_due_nacks(is_all_sent, round) {
                 self.redeliver(parts, index, Some(nacks));
@@ -105,8 +105,9 @@ impl Dispatcher {
     /// An entry is dated when its confirmation arrives, which may be long after a successor has taken the shard and let
     /// the entry expire. So an owner that has not been sure of its shard for a whole time to live first passes a barrier.
     fn waits_for_renewal(&mut self, parts: &Parts, round: &mut Round<impl Log, impl Events>) -> bool {
-        let may_send =
-            || parts.durable && !parts.consumers.is_empty() && parts.cursor.floor() < round.chain.end();
+        let may_send = || {
+            parts.durable && !parts.consumers.is_empty() && parts.cursor.floor() < round.chain.readable_end()
+        };
         let ttl = round.ttl.filter(|_| may_send());
         let renewal = ttl.and_then(|ttl| round.pending.renewal_within(ttl, round.cx.now.wall));
         if let Some(renewal) = renewal {
@@ -177,7 +178,7 @@ impl Dispatcher {
             let wanted = if is_spare { self.oldest_wanted(parts.consumers, offset) } else { offset };
             self.fetcher.window.drop_before(wanted, &mut round.cx.shared.stats.read_bytes);
             if self.awaits_first_deliveries(parts, round)
-                || offset >= round.chain.end()
+                || offset >= round.chain.readable_end()
                 || parts.is_in_doubt(offset, round)
                 || self.is_clogged(round)
                 || round.is_spent()

@@ -198,7 +198,7 @@ impl Dispatcher {
         parcel: &mut Parcel,
         round: &mut Round<impl Log, impl Events>,
     ) -> Result<(), Halt> {
-        let (start, now) = (round.chain.start().offset.max(round.chunks_from), round.cx.now.time);
+        let (start, now) = (round.chain.start().max(round.chunks_from), round.cx.now.time);
         // The client may still have the first chunks. Only Java's is known to forget them cleanly when they come again.
         if parcel.restart_if_stale(now)
             && (parcel.uuid.is_some() || !parts.consumers[taker].quirks.chunk_handling().needs_high_ids)

@@ -1,0 +1,214 @@
+//! From offsets to the ids that clients know, and back. An id never changes, and ids rise with the offsets.
+
+use ledger::{GenerationId, ShardId};
+
+use super::chain::{Chain, Link, Offset};
+use super::numbering::has_tag;
+use crate::api::MessageId;
+use crate::api::admin::LedgerReport;
+use crate::stored::{SavedLedger, Spacing};
+
+impl Chain {
+    /// Call it before any id is given out.
+    pub fn set_tag(&mut self, ordinal: u64, shard: ShardId, shards: u32) {
+        self.numbering.set_tag(ordinal, shard, shards);
+    }
+
+    /// Whether any of its ledgers is from before the upgrade to format 3.
+    pub fn has_format_2(&self) -> bool {
+        self.links.first().is_some_and(|link| link.generation < self.numbering.dense_below)
+    }
+
+    /// An id for the earlier chunks of the message whose last chunk is at `last`. It is above the id of every earlier
+    /// entry, names none, and leads to that message.
+    pub fn stand_in(&self, last: Offset) -> MessageId {
+        let previous = self.position(last - 1);
+        self.numbering.spacing(previous.generation).stand_in(self.numbering.id_at(previous), self.id(last))
+    }
+
+    /// The id that an ack means, if it means any. Clients ack the stand-ins of a message that they have given up waiting
+    /// for, which must come again. And to ack all before a batch, they take one from its number.
+    #[inline]
+    pub fn meant_by_ack(&self, id: MessageId, is_cumulative: bool) -> Option<MessageId> {
+        // Such a number means itself under either spacing.
+        if Spacing::Spaced.entry_of(id.entry).is_ok() {
+            return Some(id);
+        }
+        let spacing =
+            self.generation_of(id).map_or(Spacing::Dense, |generation| self.numbering.spacing(generation));
+        match spacing.entry_of(id.entry) {
+            Err(_) if spacing.is_stand_in(id.entry) => None,
+            Err(next @ 1..) if is_cumulative => Some(MessageId { entry: spacing.number_of(next - 1), ..id }),
+            Ok(_) | Err(_) => Some(id),
+        }
+    }
+
+    /// What the ids of each ledger are made from.
+    pub fn numbered_ledgers(&self) -> impl Iterator<Item = SavedLedger> {
+        self.links.iter().enumerate().map(|(index, link)| SavedLedger {
+            offsets: self.first_of(index)..link.end,
+            number: self.numbering.ledger_number(link.generation),
+            spacing: self.numbering.spacing(link.generation),
+        })
+    }
+
+    pub fn id(&self, offset: Offset) -> MessageId {
+        self.numbering.id_at(self.position(offset))
+    }
+
+    /// The id of the entry before `offset`; with entry -1 if the chain holds none.
+    pub fn id_before(&self, offset: Offset) -> MessageId {
+        if offset > self.start() {
+            self.id(offset - 1)
+        } else if self.start() < self.stored_end() {
+            MessageId {
+                ledger: self.numbering.ledger_number(self.link_of(self.start()).generation),
+                entry: -1,
+            }
+        } else {
+            MessageId::EARLIEST
+        }
+    }
+
+    /// The offset of the entry with this id or else, as the error, that of the first one after it.
+    pub fn find(&self, id: MessageId) -> Result<Offset, Offset> {
+        match self.find_in_ledgers(id) {
+            Ok(offset) | Err(offset) if offset < self.start() => Err(self.start()),
+            found => found,
+        }
+    }
+
+    /// Whether retention has let go of the place that this id names.
+    pub fn has_trimmed(&self, id: MessageId) -> bool {
+        self.generation_of(id) < Some(self.base().generation)
+            || self.find_in_ledgers(id).is_ok_and(|offset| offset < self.start())
+    }
+
+    fn find_in_ledgers(&self, id: MessageId) -> Result<Offset, Offset> {
+        let Some(generation) = self.generation_of(id) else { return Err(self.base().offset) };
+        let index = self.links.partition_point(|link| link.generation < generation);
+        let first = self.first_of(index);
+        let Some(link) = self.links.get(index).filter(|link| link.generation == generation) else {
+            return Err(first);
+        };
+        match self.numbering.spacing(generation).entry_of(id.entry) {
+            Ok(entry) if entry < link.end - first => Ok(first + entry),
+            Ok(next) | Err(next) => Err(first + next.min(link.end - first)),
+        }
+    }
+
+    /// Like [`Self::find`], for a client that names a place rather than an entry. An id that may be a deleted
+    /// namesake's comes before all of ours. Any other tag is ignored, since Java's helper drops it.
+    pub fn offset_from(&self, id: MessageId) -> Offset {
+        let is_namesakes = |generation| self.numbering.may_be_namesakes(id.ledger, generation);
+        if self.numbering.is_late() {
+            let entry = if self.names_another_topic(id) { -1 } else { id.entry };
+            self.find(MessageId { entry, ..id }).unwrap_or_else(|next| next)
+        } else if self.generation_of(id).is_some_and(is_namesakes) {
+            self.start()
+        } else {
+            self.find(id).unwrap_or_else(|next| next)
+        }
+    }
+
+    /// Whether an id is surely another topic's.
+    #[inline]
+    pub fn is_foreign(&self, id: MessageId) -> bool {
+        self.numbering.is_foreign(id.ledger, self.links.iter().map(|link| link.generation))
+    }
+
+    /// Whether an id has a whole tag, and that is another topic's.
+    pub fn names_another_topic(&self, id: MessageId) -> bool {
+        has_tag(id.ledger) && self.is_foreign(id)
+    }
+
+    /// Its ledgers as an operator sees them. Entries before the start do not count, but their bytes do.
+    pub fn report(&self) -> Vec<LedgerReport> {
+        let report = |(index, link): (usize, &Link)| LedgerReport {
+            generation: link.generation,
+            number: self.numbering.ledger_number(link.generation),
+            entries: link.end.saturating_sub(self.first_of(index).max(self.start())),
+            bytes: link.bytes,
+        };
+        self.links.iter().enumerate().map(report).collect()
+    }
+
+    #[inline]
+    fn generation_of(&self, id: MessageId) -> Option<GenerationId> {
+        self.numbering.generation_of(id.ledger, self.links.iter().map(|link| link.generation))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledger::{Extent, WallTime};
+
+    use super::super::{Late, LedgerStart};
+    use super::*;
+
+    fn id(ledger: i64, entry: i64) -> MessageId {
+        MessageId { ledger, entry }
+    }
+
+    fn packed(chain: &Chain, generation: GenerationId) -> MessageId {
+        id(chain.numbering.ledger_number(generation) % (1 << 36), 0)
+    }
+
+    #[test]
+    fn the_ids_of_earlier_builds_keep_their_meaning() {
+        for (ordinal, skips, number) in [(1, 3, 0x600_0010_0c00_0005), (131_000, 0, 0x7fed_c010_0000_0005)] {
+            let mut chain = Chain::default();
+            chain.set_tag(ordinal, ShardId(0), 1024);
+            chain.extend(GenerationId::new(skips, 5), Extent { entries: 9, bytes: 9 }, WallTime(0));
+            assert_eq!((chain.id(7).ledger, chain.find(id(number, 28))), (number, Ok(7)));
+        }
+    }
+
+    fn chain(ordinal: u64, shard: u32) -> Chain {
+        let mut chain = Chain::default();
+        chain.set_tag(ordinal, ShardId(shard), 1024);
+        chain
+    }
+
+    #[test]
+    fn a_late_topic_finds_its_own_ids_and_starts_after_a_namesakes() {
+        let ordinal = Late::free_ordinal(1, [].into_iter(), 1024).unwrap() + 1;
+        let generations = [GenerationId(5), GenerationId(6), GenerationId(6).after_loss()];
+        let mut late = chain(ordinal, 7);
+        for generation in generations {
+            late.extend(generation, Extent { entries: 9, bytes: 9 }, WallTime(0));
+        }
+        for offset in 0..27 {
+            let id = late.id(offset);
+            let packed = MessageId { ledger: id.ledger % (1 << 36), ..id };
+            assert!(!late.is_foreign(id) && late.find(id) == Ok(offset));
+            assert_eq!(late.offset_from(packed), offset);
+            assert!(!late.is_foreign(packed));
+        }
+        for namesake in [chain(98_000, 7), chain(ordinal - 1, 7)] {
+            let other = id(namesake.numbering.ledger_number(generations[0]), 3);
+            assert!(late.is_foreign(other) && late.offset_from(other) == 0);
+        }
+        let ends = [MessageId::EARLIEST, MessageId::LATEST].map(|id| late.offset_from(id));
+        assert_eq!(ends, [0, 27]);
+    }
+
+    #[test]
+    fn a_packed_id_is_judged_by_what_is_left_of_its_tag_even_once_it_is_trimmed() {
+        let late = Late::free_ordinal(1, [].into_iter(), 1024).unwrap();
+        let skipped = GenerationId(6).after_loss();
+        for (mut own, other) in [(chain(1, 7), chain(1, 8)), (chain(late, 7), chain(late + 1, 7))] {
+            for generation in [GenerationId(5), skipped, skipped.next()] {
+                own.extend(generation, Extent { entries: 9, bytes: 9 }, WallTime(0));
+            }
+            for start in [LedgerStart::default(), LedgerStart { generation: skipped.next(), offset: 18 }] {
+                own.trim(start);
+                assert!(
+                    !own.is_foreign(packed(&own, GenerationId(5))) && !own.is_foreign(packed(&own, skipped))
+                );
+                assert!(own.is_foreign(packed(&other, skipped)));
+            }
+            assert!(own.has_trimmed(packed(&own, skipped)));
+        }
+    }
+}
