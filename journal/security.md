@@ -1,6 +1,6 @@
 # Security: rights in the token, credentials for the whole process
 
-**Verdict.** A token carries its rights, so a broker decides without etcd. A process has one set of credentials for all its ports. **This stands.**
+**Verdict.** A token carries its rights, so a broker decides without etcd. A process has one set of credentials for all its ports. **This stands,** and [a provider's claims and grants](logins.md) can now add rights.
 
 ## Where rights are kept
 

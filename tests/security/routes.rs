@@ -27,7 +27,7 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
     ("/ready", ".", Anyone, Nobody),
     ("/", ". metrics caught-up", Observers, Nobody),
     ("/console/", "overview bulletin takeovers/0/1 topic", Observers, Nobody),
-    ("/", "holdings/x admits-loss/x vantage unknown admin/v3/unknown", Nobody, Nobody),
+    ("/", "holdings/x admits-loss/x vantage audit unknown admin/v3/unknown", Nobody, Nobody),
     ("/admin/v2/", "clusters clusters/c tenants tenants/port namespaces/port", Nobody, Nobody),
     ("/admin/v2/brokers", ". /c /health /ready /version /leaderBroker /configuration", Nobody, Nobody),
     ("/admin/v2/quotas/port/yard", ".", Administrators, Nobody),
@@ -44,7 +44,7 @@ const ROUTES: &[(&str, &str, Open, Open)] = &[
     (TOPIC,
      ". /createMissedPartitions /unload /terminate /maxUnackedMessagesOnConsumer /stats /partitioned-stats \
       /internalStats /partitioned-internalStats /lastMessageId /retention /messageTTL /deduplicationEnabled \
-      /ledger/0/entry/0 /subscriptions /all_subscription/expireMessages/1",
+      /ledger/0/entry/0 /permissions /permissions/role /subscriptions /all_subscription/expireMessages/1",
      Administrators, Administrators),
     ("/admin/v2/persistent/port/yard/t/subscription/s",
      ". /properties /skip_all /skip/1 /expireMessages/1 /resetcursor /resetcursor/0 /position/1",

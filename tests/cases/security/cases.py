@@ -10,6 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import credentials
+import logins
 from harness import CONTROL, PROGRAMS, by_name
 from secured import *
 from wire import CLOSE_PRODUCER, FLOW, PRODUCER, PRODUCER_SUCCESS, SEND_RECEIPT, SUCCESS, encode, frame, message, subscription
@@ -307,6 +308,7 @@ def relayed_question(_):
 SECONDS = 300
 CASES = by_name(
     *credentials.CASES,
+    *logins.CASES,
     crossed_id_skips,
     crossed_id_publishes,
     crossed_id_crashes,

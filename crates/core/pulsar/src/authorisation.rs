@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledger::WallTime;
 use pulsar_wire::{AuthChallenge, AuthData, Command, NO_REQUEST, ServerError};
 use records::TopicName;
-use security::{Pass, Right, TokenKeys};
+use security::{Pass, Right, TokenError, TokenKeys};
 
 use crate::expected::Expected;
 
@@ -26,10 +26,14 @@ pub enum Judgement {
     Allow,
     /// There is nothing more to do.
     Done,
-    /// Send the client this, and drop its command.
-    Answer(Command),
-    /// Send the client this, and close its connection.
-    AnswerAndClose(Command),
+    /// Send the client this request for a fresh token.
+    Ask(Command),
+    /// The token lacks a right, for this reason. Send the client this answer, and drop its command.
+    Forbid(Command, String),
+    /// A fresh token cannot be judged yet. The connection keeps the one that it has, and is asked again.
+    Postpone(TokenError),
+    /// Tell the client this, and close its connection.
+    Refuse(TokenError),
 }
 
 /// The rights of a connection that has shown a valid token.
@@ -41,13 +45,10 @@ pub struct Authorisation {
 }
 
 impl Authorisation {
-    /// Judges a connection's first command. The error is its last reply.
-    pub fn begin(first: &Command, keys: &TokenKeys, now: WallTime) -> Result<Self, Command> {
-        let Command::Connect(connect) = first else {
-            return Err(unauthenticated("the first command must be Connect"));
-        };
-        let pass =
-            keys.verify(connect.auth_data.as_deref().unwrap_or_default(), now).map_err(unauthenticated)?;
+    /// Judges a connection's first command.
+    pub fn begin(first: &Command, keys: &TokenKeys, now: WallTime) -> Result<Self, TokenError> {
+        let Command::Connect(connect) = first else { return Err(TokenError::Missing) };
+        let pass = keys.verify(connect.auth_data.as_deref().unwrap_or_default(), now)?;
         let can_renew = connect.feature_flags.as_ref().is_some_and(|flags| flags.auth_refresh);
         Ok(Self { pass, can_renew, asked_at: now })
     }
@@ -60,27 +61,31 @@ impl Authorisation {
     /// Judges any later command. A fresh token replaces the one that the connection has.
     pub fn judge(&mut self, command: &Command, keys: &TokenKeys, now: WallTime) -> Judgement {
         let Command::AuthResponse(renewal) = command else {
-            return self.refusal(command).map_or(Judgement::Allow, Judgement::Answer);
+            return self.refusal(command).unwrap_or(Judgement::Allow);
         };
         match keys.verify(renewal.response.as_ref().map_or(&[], |response| &response.data), now) {
             // With fewer rights the client must connect again, so that its attaches are judged afresh.
             Ok(pass) if pass.subject != self.pass.subject || !pass.rights.include(&self.pass.rights) => {
-                Judgement::AnswerAndClose(unauthenticated(
-                    "the new token is for another subject, or has fewer rights",
-                ))
+                Judgement::Refuse(TokenError::Replaced)
             }
             Ok(pass) => {
                 self.pass = pass;
                 Judgement::Done
             }
-            Err(error) => Judgement::AnswerAndClose(unauthenticated(error)),
+            Err(error) if error.may_pass() => Judgement::Postpone(error),
+            Err(error) => Judgement::Refuse(error),
         }
+    }
+
+    /// Takes up the rights that have been granted since the last review.
+    pub fn update(&mut self, keys: &TokenKeys, now: WallTime) -> Result<(), TokenError> {
+        keys.recheck(&mut self.pass, now)
     }
 
     /// Call it every second or so. A connection ends with its token, unless it brings a new one.
     pub fn review(&mut self, keys: &TokenKeys, now: WallTime) -> Judgement {
-        if let Err(error) = keys.recheck(&mut self.pass, now) {
-            return Judgement::AnswerAndClose(unauthenticated(error));
+        if let Err(error) = self.update(keys, now) {
+            return Judgement::Refuse(error);
         }
         let expires_soon = self.pass.expires.0 - now.0 <= RENEW_AHEAD_MILLIS;
         if !(self.can_renew && expires_soon && self.asked_at.0.abs_diff(now.0) >= ASK_EVERY_MILLIS) {
@@ -88,11 +93,11 @@ impl Authorisation {
         }
         self.asked_at = now;
         let challenge = Some(AuthData { method: "token".into(), data: Bytes::from_static(REFRESH) });
-        Judgement::Answer(AuthChallenge { challenge, ..AuthChallenge::default() }.into())
+        Judgement::Ask(AuthChallenge { challenge, ..AuthChallenge::default() }.into())
     }
 
     /// The answer to a command that the token does not allow.
-    fn refusal(&self, command: &Command) -> Option<Command> {
+    fn refusal(&self, command: &Command) -> Option<Judgement> {
         const LISTERS: &[Right] = &[Right::Consume, Right::Admin];
         let (expected, request_id, lack) = match command {
             Command::Producer(it) => {
@@ -161,7 +166,9 @@ impl Authorisation {
             | Command::TransactionRefusal(_)
             | Command::WatchedTopicsChange(_) => return None,
         };
-        Some(expected.failure(request_id, ServerError::Authorization, lack?))
+        lack.map(|lack| {
+            Judgement::Forbid(expected.failure(request_id, ServerError::Authorization, lack.clone()), lack)
+        })
     }
 
     /// A name that does not parse is in no namespace, and the broker refuses it with a better reason.
@@ -181,6 +188,9 @@ impl Authorisation {
     }
 }
 
-fn unauthenticated(reason: impl ToString) -> Command {
-    Command::error(NO_REQUEST, ServerError::Authentication, reason.to_string())
+/// The last thing that a refused client is told. Clients give up after a failed authentication, and try again otherwise.
+pub fn farewell(error: TokenError) -> Command {
+    let is_passing = error.may_pass() || error == TokenError::Revoked;
+    let code = if is_passing { ServerError::ServiceNotReady } else { ServerError::Authentication };
+    Command::error(NO_REQUEST, code, error.to_string())
 }

@@ -3,6 +3,7 @@
 use lane::ClientId;
 use message::Body;
 use pulsar_wire::{Command, Frame};
+use security::TokenError;
 
 /// What reaches a [`lane::Server`] whose first protocol is Pulsar's.
 pub type Input = lane::ServerInput<Frame>;
@@ -35,4 +36,10 @@ pub trait Clients {
     fn admit(&mut self, _client: ClientId, _subject: &str) -> Result<(), String> {
         Ok(())
     }
+
+    /// Lets the operator know of a token that was not taken, and of whose it says that it is.
+    fn note_bad_token(&mut self, _client: ClientId, _subject: Option<&str>, _error: TokenError) {}
+
+    /// Lets the operator know of a command that its token does not allow.
+    fn note_forbidden(&mut self, _client: ClientId, _subject: Option<&str>, _reason: &str) {}
 }

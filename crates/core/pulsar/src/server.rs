@@ -15,7 +15,7 @@ use pulsar_wire::{
 };
 use topics::{Event, Events, RefusalKind, Request};
 
-use crate::authorisation::Judgement;
+use crate::authorisation::{Judgement, farewell};
 use crate::events::Wire;
 use crate::port::Clients;
 use crate::quirks::{self, LateCloses, Quirks, Reaction, Rounds};
@@ -91,7 +91,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         if let Some(tokens) = &self.tokens {
             let judgement = tokens.judge(session, &frame.command, now.wall);
             if !matches!(judgement, Judgement::Allow) {
-                self.carry_out(client, judgement, out);
+                self.carry_out(client, judgement, Some(&frame.command), out);
                 return;
             }
         }
@@ -176,7 +176,7 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
     fn flush(&mut self, now: Now, lane_time: Time, out: &mut Lent<impl Speaks<D>, D>) {
         let reviewed = self.tokens.as_mut().map(|tokens| tokens.review(&mut self.sessions, now));
         for (client, judgement) in reviewed.into_iter().flatten() {
-            self.carry_out(client, judgement, out);
+            self.carry_out(client, judgement, None, out);
         }
         for (client, silence) in self.keep_alive.sweep(&self.sessions, lane_time) {
             match silence {
@@ -249,7 +249,8 @@ impl Pulsar {
             return;
         }
         if let Some(refusal) = command.refuse_options() {
-            self.carry_out(client, Judgement::AnswerAndClose(refusal), out);
+            out.driver.send(client, &refusal, None);
+            self.close(client, out);
             return;
         }
         session.is_connected = true;
@@ -293,13 +294,26 @@ impl Pulsar {
         &mut self,
         client: ClientId,
         judgement: Judgement,
+        command: Option<&Command>,
         out: &mut Lent<impl Speaks<D>, D>,
     ) {
+        let subject = match (self.sessions.get_mut(client).and_then(|session| session.subject()), command) {
+            (None, Some(Command::Connect(connect))) => {
+                connect.auth_data.as_deref().and_then(security::claimed_subject)
+            }
+            (subject, _) => subject.map(String::from),
+        };
         match judgement {
             Judgement::Allow | Judgement::Done => {}
-            Judgement::Answer(answer) => out.driver.send(client, &answer, None),
-            Judgement::AnswerAndClose(answer) => {
+            Judgement::Ask(challenge) => out.driver.send(client, &challenge, None),
+            Judgement::Forbid(answer, reason) => {
+                out.driver.note_forbidden(client, subject.as_deref(), &reason);
                 out.driver.send(client, &answer, None);
+            }
+            Judgement::Postpone(error) => out.driver.note_bad_token(client, subject.as_deref(), error),
+            Judgement::Refuse(error) => {
+                out.driver.note_bad_token(client, subject.as_deref(), error);
+                out.driver.send(client, &farewell(error), None);
                 self.close(client, out);
             }
         }

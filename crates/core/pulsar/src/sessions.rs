@@ -79,14 +79,28 @@ impl Tokens {
     #[inline]
     pub fn judge(&self, session: &mut Session, command: &Command, now: WallTime) -> Judgement {
         if let Some(authorisation) = &mut session.authorisation {
-            return authorisation.judge(command, &self.keys, now);
+            return match authorisation.judge(command, &self.keys, now) {
+                Judgement::Allow => Judgement::Allow,
+                Judgement::Done => Judgement::Done,
+                _ => self.judge_afresh(authorisation, command, now),
+            };
         }
         match Authorisation::begin(command, &(self.source)(), now) {
             Ok(authorisation) => {
                 session.authorisation = Some(Box::new(authorisation));
                 Judgement::Allow
             }
-            Err(refusal) => Judgement::AnswerAndClose(refusal),
+            Err(error) => Judgement::Refuse(error),
+        }
+    }
+
+    /// A key or a grant may be newer than the last review.
+    #[cold]
+    fn judge_afresh(&self, authorisation: &mut Authorisation, command: &Command, now: WallTime) -> Judgement {
+        let keys = (self.source)();
+        match authorisation.update(&keys, now) {
+            Ok(()) => authorisation.judge(command, &keys, now),
+            Err(error) => Judgement::Refuse(error),
         }
     }
 

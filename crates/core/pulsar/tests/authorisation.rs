@@ -50,13 +50,16 @@ fn a_right_opens_one_verb_in_one_namespace() {
     let issuer = Issuer::new();
     let mut visit = issuer.visit("a/b=produce");
     let mut is_denied = |command: Command| match visit.judge(&command, &issuer.keys(), NOW) {
-        Judgement::Answer(Command::Error(error)) => error.error() == ServerError::Authorization,
+        Judgement::Forbid(Command::Error(error), _) => error.error() == ServerError::Authorization,
         other => other != Judgement::Allow && panic!("{other:?}"),
     };
     let produce = |topic: &str| Producer { topic: topic.into(), ..Default::default() };
     assert!(!is_denied(produce("persistent://a/b/t").into()));
     assert!(is_denied(produce("a/c/t").into()));
     assert!(is_denied(produce("t").into()));
+    assert!(is_denied(
+        pulsar_wire::GetTopicsOfNamespace { namespace: "a/b/t".into(), ..Default::default() }.into()
+    ));
     assert!(is_denied(Subscribe { topic: "a/b/t".into(), ..Default::default() }.into()));
     assert!(is_denied(Producer { initial_subscription: Some("s".into()), ..produce("a/b/t") }.into()));
 }
@@ -65,13 +68,13 @@ fn a_right_opens_one_verb_in_one_namespace() {
 fn a_connection_ends_with_its_token_or_its_key_unless_it_renews() {
     let issuer = Issuer::new();
     let (keys, nearly) = (issuer.keys(), WallTime(EXPIRY.0 - 1000));
-    let closes = |judgement| matches!(judgement, Judgement::AnswerAndClose(_));
+    let closes = |judgement| matches!(judgement, Judgement::Refuse(_));
     assert!(closes(issuer.visit("a/b=produce").review(&keys, EXPIRY)));
     assert!(closes(issuer.visit("a/b=produce").review(&TokenKeys::default(), NOW)));
 
     let mut visit = issuer.visit("a/b=produce");
     assert_eq!(visit.review(&keys, NOW), Judgement::Done);
-    assert!(matches!(visit.review(&keys, nearly), Judgement::Answer(Command::AuthChallenge(_))));
+    assert!(matches!(visit.review(&keys, nearly), Judgement::Ask(Command::AuthChallenge(_))));
     let later = WallTime(2 * EXPIRY.0);
     assert_eq!(visit.judge(&renewal(issuer.token("a/b=produce", later)), &keys, nearly), Judgement::Done);
     assert_eq!(visit.review(&keys, EXPIRY), Judgement::Done);

@@ -9,6 +9,7 @@ pub mod avro;
 pub mod catalogue;
 mod change;
 pub mod compatibility;
+mod grants;
 pub mod intents;
 pub mod listing;
 pub mod partitions;
@@ -25,6 +26,7 @@ pub mod versions;
 pub mod watchers;
 
 pub use change::Change;
+pub use grants::{Action, Grants, Roles};
 pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
 pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
 pub use schema::{Compatibility, Schema, SchemaVersion};

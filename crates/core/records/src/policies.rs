@@ -6,7 +6,7 @@ use ledger::Replication;
 use serde::{Deserialize, Serialize};
 
 use crate::LimitKinds;
-use crate::{Compatibility, Retention};
+use crate::{Compatibility, Grants, Retention};
 
 /// All that an administrator can set for a namespace.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Settings {
     pub retention: Retention,
     /// The JSON of each policy that changes nothing here, by its name.
     pub notes: Notes,
+    /// What roles may do, beyond what their tokens say.
+    pub grants: Grants,
 }
 
 /// What is kept about a namespace or a topic only for Pulsar's tools to read back. No broker follows it.
@@ -63,14 +65,16 @@ pub struct AutoCreation {
     pub partitions: u32,
 }
 
-/// A tenant's record, which is kept only for Pulsar's tools to read back. Rights come from tokens, not from here.
+/// A tenant's record.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
 pub struct Tenant {
-    /// The roles that Pulsar would let administer the tenant.
+    /// The roles that may use and administer all of the tenant.
     pub admin_roles: Vec<String>,
     /// The clusters that Pulsar would let the tenant use.
     pub allowed_clusters: Vec<String>,
+    /// Whether the roles were set on a secured cluster. Others are only read back.
+    pub are_roles_enforced: bool,
 }
 
 impl Settings {

@@ -77,6 +77,9 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
         ["admin", "v2", "namespaces", tenant, namespace, "topics"] if only_reads => {
             within(tenant, namespace, USE)
         }
+        ["admin", "v2", "namespaces" | "tenants", tenant] if only_reads && !tenant.contains(['/', '*']) => {
+            Need::Any(vec![format!("{tenant}/*")], ADMIN)
+        }
         // A namespace's administrator may see its quota, but only the cluster's may change it.
         ["admin", "v2", "quotas", tenant, namespace] if only_reads => within(tenant, namespace, ADMIN),
         // Brokers ask each other here, after the catalogue has had its say. It would be a way round the quota.

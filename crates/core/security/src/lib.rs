@@ -1,8 +1,8 @@
 //! Who may do what, without I/O.
 //!
 //! Nodes prove themselves to each other with certificates of the cluster's own authority. Clients bring a
-//! signed token that lists their rights, so a broker needs no list of users, and asks nobody. Whatever a
-//! token does not list is denied.
+//! signed token. It lists their rights, or has claims that give them, and administrators may grant its subject more.
+//! A broker holds all of that in memory, so a login asks nobody. Whatever is not given is denied.
 
 #![warn(missing_docs)]
 
@@ -17,4 +17,4 @@ pub use certificates::{Authority, Description, KeyPair, Validity};
 pub use http::{Need, need_of};
 pub use provider::{Provider, PublishedKeys};
 pub use rights::{Grant, Right, Rights};
-pub use token::{OwnKeys, Pass, TokenError, TokenKeys, bare_token, issue};
+pub use token::{OwnKeys, Pass, TokenError, TokenKeys, bare_token, claimed_subject, issue};

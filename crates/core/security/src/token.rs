@@ -114,6 +114,9 @@ pub enum TokenError {
     /// It has lost a right since it was shown.
     #[error("a right of this connection's has been revoked; connect again")]
     Revoked,
+    /// It was sent in place of a connection's token, and cannot take that place.
+    #[error("the new token is for another subject, or has fewer rights")]
+    Replaced,
     /// It is rightly signed, and its claims may mean something that this build does not know.
     #[error(
         "the token is in token format {0}, and this build reads format {ours}; issue one with the build that the \
@@ -124,6 +127,15 @@ pub enum TokenError {
 }
 
 impl TokenError {
+    /// Every [`label`](Self::label).
+    pub const LABELS: [&str; 9] =
+        ["missing", "signature", "issuer", "provider", "audience", "claims", "early", "expired", "revoked"];
+
+    /// Whether the same token may be taken in a moment, once the provider's keys have been fetched.
+    pub fn may_pass(self) -> bool {
+        matches!(self, Self::Unpublished | Self::ProviderAway)
+    }
+
     /// One word for a metric's label.
     pub fn label(self) -> &'static str {
         match self {
@@ -135,7 +147,7 @@ impl TokenError {
             Self::Incomplete | Self::Format(_) => "claims",
             Self::Early => "early",
             Self::Expired => "expired",
-            Self::Revoked => "revoked",
+            Self::Revoked | Self::Replaced => "revoked",
         }
     }
 }
@@ -197,7 +209,12 @@ impl TokenKeys {
         let (key, subject, origin) = if let Some(provider) = provider.filter(|it| claims["iss"] == *it.issuer)
         {
             let published = self.published.as_ref().ok_or(TokenError::ProviderAway)?;
-            let key = signer(&published.0).ok_or(TokenError::Unpublished)?;
+            let is_known = published.0.iter().any(|(name, _)| header.kid.as_ref() == Some(name));
+            let key = signer(&published.0).ok_or(if is_known {
+                TokenError::Forged
+            } else {
+                TokenError::Unpublished
+            })?;
             if !is_for(&claims, &provider.audience) {
                 return Err(TokenError::Audience);
             }
@@ -266,6 +283,13 @@ impl Pass {
         }
         rights
     }
+}
+
+/// Whose a token says that it is, for the log of a refusal. Nothing has been checked.
+pub fn claimed_subject(token: &[u8]) -> Option<String> {
+    let claims: Value =
+        jsonwebtoken::dangerous::insecure_decode_claims(bare_token(str::from_utf8(token).ok()?)).ok()?;
+    claims["sub"].as_str().map(String::from)
 }
 
 /// A token without the line's end and the byte-order mark that its file may have had.

@@ -15,6 +15,7 @@ use crate::failure::Failure;
 use crate::input::{self, Body, Query};
 use crate::namespaces::remove_with_topics;
 use crate::path::{CLUSTER, Names};
+use crate::policies::grants::await_brokers;
 use crate::route::{Routes, get, lookup};
 use crate::topics::Force;
 
@@ -86,7 +87,10 @@ async fn tenants(api: Api) -> Answer {
 }
 
 async fn tenant(api: Api, names: Names) -> Answer {
-    Ok(Json(json!(namespaces::tenant(&api.store, names.tenant()).await?)))
+    let mut tenant = namespaces::tenant(&api.store, names.tenant()).await?;
+    // Those that were set before the cluster was secured are no longer true.
+    tenant.admin_roles.retain(|_| tenant.are_roles_enforced || credentials::installed().is_none());
+    Ok(Json(json!({ "adminRoles": tenant.admin_roles, "allowedClusters": tenant.allowed_clusters })))
 }
 
 #[derive(Default, Deserialize)]
@@ -99,28 +103,23 @@ struct TenantInfo {
 impl TenantInfo {
     /// Without security, every role may administer the tenant, as on a Pulsar without authorization. And
     /// whichever clusters are allowed, the only one answers to their names.
-    fn into_tenant(self) -> Result<Tenant, Failure> {
+    fn into_tenant(self) -> Tenant {
         // pulsarctl writes an empty list as one empty name.
         let named = |names: Option<Vec<String>>| names.into_iter().flatten().filter(|name| !name.is_empty());
         let admin_roles: Vec<_> = named(self.admin_roles).collect();
-        if credentials::installed().is_some() && !admin_roles.is_empty() {
-            return Err(Failure::refused(
-                "`adminRoles` would grant nothing, because rights are in the tokens; leave it empty, and \
-                 issue a token with `ledgerline security token`",
-            ));
-        }
-        Ok(Tenant { admin_roles, allowed_clusters: named(self.allowed_clusters).collect() })
+        let are_roles_enforced = credentials::installed().is_some();
+        Tenant { admin_roles, allowed_clusters: named(self.allowed_clusters).collect(), are_roles_enforced }
     }
 }
 
 async fn create(api: Api, names: Names, Body(info): Body<Option<TenantInfo>>) -> Done {
-    namespaces::create_tenant(&api.store, names.tenant(), &info.unwrap_or_default().into_tenant()?).await?;
-    DONE
+    namespaces::create_tenant(&api.store, names.tenant(), &info.unwrap_or_default().into_tenant()).await?;
+    await_brokers().await
 }
 
 async fn update(api: Api, names: Names, Body(info): Body<TenantInfo>) -> Done {
-    namespaces::update_tenant(&api.store, names.tenant(), &info.into_tenant()?).await?;
-    DONE
+    namespaces::update_tenant(&api.store, names.tenant(), &info.into_tenant()).await?;
+    await_brokers().await
 }
 
 async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {

@@ -42,6 +42,7 @@ pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
 pub use self::owner::relay;
 pub use self::path::{CLUSTER, escape, escape_subscription};
+pub use self::policies::grants::GRANTS_POLL;
 use self::route::Routes;
 
 fn routes() -> Routes {

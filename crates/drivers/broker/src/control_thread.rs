@@ -97,6 +97,7 @@ async fn start(
     let thread = threads::spawn("catalogue")?;
     let catalogue =
         threads::start_catalogue(&thread, config.etcd.clone(), &client, config.catalogue()).await?;
+    crate::grants::follow(client.clone()).await;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
     let lanes = (0..config.threads()).map(|index| IdleLane::open(config, index, &console));
     let lanes = lanes.collect::<Result<Vec<_>, _>>()?;

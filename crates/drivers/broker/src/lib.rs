@@ -10,6 +10,7 @@ mod config;
 mod control_thread;
 mod error;
 mod event_loop;
+mod grants;
 mod handle;
 mod memory;
 mod metrics;

@@ -28,6 +28,14 @@ fn logs_as_json() -> bool {
     std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|format| format == "json")
 }
 
+/// Who has run this command, and its arguments, for an audit line. No argument is a secret.
+pub fn invocation() -> String {
+    let user = ["SUDO_USER", "USER"].into_iter().find_map(|name| std::env::var(name).ok());
+    let user = user.unwrap_or_else(|| format!("user {}", rustix::process::getuid().as_raw()));
+    let words: Vec<_> = std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect();
+    format!("{user} ran: ledgerline {}", words.join(" ")).replace(char::is_control, "\u{fffd}")
+}
+
 /// Ends the process, with the reason as the last line of its log.
 pub fn fail(error: &anyhow::Error) -> ! {
     log::take_last_word();

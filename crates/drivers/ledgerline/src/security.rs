@@ -1,7 +1,7 @@
 //! `ledgerline security`: makes a cluster's certificates, and tokens for its clients.
 //!
 //! ```text
-//! DIR/secret/       the authority's key and the token keys; no node needs them
+//! DIR/secret/       the authority's key, the token keys, and a log of these commands; no node needs them
 //! DIR/hosts/HOST/   all that the nodes of one host need
 //! DIR/client/       the authority's certificate, by which clients check the brokers
 //! ```
@@ -10,7 +10,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use ledger::WallTime;
@@ -76,6 +76,31 @@ pub struct Lifetime {
 }
 
 pub fn run(command: Command) -> Result<()> {
+    let (Command::Init { vault, .. }
+    | Command::Renew { vault, .. }
+    | Command::Token { vault, .. }
+    | Command::RotateKey(vault)
+    | Command::RetireKeys(vault)) = &command;
+    let log = vault.dir.join("secret/audit.log");
+    carry_out(command)?;
+    let line = format!(
+        "{} {}\n",
+        humantime::format_rfc3339_seconds(SystemTime::now()),
+        crate::process::invocation()
+    );
+    // Tokens can be issued from a vault that is mounted read-only.
+    if let Err(error) = OpenOptions::new()
+        .append(true)
+        .create(true)
+        .open(&log)
+        .and_then(|mut log| log.write_all(line.as_bytes()))
+    {
+        eprintln!("warning: cannot write {}: {error}", log.display());
+    }
+    Ok(())
+}
+
+fn carry_out(command: Command) -> Result<()> {
     match command {
         Command::Init { vault, hosts, lifetime } => {
             vault.init(&hosts, lifetime.valid_for)?;

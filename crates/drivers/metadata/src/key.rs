@@ -49,6 +49,9 @@ pub const DELETIONS: &str = "/ledgerline/deletion/";
 const GROWTHS: &str = "/ledgerline/growth/";
 /// The subscriptions with a skip whose caller may not have had its answer.
 pub const SKIPS: &str = "/ledgerline/skip/";
+/// Each namespace's grants, and a key that is rewritten with those and with each tenant.
+pub const GRANTS: &str = "/ledgerline/grants/";
+pub const GRANTS_CHANGED: &str = "/ledgerline/grants-changed";
 const NOTES: &str = "/ledgerline/notes/";
 const SCHEMAS: &str = "/ledgerline/schema/";
 pub const SCHEMA_INDEXES: &str = "/ledgerline/schema-index/";
@@ -128,6 +131,10 @@ pub fn unconfirmed(scope: &str) -> String {
 /// The notes on a namespace or on a topic.
 pub fn notes(scope: &str) -> String {
     format!("{NOTES}{scope}")
+}
+
+pub fn grants(namespace: &str) -> String {
+    format!("{GRANTS}{namespace}")
 }
 
 pub fn tenant(name: &str) -> String {

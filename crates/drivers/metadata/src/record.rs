@@ -53,6 +53,7 @@ records! {
     "load" => Vec<ShardLoad>,
     "tenant" => Tenant,
     "notes" => Notes,
+    "grants" => records::Grants,
     "schema" => Schema,
     "schema-index" => Vec<Option<Summary>>,
     "quota, usage" => Amounts,

@@ -2,12 +2,14 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -23,11 +25,12 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::audit::Requester;
 use crate::credentials::{Callers, Credentials};
 use crate::entrance::Entrance;
 use crate::strangers::{STRANGER_BYTES_MAX, STRANGER_PATIENCE};
 use crate::tls::OVERHEAD_BYTES_MAX;
-use crate::{Clock, Descriptors};
+use crate::{Clock, Descriptors, logins};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -113,24 +116,32 @@ async fn attend(stream: TcpStream, place: Place) {
     let counted = OnceLock::new();
     let authenticated = Notify::new();
     let converse = async {
+        let peer = stream.peer_addr().ok();
         let (reader, writer) = stream.into_split();
         let stream = tokio::io::join(TakingTurns { reader, bytes: 0 }, writer);
         let Ok(config) = port.credentials.server(Callers::Anyone) else { return };
-        let Ok(stream) = TlsAcceptor::from(config).accept(stream).await else { return };
+        let accepted = TlsAcceptor::from(config).accept(stream).await;
+        let Ok(stream) = accepted.inspect_err(|error| logins::fail_handshake(peer, error)) else { return };
         let is_node = stream.get_ref().1.peer_certificates().is_some();
         let router = TowerToHyperService::new(port.router.clone());
-        let answer = async |request: Request<Incoming>| -> Result<Response, Infallible> {
+        let answer = async |mut request: Request<Incoming>| -> Result<Response, Infallible> {
             let need = security::need_of(request.method() == Method::GET, request.uri().path());
-            if !is_node && need != Need::Nothing {
-                let admitted = authorize(&request, &need, port.credentials).and_then(|pass| {
+            if let Some(peer) = peer {
+                request.extensions_mut().insert(ConnectInfo(peer));
+            }
+            if is_node {
+                request.extensions_mut().insert(Requester::Node);
+            } else if need != Need::Nothing {
+                let admitted = authorize(&request, &need, port.credentials, peer).and_then(|pass| {
                     if counted.get().is_none() {
                         counted.set(port.count_client(&pass.subject)?).ok();
                     }
-                    Ok(())
+                    Ok(pass.subject)
                 });
-                if let Err(refusal) = admitted {
-                    return Ok(refuse(refusal));
-                }
+                match admitted {
+                    Ok(subject) => request.extensions_mut().insert(Requester::Subject(subject)),
+                    Err(refusal) => return Ok(refuse(refusal)),
+                };
             }
             if is_node || need != Need::Nothing {
                 authenticated.notify_one();
@@ -153,15 +164,32 @@ async fn attend(stream: TcpStream, place: Place) {
     }
 }
 
-fn authorize(request: &Request<Incoming>, need: &Need, credentials: &Credentials) -> Result<Pass, Refusal> {
-    let token = token_of(request.headers(), request.method()).ok_or(TokenError::Missing);
-    match token.and_then(|token| credentials.token_keys().verify(&token, Clock::start().now().wall)) {
+fn authorize(
+    request: &Request<Incoming>,
+    need: &Need,
+    credentials: &Credentials,
+    peer: Option<SocketAddr>,
+) -> Result<Pass, Refusal> {
+    let token = token_of(request.headers(), request.method()).unwrap_or_default();
+    match credentials.token_keys().verify(&token, Clock::start().now().wall) {
         Ok(pass) if need.is_met_by(&pass.rights) => Ok(pass),
-        Ok(pass) => Err((
-            StatusCode::FORBIDDEN,
-            format!("the token of {} lacks the right; it needs {need}", pass.subject),
-        )),
-        Err(error) => Err((StatusCode::UNAUTHORIZED, error.to_string())),
+        Ok(Pass { subject, .. }) => {
+            let reason = format!("the token of {subject} lacks the right; it needs {need}");
+            logins::forbid(
+                peer,
+                Some(&subject),
+                &format!("{} {}: {reason}", request.method(), request.uri().path()),
+            );
+            Err((StatusCode::FORBIDDEN, reason))
+        }
+        Err(error) => {
+            logins::refuse_token(peer, security::claimed_subject(&token).as_deref(), error);
+            let is_ours = error == TokenError::ProviderAway;
+            Err((
+                if is_ours { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::UNAUTHORIZED },
+                error.to_string(),
+            ))
+        }
     }
 }
 

@@ -26,6 +26,7 @@
 //! # }
 //! ```
 
+mod audit;
 pub mod browser;
 mod buffers;
 pub mod build;
@@ -43,8 +44,10 @@ pub mod json;
 mod listener;
 pub mod log;
 mod logged_once;
+pub mod logins;
 mod network;
 mod output;
+mod outside;
 mod resolver;
 pub mod status;
 mod strangers;
@@ -52,6 +55,7 @@ mod table;
 pub mod text;
 mod tls;
 
+pub use audit::AUDIT_PATH;
 pub use buffers::OutputChange;
 pub use clock::Clock;
 pub use connection::Socket;

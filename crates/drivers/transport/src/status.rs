@@ -3,7 +3,7 @@
 //! A node adds routes of its own to the [`Router`] before it serves it.
 
 use std::io;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
 use axum::extract::{RawQuery, State};
@@ -14,7 +14,7 @@ pub use axum::{self, Router};
 pub use prometheus_client;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::{Metric, Registry};
@@ -129,11 +129,11 @@ pub fn router(status: Arc<dyn Status>) -> Router {
 
 /// Serves on a socket made by [`bind`](crate::bind), until the future is dropped. Other sites' web pages are refused.
 pub async fn serve(listener: TcpListener, router: Router, hosts: Hosts) -> io::Result<()> {
-    let router = browser::guard(router, hosts);
+    let router = browser::guard(crate::audit::watch(router), hosts);
     let listener = tokio::net::TcpListener::from_std(listener)?;
     match credentials::installed() {
         Some(credentials) => crate::https::serve(listener, router, credentials).await,
-        None => axum::serve(listener, router).await,
+        None => axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).await,
     }
 }
 
@@ -194,4 +194,13 @@ fn export_credentials(metrics: &mut Metrics) {
     );
     let faults = credentials.map_or(0, |it| it.fault_count() as u64);
     metrics.gauge("credentials_unusable", "How many files of its credentials it cannot use", faults);
+    let refusals = Family::<_, Counter>::default();
+    for (reason, count) in crate::logins::counts() {
+        refusals.get_or_create(&vec![("reason", reason)]).inc_by(count);
+    }
+    metrics.add(
+        "logins_refused",
+        "Callers that were refused, for their handshake, token or rights",
+        refusals,
+    );
 }

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use crate::credentials::{self, Callers};
+use crate::logins;
 
 /// What a connection may take from its socket at one go, without yielding any data. Records need not carry data, so
 /// without a bound a peer could keep a thread to itself for as long as it liked. It is more than the largest record.
@@ -110,10 +111,15 @@ impl Tls {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             outcome => outcome?,
         };
+        let is_login = self.connection.is_handshaking() && matches!(self.connection, Connection::Server(_));
         if let Err(error) = self.connection.process_new_packets() {
+            let (error, peer) = (io::Error::new(ErrorKind::InvalidData, error), stream.peer_addr().ok());
+            if is_login {
+                logins::fail_handshake(peer, &error);
+            }
             // The alert tells the peer why, if it gets through.
             self.send(stream).ok();
-            return Err(io::Error::new(ErrorKind::InvalidData, error));
+            return Err(error);
         }
         Ok(true)
     }

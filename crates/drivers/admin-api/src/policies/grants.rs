@@ -1,73 +1,85 @@
-//! Pulsar's permissions. Without security everyone has every right, so a grant is true already, and is kept to be
-//! read back. With security, rights are in the tokens, and a grant would give none.
+//! Pulsar's permissions. With security they add to the rights of the tokens whose subject is the role. Without it everyone
+//! has every right, so a grant is true already, and is kept apart, only to be read back. So to secure a cluster brings no
+//! forgotten grant to life.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use axum::Json;
 use metadata::catalogue::settings;
-use records::Settings;
+use records::{Action, Grants, Roles, Settings, TopicName};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use transport::credentials;
 
 use super::policy::{Policy, change, note, noted};
-use crate::api::{Answer, Api, Done};
+use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
 use crate::input::{Body, from_json};
-use crate::path::{NAMESPACE, Names};
+use crate::path::{NAMESPACE, Names, TOPIC};
 use crate::route::{Routes, get, post};
 
+/// How often a secured broker asks whether a grant has changed.
+pub const GRANTS_POLL: Duration = Duration::from_millis(250);
 const FIELD: &str = "auth_policies";
 
 pub const GRANTS: Policy = Policy {
     field: FIELD,
     path: None,
-    get: |settings| json!(Grants::of(settings)),
+    get: |settings| json!(AuthPolicies::of(settings)),
     set: |value, settings, _| {
         let mut given = value.clone();
         // Go writes an empty map as `null`.
         given.as_object_mut().into_iter().for_each(|maps| maps.retain(|_, map| !map.is_null()));
-        from_json::<Grants>(&given)?.keep(settings)
+        from_json::<AuthPolicies>(&given)?.keep(settings)
     },
 };
 
-type ByName<T> = BTreeMap<String, T>;
-
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-struct Grants {
-    namespace_auth: ByName<BTreeSet<Action>>,
-    destination_auth: ByName<ByName<BTreeSet<Action>>>,
-    subscription_auth_roles: ByName<BTreeSet<String>>,
+struct AuthPolicies {
+    namespace_auth: Roles,
+    destination_auth: BTreeMap<String, Roles>,
+    subscription_auth_roles: BTreeMap<String, BTreeSet<String>>,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Action {
-    Produce,
-    Consume,
-    Functions,
-    Sources,
-    Sinks,
-    Packages,
-}
-
-impl Grants {
-    /// Those that were made before the cluster was secured are no longer true.
+impl AuthPolicies {
     fn of(settings: &Settings) -> Self {
-        let kept = noted(settings, FIELD).filter(|_| credentials::installed().is_none());
-        kept.and_then(|grants| serde_json::from_value(grants).ok()).unwrap_or_default()
+        if credentials::installed().is_none() {
+            return noted(settings, FIELD)
+                .and_then(|kept| serde_json::from_value(kept).ok())
+                .unwrap_or_default();
+        }
+        let Grants { namespace, topics } = settings.grants.clone();
+        Self { namespace_auth: namespace, destination_auth: topics, ..Self::default() }
     }
 
-    fn keep(self, settings: &mut Settings) -> Result<(), Failure> {
-        let grants = (self != Self::default()).then(|| json!(self));
-        if grants.is_some() && credentials::installed().is_some() {
+    fn keep(mut self, settings: &mut Settings) -> Result<(), Failure> {
+        self.destination_auth.retain(|_, roles| !roles.is_empty());
+        if credentials::installed().is_none() {
+            note(settings, FIELD, (self != Self::default()).then(|| json!(self)));
+            return Ok(());
+        }
+        if !self.subscription_auth_roles.is_empty() {
             return Err(Failure::refused(
-                "`permissions` would grant nothing, because rights are in the tokens; issue one with \
-                 `ledgerline security token`",
+                "a subscription cannot be reserved for some roles; grant `consume` on its topic",
             ));
         }
-        note(settings, FIELD, grants);
+        let roles = self.destination_auth.values().chain([&self.namespace_auth]).flat_map(Roles::keys);
+        if let Some(role) = roles.into_iter().find(|role| role.starts_with('*') || role.ends_with('*')) {
+            return Err(Failure::refused(format!(
+                "a role is one token's subject, so {role} would match none"
+            )));
+        }
+        let in_full =
+            |(topic, roles): (String, Roles)| match TopicName::parse(&topic).map_err(Failure::refused)? {
+                topic if topic.as_str().ends_with('*') => {
+                    Err(Failure::refused("only a token can have a right on a prefix"))
+                }
+                topic => Ok((topic.to_string(), roles)),
+            };
+        let topics = self.destination_auth.into_iter().map(in_full).collect::<Result<_, _>>()?;
+        settings.grants = Grants { namespace: self.namespace_auth, topics };
         Ok(())
     }
 }
@@ -76,32 +88,69 @@ pub fn routes() -> Routes {
     Routes::new()
         .route(&format!("{NAMESPACE}/permissions"), get(list))
         .route(&format!("{NAMESPACE}/permissions/{{role}}"), post(grant).delete(revoke))
+        .route(&format!("{TOPIC}/permissions"), get(list_on_topic))
+        .route(&format!("{TOPIC}/permissions/{{role}}"), post(grant_on_topic).delete(revoke_on_topic))
+}
+
+/// Gives every broker that reaches etcd the time to hear of a change, so that the caller's next client meets it.
+pub async fn await_brokers() -> Done {
+    if credentials::installed().is_some() {
+        tokio::time::sleep(2 * GRANTS_POLL).await;
+    }
+    DONE
+}
+
+async fn read(api: &Api, names: &Names) -> Result<AuthPolicies, Failure> {
+    Ok(AuthPolicies::of(&settings::read(&api.store, names.namespace()).await?))
+}
+
+async fn edit(api: &Api, names: &Names, edit: impl Fn(&mut AuthPolicies, String)) -> Done {
+    let role: String = names.get("role")?;
+    change(api, names, |settings| {
+        let mut policies = AuthPolicies::of(settings);
+        edit(&mut policies, role.clone());
+        policies.keep(settings)
+    })
+    .await?;
+    await_brokers().await
 }
 
 async fn list(api: Api, names: Names) -> Answer {
-    Ok(Json(json!(Grants::of(&settings::read(&api.store, names.namespace()).await?).namespace_auth)))
+    Ok(Json(json!(read(&api, &names).await?.namespace_auth)))
 }
 
 async fn grant(api: Api, names: Names, Body(actions): Body<BTreeSet<Action>>) -> Done {
-    let role: String = names.get("role")?;
-    change(&api, &names, |settings| {
-        let mut grants = Grants::of(settings);
-        grants.namespace_auth.insert(role.clone(), actions.clone());
-        grants.keep(settings)
+    edit(&api, &names, |policies, role| drop(policies.namespace_auth.insert(role, actions.clone()))).await
+}
+
+/// The role keeps the rights that its tokens list.
+async fn revoke(api: Api, names: Names) -> Done {
+    edit(&api, &names, |policies, role| drop(policies.namespace_auth.remove(&role))).await
+}
+
+/// As on Pulsar, those of the namespace are included.
+async fn list_on_topic(api: Api, names: Names) -> Answer {
+    api.members(&names.topic).await?;
+    let AuthPolicies { namespace_auth: mut roles, mut destination_auth, .. } = read(&api, &names).await?;
+    for topic in names.topic.parent().iter().chain([&names.topic]) {
+        for (role, actions) in destination_auth.remove(topic.as_str()).unwrap_or_default() {
+            roles.entry(role).or_default().extend(actions);
+        }
+    }
+    Ok(Json(json!(roles)))
+}
+
+async fn grant_on_topic(api: Api, names: Names, Body(actions): Body<BTreeSet<Action>>) -> Done {
+    api.members(&names.topic).await?;
+    edit(&api, &names, |policies, role| {
+        policies.destination_auth.entry(names.topic.to_string()).or_default().insert(role, actions.clone());
     })
     .await
 }
 
-/// Without security the role keeps its rights, as on a Pulsar without authorization. With it, success would be a lie.
-async fn revoke(api: Api, names: Names) -> Done {
-    let role: String = names.get("role")?;
-    change(&api, &names, |settings| {
-        if credentials::installed().is_some() {
-            return Err(Failure::refused("rights are in the tokens, so none can be revoked here"));
-        }
-        let mut grants = Grants::of(settings);
-        grants.namespace_auth.remove(&role);
-        grants.keep(settings)
+async fn revoke_on_topic(api: Api, names: Names) -> Done {
+    edit(&api, &names, |policies, role| {
+        policies.destination_auth.entry(names.topic.to_string()).or_default().remove(&role);
     })
     .await
 }

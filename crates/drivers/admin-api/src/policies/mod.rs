@@ -6,7 +6,7 @@
 
 mod backlog;
 mod encryption;
-mod grants;
+pub(crate) mod grants;
 mod placement;
 mod policy;
 mod rules;

@@ -1,6 +1,7 @@
 //! An operator's commands on a running cluster. Each only reads or writes records; the nodes do the work.
 
 pub mod accept_loss;
+mod audit;
 mod copies;
 pub mod drain;
 mod embedded;
@@ -48,8 +49,9 @@ impl Access {
         let urls = self.urls()?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let etcd = tokio::time::timeout(CONNECT_PATIENCE, Client::connect(&urls, None)).await.ok();
-            command(etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??)
-                .await
+            let etcd =
+                etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??;
+            audit::reporting(&etcd, command(etcd.clone())).await
         })
     }
 

@@ -9,6 +9,7 @@
 mod answer;
 pub mod deletions;
 mod failure;
+pub mod grants;
 pub mod growths;
 pub mod listing;
 pub mod namespaces;

@@ -14,7 +14,7 @@ use records::{DEFAULT_NAMESPACE, Policies, Tenant, namespace_of};
 
 use super::listing::{Pages, TopicPages};
 use super::usage::Account;
-use super::{CatalogueStore, Failure, topics};
+use super::{CatalogueStore, Failure, grants, topics};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::limits;
 use crate::{Record, key};
@@ -55,7 +55,7 @@ pub async fn remove_tenant(store: &impl CatalogueStore, name: &str, asked: Revis
         ))
         .into());
     }
-    let txn = Txn::of([Op::Delete(key::tenant(name))]).guarded(key::tenant(name), revision);
+    let txn = Txn::of([Op::Delete(key::tenant(name)), grants::notice()]).guarded(key::tenant(name), revision);
     if revision > asked || !store.transact(txn).await?.guards_held {
         return Err(changed(name));
     }
@@ -120,7 +120,8 @@ pub fn check_removable(namespace: &str) -> Result<(), Failure> {
 /// gone with them, but its limits have not.
 pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revision) -> Result<bool, Failure> {
     check_removable(namespace)?;
-    let keys = [key::namespace(namespace), key::retention(namespace), key::notes(namespace)];
+    let keys =
+        [key::namespace(namespace), key::retention(namespace), key::notes(namespace), key::grants(namespace)];
     loop {
         let read = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
         let revisions =
@@ -149,7 +150,10 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
         }
         let stripes = (0..STRIPES).map(|stripe| key::usage(namespace, stripe));
         let limits = limits::forget(store, namespace).await?;
-        let txn = Txn { guards, ..Txn::of(stripes.chain(keys.clone()).map(Op::Delete).chain(limits)) };
+        let txn = Txn {
+            guards,
+            ..Txn::of(stripes.chain(keys.clone()).map(Op::Delete).chain(limits).chain([grants::notice()]))
+        };
         if store.transact(account.guard_all(namespace, txn)).await?.guards_held {
             return Ok(was_recorded);
         }
@@ -169,11 +173,15 @@ pub async fn update_policies(
     update(store, key::namespace(namespace), change).await
 }
 
+/// A tenant's record names its administrators, so the brokers must hear of it.
+fn write(key: &str, record: &impl Record) -> Txn {
+    Txn::of(
+        [Op::put(key.into(), record)].into_iter().chain(key.starts_with(key::TENANTS).then(grants::notice)),
+    )
+}
+
 async fn put_new(store: &impl Store, key: String, record: &impl Record) -> Result<bool, Failure> {
-    Ok(store
-        .transact(Txn::of([Op::put(key.clone(), record)]).guarded(key, Revision::ABSENT))
-        .await?
-        .guards_held)
+    Ok(store.transact(write(&key, record).guarded(key, Revision::ABSENT)).await?.guards_held)
 }
 
 pub(super) async fn update<T: Default + Record>(
@@ -186,11 +194,7 @@ pub(super) async fn update<T: Default + Record>(
         let revision = revision_of(&before);
         let mut record: T = before.map(|before| before.value).unwrap_or_default();
         change(&mut record);
-        if store
-            .transact(Txn::of([Op::put(key.clone(), &record)]).guarded(key.clone(), revision))
-            .await?
-            .guards_held
-        {
+        if store.transact(write(&key, &record).guarded(key.clone(), revision)).await?.guards_held {
             return Ok(());
         }
     }

@@ -2,9 +2,9 @@
 
 use ledger::Versioned;
 use records::catalogue::Refusal;
-use records::{LimitKinds, Notes, Policies, Retention, Settings, bytes_of};
+use records::{Grants, LimitKinds, Notes, Policies, Retention, Settings, bytes_of};
 
-use super::{Failure, namespaces};
+use super::{Failure, grants, namespaces};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
 
@@ -53,10 +53,13 @@ pub async fn change<E: From<Failure>>(
             txn.guards.extend(guards);
             txn.then.extend(then);
         }
-        if bytes_of(&after.notes) > NOTES_BYTES_MAX {
+        if bytes_of(&after.notes) + after.grants.bytes() > NOTES_BYTES_MAX {
             let reason =
                 format!("a namespace's grants and properties may have {NOTES_BYTES_MAX} bytes in all");
             return Err(Failure::from(Refusal::OverLimit(reason)).into());
+        }
+        if after.grants != before.grants {
+            txn.then.extend(grants::replace(namespace, &after.grants));
         }
         if after.notes != before.notes {
             txn.then.push(Op::put(key::notes(namespace), &after.notes));
@@ -91,11 +94,13 @@ async fn prepare(
     namespace: &str,
     expect: Expect,
 ) -> Result<(Settings, Option<Versioned<Retention>>, Txn), Failure> {
-    let keys = [key::namespace(namespace), key::retention(namespace), key::notes(namespace)];
+    let keys =
+        [key::namespace(namespace), key::retention(namespace), key::notes(namespace), key::grants(namespace)];
     let found = store.transact(Txn::of(keys.clone().map(Op::Get))).await?;
     let policies = found.record::<Policies>(0)?;
     let retention = found.record::<Retention>(1)?;
     let notes = found.record::<Notes>(2)?;
+    let grants = found.record::<Grants>(3)?;
     // Asked after the records were read, so that a namespace that comes or goes meanwhile fails a guard.
     match (expect, namespaces::policies(store, namespace).await) {
         (Expect::New, Ok(_)) => {
@@ -106,11 +111,12 @@ async fn prepare(
     }
     let guards = keys
         .into_iter()
-        .zip([revision_of(&policies), revision_of(&retention), revision_of(&notes)])
+        .zip([revision_of(&policies), revision_of(&retention), revision_of(&notes), revision_of(&grants)])
         .collect();
     let settings = Settings {
         policies: policies.map(|record| record.value).unwrap_or_default(),
         retention: retention.as_ref().map(|record| record.value).unwrap_or_default(),
+        grants: grants.map(|record| record.value).unwrap_or_default(),
         notes: notes.map(|record| record.value).unwrap_or_default(),
     };
     Ok((settings, retention, Txn { guards, ..Txn::default() }))

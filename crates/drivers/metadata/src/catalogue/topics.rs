@@ -256,6 +256,7 @@ pub async fn remove(
         if deletion.is_some() && intent.is_none() {
             return Ok(());
         }
+        super::grants::forget(store, topic).await?;
         let keys = [key::topic(topic), key::retention(topic), key::notes(topic)];
         let read = store.transact(Txn::of(keys.map(Op::Get))).await?;
         let record = read.record::<u32>(0)?;

@@ -5,7 +5,7 @@
 //! A write is sent once, because only its author knows what a second try would mean.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use ledger::meta::LimitsVersion;
@@ -47,6 +47,7 @@ pub(super) struct Shared {
     seen: AtomicU64,
     fatal: watch::Sender<Option<Fatal>>,
     transactions: AtomicU64,
+    has_written: AtomicBool,
 }
 
 impl Client {
@@ -76,13 +77,25 @@ impl Client {
 
     pub(super) fn start(backend: Backend, settings: ClusterSettings) -> Self {
         let fatal = watch::Sender::new(None);
-        let shared = Arc::new(Shared { backend, settings, seen: 0.into(), fatal, transactions: 0.into() });
+        let shared = Arc::new(Shared {
+            backend,
+            settings,
+            seen: 0.into(),
+            fatal,
+            transactions: 0.into(),
+            has_written: AtomicBool::new(false),
+        });
         let [reads, lists, writes] = [Size::Small, Size::Bulky, Size::Small].map(|size| {
             let (sender, queue) = mpsc::channel(QUEUE_MAX);
             tokio::spawn(send_batches(shared.clone(), size, queue));
             sender
         });
         Self { shared, reads, lists, writes }
+    }
+
+    /// Whether it has sent any write, whatever became of that.
+    pub fn has_written(&self) -> bool {
+        self.shared.has_written.load(Ordering::Relaxed)
     }
 
     pub fn settings(&self) -> ClusterSettings {
@@ -156,7 +169,10 @@ impl Store for Client {
             Op::Get(_) | Op::Put { .. } | Op::Delete(_) => false,
         };
         let queue = match (txn.writes(), txn.ops().any(is_long)) {
-            (true, _) => &self.writes,
+            (true, _) => {
+                self.shared.has_written.store(true, Ordering::Relaxed);
+                &self.writes
+            }
             (false, true) => &self.lists,
             (false, false) => &self.reads,
         };

@@ -12,6 +12,10 @@ pub const SERVER_CERTIFICATE: &str = "server.pem";
 pub const SERVER_PRIVATE_KEY: &str = "server.key";
 /// A folder with one `NAME.pem` for each public key that may sign tokens.
 pub const TOKEN_KEYS: &str = "token-keys";
+/// If it is there, it describes a provider whose tokens are taken too.
+pub const PROVIDER: &str = "oidc.toml";
+/// If it is there, the provider's certificate is checked by it, and not by the machine's authorities.
+pub const PROVIDER_AUTHORITY: &str = "oidc-authority.pem";
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path}: {reason}")]

@@ -10,6 +10,7 @@ mod certificates;
 mod configs;
 mod files;
 mod keys;
+mod oidc;
 mod shared_files;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,8 @@ pub use self::configs::Callers;
 use self::configs::Configs;
 pub use self::files::*;
 use self::keys::KeyFiles;
+use self::oidc::Fetcher;
+pub(crate) use self::oidc::want_key;
 pub use self::shared_files::SharedFiles;
 use crate::Clock;
 
@@ -40,6 +43,8 @@ pub struct Credentials {
     token_keys: RwLock<Arc<TokenKeys>>,
     /// What was wrong with the folder when it was last read.
     faults: Mutex<BTreeSet<String>>,
+    /// Why the provider's keys could not be fetched at the last attempt.
+    provider_fault: Mutex<Option<String>>,
     shared_files: Mutex<Option<SharedFiles>>,
 }
 
@@ -64,6 +69,7 @@ pub fn install(dir: &Path) -> Result<&'static Credentials, CredentialsError> {
         tls,
         token_keys: RwLock::default(),
         faults: Mutex::default(),
+        provider_fault: Mutex::default(),
         shared_files: Mutex::default(),
     }))
 }
@@ -95,21 +101,32 @@ impl Credentials {
         if IS_SERVING.set(()).is_err() {
             return Ok(());
         }
-        let mut files = KeyFiles::open(&self.dir)?;
-        self.reload(&mut files);
-        thread::spawn(move || {
-            loop {
-                thread::sleep(RELOAD_EVERY);
-                self.reload(&mut files);
-            }
-        });
+        oidc::read_provider(&self.dir)?;
+        let (mut files, mut fetcher) = (KeyFiles::open(&self.dir)?, Fetcher::new(&self.dir));
+        let mut is_provider_bad = false;
+        self.reload(&mut files, &mut is_provider_bad);
+        self.fetch(&mut fetcher);
+        repeat("credentials", RELOAD_EVERY, move || self.reload(&mut files, &mut is_provider_bad));
+        repeat("oidc", oidc::LOOK_EVERY, move || self.fetch(&mut fetcher));
         Ok(())
     }
 
-    fn reload(&self, files: &mut KeyFiles) {
+    fn fetch(&self, fetcher: &mut Fetcher) {
+        if let Some(change) = fetcher.poll(&self.token_keys()) {
+            self.change_token_keys(change);
+        }
+        lock(&self.provider_fault).clone_from(&fetcher.fault);
+    }
+
+    fn reload(&self, files: &mut KeyFiles, is_provider_bad: &mut bool) {
         let mut faults = Vec::new();
-        let own = files.reload(&mut faults).own;
-        self.change_token_keys(|keys| keys.own = own);
+        let (own, provider) = (files.reload(&mut faults).own, oidc::read_provider(&self.dir));
+        self.change_token_keys(|keys| {
+            keys.own = own;
+            oidc::apply(&provider, *is_provider_bad, keys);
+        });
+        *is_provider_bad = provider.is_err();
+        faults.extend(provider.err());
         let in_use = self.certificates();
         let certificates = in_use.reload(&self.dir, Clock::start().now().wall, &mut faults);
         if certificates != *in_use
@@ -117,7 +134,8 @@ impl Credentials {
         {
             faults.push(CredentialsError::new(&self.dir, error));
         }
-        let faults: BTreeSet<_> = faults.iter().map(ToString::to_string).collect();
+        let faults: BTreeSet<_> =
+            faults.iter().map(ToString::to_string).chain(lock(&self.provider_fault).clone()).collect();
         let mut known = lock(&self.faults);
         for fault in faults.difference(&known) {
             tracing::warn!("{fault}");
@@ -158,7 +176,7 @@ impl Credentials {
         change(Arc::make_mut(&mut self.token_keys.write().expect("a panic ends the process")));
     }
 
-    /// How many files of the folder cannot be used.
+    /// How many files of the folder cannot be used. A provider that is away counts as one.
     pub(crate) fn fault_count(&self) -> usize {
         lock(&self.faults).len()
     }
@@ -186,6 +204,16 @@ impl Credentials {
     fn configs(&self) -> Arc<Configs> {
         self.tls.read().expect("a panic ends the process").clone()
     }
+}
+
+fn repeat(name: &str, every: Duration, mut work: impl FnMut() + Send + 'static) {
+    let for_ever = move || {
+        loop {
+            thread::sleep(every);
+            work();
+        }
+    };
+    thread::Builder::new().name(name.into()).spawn(for_ever).expect("a starting node can make a thread");
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
