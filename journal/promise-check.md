@@ -50,7 +50,7 @@ repeat, and is a race: 2 runs showed it, one of them the only counted run with t
 
 **5. A resend's receipt has the ID -1:-1** (`receipt-has-id`; new; 9,756 times in 41 of 43 runs). Any failover under load causes it, with default
 settings. The producer sees its IDs fall, and one that keeps the ID has nothing to seek to. Pulsar's deduplication does the same, but here the policy
-is off and no document says so. The cause is `topics/src/operations/publish.rs:115`. A trial fix of three lines gave the stored ID. With it a
+is off and no document says so. The cause is `topics/src/operations/publish/mod.rs:115`. A trial fix of three lines gave the stored ID. With it a
 `storm` run had no such receipt among 37,935, and every ID was right. The unit tests were not run on it.
 
 **6. Topics stop for as long as a fault lasts, though enough nodes work** (`stall`, `stall-any-client`; known issues).

@@ -21,7 +21,7 @@ number now leads to a commit of the shard's state, as a stored message does.
 
 **A window of 80 ms.** The 1 was answered before what it had shown was saved, and a dropped send leaves no entry from which a successor could learn it. If the broker died then, a run from 0 lost its message after all. And a run
 from 1 that had added exactly one message had it stored twice, when it came to the 1 again. Now a send that changes the count in this way is answered only once the change is saved, and the producer's later answers wait behind it
-(`save_revision` in `operations/publish.rs`). That costs one commit's time, once in a run. At first it could also [leave a paused producer waiting for good](a-paused-producer-answered-too-early.md).
+(`save_revision` in `operations/publish/mod.rs`). That costs one commit's time, once in a run. At first it could also [leave a paused producer waiting for good](a-paused-producer-answered-too-early.md).
 
 To wait is not enough, since later sends are stored meanwhile. A successor may find the one new message, be resent the 1, and give the number back. But resends keep their order, so if that message is resent behind the 1, it stood
 for no 0, and its number is taken again (`note_resend`). Only a second failure between those two resends still leaves the number open, so that a later repeat is stored.

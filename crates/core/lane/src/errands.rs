@@ -39,7 +39,7 @@ pub fn run(
         let Some(owned) = shards.table.get(shard) else {
             // The answer to a seek must not come after its consumer has attached elsewhere.
             let stays = errand.withholds_eviction
-                || shards.shared.connections.habits(address.client).waits_for_its_seek;
+                || shards.shared.connections.client(address.client).waits_for_its_seek();
             if errand.is_seek() && !stays {
                 shards.shared.errands.finish(id, Outcome::NotNow, out);
             } else {

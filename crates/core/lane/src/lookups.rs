@@ -127,8 +127,12 @@ fn destination<'a>(
     } else {
         (broker_for(shard, shards, cluster), Referral::Recorded)
     };
-    let host =
-        shards.shared.connections.host_that_sorts(lookup.client).filter(|_| referral == Referral::Final);
+    let host = shards
+        .shared
+        .connections
+        .client(lookup.client)
+        .host_that_sorts()
+        .filter(|_| referral == Referral::Final);
     match host.map_or(Caution::None, |host| caution(topic, host, shard, shards, cluster)) {
         Caution::None => Some((broker?, referral)),
         Caution::AskOwner => Some((broker?, Referral::Recorded)),

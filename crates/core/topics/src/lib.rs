@@ -10,7 +10,7 @@
 //! Each line of this list uses only the lines below it.
 //!
 //! - `topics.rs` is the way in, and only routes.
-//! - `operations/` has one file for each thing that can happen. Begin with `publish.rs`.
+//! - `operations/` has one file for each thing that can happen. Begin with `publish/`.
 //! - `shard.rs` holds the parts of one shard that an operation works with: `agenda.rs` and those below.
 //! - `state/` writes and loads the state ledger.
 //! - `topic/` is one topic, with its producers, its subscriptions and the rules of its retention.

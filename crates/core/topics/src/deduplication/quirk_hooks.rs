@@ -12,6 +12,7 @@ use super::session::Session;
 use super::verdict::{Stamp, Verdict};
 use crate::api::Counting;
 use crate::entries::Offset;
+use crate::quirks::CountAtAttach;
 
 /// The workarounds of one attachment.
 impl Names {
@@ -95,14 +96,8 @@ impl Names {
     /// Call it when a producer takes the name, so that the outcome is saved before the attach is answered.
     ///
     /// A new one that `may_have_begun` to count is taken to reconnect, unless the name has numbers that it might repeat.
-    pub fn begin_count(
-        &mut self,
-        id: NameId,
-        counting: Counting,
-        reconnections: u64,
-        may_have_begun: bool,
-        rule: Rule,
-    ) {
+    pub fn begin_count(&mut self, id: NameId, at_attach: CountAtAttach, rule: Rule) {
+        let CountAtAttach { counting, reconnections, may_have_begun } = at_attach;
         let counting = if rule == Rule::BytesOrNumber { counting } else { Counting::Rising };
         let name = &self.all[&id];
         let reconnections = reconnections.max((may_have_begun && name.numbers.complete_end == 0).into());

@@ -10,18 +10,18 @@ use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
     ProducerOptions, Refusal, RefusalKind, Role,
 };
-use crate::connections::Patience;
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
+use crate::quirks::{Patience, Presence};
 use crate::settings::RIVAL_POLL;
 use crate::shard::Shard;
-use crate::shared::{Attached, Context, Demand, Party, Presence, Producer, Shared};
+use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
 use crate::stored::Record;
 use crate::topic::{AccessGrant, Obstacle};
 
 /// Stops believing a producer's pongs, because its repeated attach may time out while it waits in the lane.
 pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
-    if cx.shared.connections.habits(address.client).overtakes_sends
+    if cx.shared.connections.client(address.client).overtakes_sends()
         && let Some((ledger, producer)) = producer_at(shard, address, cx)
     {
         shard.table[ledger]
@@ -43,7 +43,7 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
     let name = topic.producers.names.get(producer.name).expect("a name in use is not forgotten");
     let is_same = topic.name == attach.topic && request.name.as_deref() == Some(&name.text);
     let is_repeated = is_same && producer.welcomed && request.reconnections > producer.reconnections;
-    if !(is_repeated && cx.shared.connections.habits(address.client).overtakes_sends) {
+    if !(is_repeated && cx.shared.connections.client(address.client).overtakes_sends()) {
         return false;
     }
     let is_provoked = matches!(producer.presence, Presence::AskedAt(_));
@@ -95,7 +95,7 @@ pub fn admit_producer(
             Some(text.into())
         }
     };
-    let restamps = cx.shared.connections.habits(client).restamps_resends;
+    let restamps = cx.shared.connections.client(client).restamps_resends();
     let text = text.unwrap_or_else(|| Naming::generate(restamps, &mut cx.shared.secrets));
     let grant = match shard.table[ledger].producers.check_kept_place(request, cx.now.time) {
         Ok(AccessGrant::Free) => shard.table[ledger].producers.check_access(request.access)?,
@@ -105,10 +105,12 @@ pub fn admit_producer(
             return Err(obstacle);
         }
     };
-    if request.reconnections > 0 && cx.shared.connections.may_have_stragglers(address) {
-        // They may follow sends that were dropped, and look just like resends. Only a new connection is free of them.
+    if let Some(lost) = cx.shared.connections.lost_producers(client)
+        && request.reconnections > 0
+        && lost.may_have_stragglers(address.attachment)
+    {
         if shard.table[ledger].producers.names.note_return(&text, &subject) {
-            cx.shared.connections.mute(address);
+            lost.mute(address.attachment);
         }
         detach::hang_up(shard, client, cx);
         return Err(RefusalKind::TryAgain.because("attach this producer on a new connection").into());
@@ -135,12 +137,8 @@ pub fn admit_producer(
     if let Patience::Doubtful { stray } = patience {
         topic.producers.names.edit_quirks(name, |quirks| quirks.expect_early_sends(stray));
     }
-    let habits = cx.shared.connections.habits(client);
-    let may_have_begun = habits.numbers_before_attaching && topic.name.partition_index().is_some();
-    let rule = topic.producers.rule;
-    let reconnections =
-        request.reconnections.max((habits.hides_reconnections && request.may_hide_reconnection).into());
-    topic.producers.names.begin_count(name, habits.counting, reconnections, may_have_begun, rule);
+    let count = cx.shared.connections.client(client).count_at_attach(&topic.name, request);
+    topic.producers.names.begin_count(name, count, topic.producers.rule);
     shard.writer.touch(topic.ledger, cx.now);
     cx.shared.stats.producers += 1;
 
@@ -150,9 +148,7 @@ pub fn admit_producer(
         let start = shard.table[ledger].entries.chain.start();
         create::create_subscription(shard, ledger, name, true, start, cx);
     }
-    let is_doubtful =
-        request.reconnections > 0 && cx.shared.connections.habits(client).attaches_after_closing;
-    let presence = if is_doubtful { Presence::Doubtful } else { Presence::Certain };
+    let presence = Presence::of(cx.shared.connections.client(client), request.reconnections);
     let (reconnections, is_returning) = (request.reconnections, request.exclusive_epoch.is_some());
     Ok((ledger, Producer { name, welcomed: false, reconnections, is_returning, presence }))
 }
@@ -215,7 +211,7 @@ pub fn welcome_producer(
     {
         return detach::hang_up(shard, address.client, cx);
     }
-    let habits = cx.shared.connections.habits(address.client);
+    let client = cx.shared.connections.client(address.client);
     let Some(Attached { ledger, party: Party::Producer(producer), .. }) =
         cx.shared.attachments.get_mut(handle)
     else {
@@ -224,12 +220,12 @@ pub fn welcome_producer(
     };
     producer.welcomed = true;
     let topic = &mut shard.table[*ledger];
-    if habits.overtakes_sends && producer.reconnections > 0 {
+    if client.overtakes_sends() && producer.reconnections > 0 {
         topic.producers.names.edit_quirks(producer.name, |quirks| quirks.doubt_pongs());
     }
     let (names, rule) = (&mut topic.producers.names, topic.producers.rule);
-    let mut last_sequence = names.welcome(producer.name, habits, producer.reconnections, rule);
-    let recounts = habits.counting == Counting::Recounting;
+    let mut last_sequence = names.welcome(producer.name, client.habits(), producer.reconnections, rule);
+    let recounts = client.counting() == Counting::Recounting;
     if recounts && producer.is_returning {
         last_sequence = names.last_for_return(producer.name, last_sequence, rule);
     }
@@ -237,7 +233,7 @@ pub fn welcome_producer(
     // Its count of reconnections also rises when a first attach is repeated. Only an epoch shows that it has been answered.
     let exclusive_epoch = topic.producers.epoch_of(address).or(recounts.then_some(0));
     // Under a generated name, the name itself tells one run from another.
-    let needs_token = habits.restamps_resends && !Naming::of(name).is_generated();
+    let needs_token = client.restamps_resends() && !Naming::of(name).is_generated();
     let token = needs_token.then(|| cx.shared.secrets.random());
     let attached = ProducerAttached { name, last_sequence, schema_version, token, exclusive_epoch };
     cx.events.emit(address, Event::ProducerAttached(request_id, attached));

@@ -47,7 +47,8 @@ pub fn remove_attachment(
                 shard.writer.touch(ledger, cx.now);
             }
             let may_be_held = || {
-                producers.uploads.is_some() && cx.shared.connections.habits(address.client).miscredits_chunks
+                producers.uploads.is_some()
+                    && cx.shared.connections.client(address.client).needs_chunk_receipts_held()
             };
             if shard.held_receipts.contains_key(&address) || may_be_held() {
                 shard.pending.after_barrier(cx.log, Action::DropHeldReceipts(address));
@@ -98,7 +99,7 @@ pub fn close(shard: &mut Shard, address: Address, request_id: u64, cx: &mut Cont
         && let names = &mut shard.table[ledger].producers.names
         && !names.get(producer.name).is_some_and(|name| name.has_stragglers())
     {
-        names.note_close(producer.name, cx.shared.connections.habits(address.client));
+        names.note_close(producer.name, cx.shared.connections.client(address.client).habits());
         is_final = true;
     }
     if let Some(handle) = shard.roster.get(address)

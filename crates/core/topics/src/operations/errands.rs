@@ -112,7 +112,7 @@ fn sought_alone(
     let identity = shared
         .errands
         .identity(address)
-        .filter(|_| shared.connections.habits(address.client).waits_for_its_seek)?;
+        .filter(|_| shared.connections.client(address.client).waits_for_its_seek())?;
     let ledger = shard.table.find(&identity.topic)?;
     let subscription = shard.table[ledger].subscriptions.named(&identity.subscription)?;
     subscription

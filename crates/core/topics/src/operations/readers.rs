@@ -33,7 +33,7 @@ pub fn settle(
         subscription: key.id,
         floor: subscription.cursor.floor(),
         began_at: subscription.dispatcher.began_at(),
-        serial: cx.shared.connections.serial(client),
+        serial: cx.shared.connections.client(client).serial,
         charge: cx.shared.budgets.charge_place(name.namespace(), PLACE_BYTES),
         now: cx.now.time,
     };

@@ -12,11 +12,9 @@ use ledger::log::Log;
 use super::detach;
 use crate::api::{Access, Address, Attach, ClientId, Event, Events, Refusal, RefusalKind, Role};
 use crate::log::Action;
+use crate::quirks::{Presence, RETURN_WHEN_ASKED};
 use crate::shard::Shard;
-use crate::shared::{Context, Party, Presence, Wait, WaitingAttach};
-
-/// How long a producer that is asked to attach again has to do so. It must look its topic up first.
-const RETURN: Duration = Duration::from_secs(10);
+use crate::shared::{Context, Party, Wait, WaitingAttach};
 
 /// A producer that takes a topic by force also ends the wait of those that were queued for it.
 pub fn fence_queued(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
@@ -89,7 +87,9 @@ pub fn is_any_in_doubt(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl
                 set_presence(shard, rival, Presence::AskedAt(cx.now.time), cx);
                 cx.shared.announce_eviction(rival, None, cx.events);
             }
-            Presence::AskedAt(asked) if cx.now.time >= asked + RETURN => _ = detach::detach(shard, rival, cx),
+            Presence::AskedAt(asked) if cx.now.time >= asked + RETURN_WHEN_ASKED => {
+                _ = detach::detach(shard, rival, cx)
+            }
             Presence::Doubtful | Presence::AskedAt(_) => {}
         }
         is_in_doubt = true;

@@ -6,10 +6,10 @@
 
 use ledger::Time;
 use siphasher::sip::SipHasher13;
-use smol_str::SmolStr;
 
 use super::batches;
 use super::chunk_ids::ChunkHandling;
+use super::client::Client;
 use super::doubled_permit;
 use super::empty_queue::{CountCheck, EmptyQueue, PADDED_QUEUE_MAX};
 use super::first_deliveries::{FirstDeliveries, Progress, Taken, TakenStart};
@@ -58,17 +58,6 @@ struct PlaceHolder {
     is_forgetful: bool,
     /// Whether it is an Exclusive or Failover consumer that is not durable, and has been attached before.
     has_returned: bool,
-}
-
-/// Who is at the other end of a connection.
-#[derive(Clone, Debug, Default)]
-pub struct Client {
-    pub habits: Habits,
-    pub host: Host,
-    /// The subject of its token. It is empty in a cluster without authentication.
-    pub subject: SmolStr,
-    /// A number that no other connection to any lane has had.
-    pub serial: u64,
 }
 
 impl PlaceHolder {

@@ -7,18 +7,32 @@
 //! - [`ConsumerQuirks`], for attach, permits, delivery, ack, seek and eviction.
 //! - [`SubscriptionQuirks`], for what outlives a consumer's attachment.
 //! - [`ArrivingReader`], for where a reader goes on.
+//! - [`Client`], for producers, whose workarounds keep their state with the connection or with their name.
 //!
 //! A new workaround is admitted only for a loss or a wrong answer in a supported release, which Pulsar does not share.
 
 mod batches;
 mod chunk_ids;
+mod chunk_receipts;
+mod client;
+mod closed_producer;
 mod consumer;
 mod doubled_permit;
+mod early_requests;
 mod empty_queue;
 mod first_deliveries;
+mod hasty_producer;
 mod hidden_epoch;
+mod ignored_eviction;
 mod kept_start;
+mod late_receipts;
 mod left_behind;
+mod namesake_chunks;
+mod overtaking_attach;
+mod recounting;
+mod refused_list;
+mod refused_send;
+mod restamped_resends;
 mod returning_reader;
 mod second_attach;
 mod sibling_seeks;
@@ -29,17 +43,26 @@ mod stale_acks;
 mod subscription;
 mod turn;
 mod unheeded_answers;
+mod warning_lookups;
 
-pub use self::consumer::{Client, ConsumerQuirks, Departure, Grant};
+pub use self::chunk_receipts::HELD_RECEIPTS_ASSURED;
+pub use self::client::Client;
+pub use self::closed_producer::{Presence, RETURN_WHEN_ASKED};
+pub use self::consumer::{ConsumerQuirks, Departure, Grant};
 pub use self::empty_queue::CountCheck;
 pub use self::first_deliveries::{Progress, Taken};
+pub use self::hasty_producer::{AbsentProducers, Patience};
 pub use self::kept_start::is_before_start;
+pub use self::late_receipts::may_have_timed_out;
+pub use self::overtaking_attach::LostProducers;
+pub use self::recounting::CountAtAttach;
 pub use self::returning_reader::{ArrivingReader, Known, Settlement};
 pub use self::second_attach::EarlierAnswers;
 pub use self::sibling_seeks::OTHER_SEEKS_MAX;
 pub use self::size_limit::Outgrown;
-pub use self::slow_sorting::{QUIET, QUIET_BEFORE_SEEK, SORTING_MAX, sorts_apart};
+pub use self::slow_sorting::{QUIET, QUIET_BEFORE_SEEK, SORTING_MAX};
 pub use self::stale_acks::GATHERED_ACKS;
 pub use self::subscription::{Joining, SubscriptionQuirks};
 pub use self::turn::Turn;
 pub use self::unheeded_answers::UnheededAnswers;
+pub use self::warning_lookups::WarningLookups;

@@ -7,6 +7,8 @@
 //! The client empties its queue only once a lookup has succeeded. So for a while after an unplanned takeover, the owner
 //! does not answer such a consumer's lookup. A lookup names no subscription, so it goes by the topic and the host.
 
+use super::client::Client;
+use super::slow_sorting::sorts_apart;
 use crate::stored::{Host, QuirkRecord, SkipRisk, SubscriptionId};
 
 /// Follows whether a durable subscription is at risk, and has that saved for the next owner.
@@ -72,5 +74,12 @@ impl SkipWatch {
 
     fn set(&mut self, risk: SkipRisk) {
         self.is_unsaved |= std::mem::replace(&mut self.risk, risk) != risk;
+    }
+}
+
+impl Client {
+    /// Its host, if its consumers can skip messages when they reconnect.
+    pub fn host_that_sorts(&self) -> Option<Host> {
+        sorts_apart(self.habits).then_some(self.host)
     }
 }

@@ -12,6 +12,7 @@ use slotmap::SlotMap;
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
 use crate::attendance::Clients;
 use crate::deduplication::NameId;
+use crate::quirks::Presence;
 use crate::stored::SubscriptionId;
 
 /// A producer or a consumer that is attached.
@@ -54,14 +55,12 @@ pub struct Producer {
     pub presence: Presence,
 }
 
-/// Whether an application is behind a producer. Its connection can be alive without one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Presence {
-    Certain,
-    /// It may have been closed while it reconnected, unless it has sent something.
-    Doubtful,
-    /// It was then told to attach again, and keeps its place meanwhile.
-    AskedAt(ledger::Time),
+impl Producer {
+    /// Whether its attach has been answered, and no workaround has it in doubt.
+    #[inline]
+    pub fn is_steady(&self) -> bool {
+        self.welcomed && self.presence == Presence::Certain
+    }
 }
 
 /// A lane's attachments. A request finds its own by handle, and the rarer paths find one by address.

@@ -23,7 +23,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use self::attachments::Attachments;
-pub use self::attachments::{Attached, Party, Presence, Producer, Roster, SubscriptionKey};
+pub use self::attachments::{Attached, Party, Producer, Roster, SubscriptionKey};
 use self::backlog_pace::{BacklogPace, Publishes};
 pub use self::backlog_pace::{Booking, weight};
 pub use self::budgets::{BudgetStats, Budgets, Demand};
@@ -39,7 +39,7 @@ pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
 use crate::api::admin::{Outcome, RequestId};
-use crate::api::{Address, Attach, Attachment, ClientId, Event, Events, Handle, Request, Role};
+use crate::api::{Address, Attach, ClientId, Event, Events, Handle, Request, Role};
 use crate::connections::Connections;
 use crate::deduplication::Leftovers;
 use crate::quirks::{Outgrown, UnheededAnswers};
@@ -194,7 +194,7 @@ impl Shared {
         }
         let request = match self.errands.identity(address).cloned() {
             Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),
-            None if self.connections.habits(address.client).asks_before_attaching => {
+            None if self.connections.client(address.client).asks_before_attaching() => {
                 self.errands.await_attach(address, request)
             }
             None => Some(request),
@@ -211,9 +211,7 @@ impl Shared {
         next_address: Option<&str>,
         events: &mut impl Events,
     ) {
-        if matches!(address.attachment, Attachment::Producer(_))
-            && self.connections.habits(address.client).ignores_eviction
-        {
+        if self.connections.client(address.client).ignores_eviction_of(address.attachment) {
             self.hang_up.push(address.client);
         } else {
             events.emit(address, Event::Evicted(next_address));

@@ -1,11 +1,13 @@
 //! A topic's producers: their names, and who may publish. That is many at once, one alone, or nobody any more.
 
 use ledger::Time;
+use message::{Body, Metadata};
+use records::TopicName;
 
 use super::obstacle::Obstacle;
 use super::uploads::Uploads;
-use crate::api::{Access, Address, ProducerOptions, Refusal, RefusalKind};
-use crate::deduplication::{NameId, Names, Rule};
+use crate::api::{Access, Address, ClientId, ProducerOptions, Refusal, RefusalKind};
+use crate::deduplication::{NameId, Names, Rule, Verdict};
 use crate::shared::Shared;
 
 /// Whether a topic takes messages.
@@ -47,6 +49,28 @@ pub enum AccessGrant {
 }
 
 impl Producers {
+    /// Judges a send by the rule that the policies of its `topic` now ask for.
+    #[inline]
+    pub fn judge(
+        &mut self,
+        name: NameId,
+        client: ClientId,
+        topic: &TopicName,
+        metadata: &Metadata,
+        body: &Body,
+        shared: &Shared,
+    ) -> Verdict {
+        if self.rule == Rule::BytesOrNumber {
+            // Deduplication by sequence number drops messages, so it must stop as soon as the policy is turned off.
+            // When the policy is turned on, the topic can wait for housekeeping to notice.
+            self.rule = shared.policies.rule_of(topic);
+        }
+        if self.rule == Rule::BytesOrNumber {
+            self.names.keep_count(name, shared.connections.client(client).counting());
+        }
+        self.names.judge(name, metadata, body, self.rule, &shared.tuning)
+    }
+
     /// The refusals that hold whoever else is attached.
     pub fn check_intake(&self, options: &ProducerOptions) -> Result<(), Refusal> {
         if self.intake != Intake::Open {

@@ -1,0 +1,15 @@
+//! A send, and who has made it.
+
+use ledger::LedgerId;
+
+use crate::api::{Address, SendId};
+use crate::shared::Producer;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Incoming {
+    pub address: Address,
+    /// Its topic.
+    pub ledger: LedgerId,
+    pub producer: Producer,
+    pub send: SendId,
+}

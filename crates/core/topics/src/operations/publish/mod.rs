@@ -1,0 +1,210 @@
+//! A send, from its arrival to its receipt.
+//!
+//! What a topic stores of a producer is a gap-free prefix of what it sent: a send that is not stored
+//! detaches its producer, whose client then attaches again and resends from the gap. Were a later
+//! send stored first, the producer's messages would be out of order.
+
+mod chunks;
+mod duplicates;
+mod incoming;
+mod receipts;
+mod refusals;
+
+use ledger::log::Log;
+use ledger::{LedgerId, Payload, Position};
+use message::{Body, Metadata};
+use probe::Bug;
+use records::TopicName;
+
+pub use self::incoming::Incoming;
+pub use self::receipts::{answer, answer_new};
+pub use self::refusals::{fail_send, refuse_send, resume};
+use super::{dating, detach, rivals};
+use crate::api::{Delivery, Event, Events, MessageId, RefusalKind};
+use crate::backlog::Size;
+use crate::deduplication::Verdict;
+use crate::entries::{CachedEntry, Summary, body_of, metadata_of};
+use crate::log::{Action, Publish};
+use crate::quirks::Presence;
+use crate::shard::Shard;
+use crate::shared::{Context, Policies};
+
+/// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
+#[inline]
+pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Context<impl Log, impl Events>) {
+    let Incoming { address, ledger, producer, send } = incoming;
+    if !producer.is_steady() && !steady(shard, incoming, cx) {
+        return;
+    }
+    let metadata = match inspect(&body, &shard.table[ledger].name, &cx.shared.policies) {
+        Ok(metadata) => metadata,
+        Err(unfit) => return turn_down(shard, incoming, unfit, cx),
+    };
+    if let Some(body) = body.with_token_moved(&metadata) {
+        return publish(shard, incoming, body, cx);
+    }
+    let summary = Summary::of(&metadata);
+    if summary.is_chunk && chunks::lacks_room(shard, incoming, &metadata, cx.shared) {
+        return refuse_send(shard, address, cx);
+    }
+    let topic = &mut shard.table[ledger];
+    let stamp = match topic.producers.judge(
+        producer.name,
+        address.client,
+        &topic.name,
+        &metadata,
+        &body,
+        summary.messages(),
+        cx.shared,
+    ) {
+        Verdict::New(stamp) => stamp,
+        verdict => return duplicates::carry_out(shard, incoming, verdict, &metadata, cx),
+    };
+    if (summary.is_chunk || topic.producers.uploads.is_some())
+        && !chunks::admit(shard, incoming, &metadata, cx)
+    {
+        return;
+    }
+    let body = shard.table[ledger].producers.names.mark(producer.name, stamp, body);
+    append(
+        shard,
+        Publish { address, send, ledger, name: producer.name, stamp, summary, arrived: cx.now },
+        body,
+        cx,
+    );
+}
+
+fn append(shard: &mut Shard, publish: Publish, body: Body, cx: &mut Context<impl Log, impl Events>) {
+    if probe::planted(Bug::DeliverBeforeConfirmed) {
+        deliver_early(shard, publish.ledger, &body, cx);
+    }
+    let ticket = cx.log.append(publish.ledger, Payload::with_crc(body.crc, body.bytes));
+    shard.pending.push(ticket, Action::Publish(publish));
+}
+
+/// An entry is confirmed: now, and never before, its producer gets the receipt and its topic is woken.
+#[inline]
+pub fn published(
+    shard: &mut Shard,
+    publish: &Publish,
+    (position, payload): (Position, Payload),
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let must_wait = dating::must_wait(shard, publish, payload.time, cx);
+    cx.shared.latencies.record(cx.now.time - publish.arrived.time);
+
+    let body = body_of(payload);
+    let summary = publish.summary;
+    let stats = &mut cx.shared.stats;
+    stats.published_messages += u64::from(summary.messages());
+    stats.published_bytes += body.bytes.len() as u64;
+    shard.load += 1;
+
+    let topic = &mut shard.table[publish.ledger];
+    topic.meter.totals.messages_in += u64::from(summary.messages());
+    topic.meter.totals.bytes_in += body.bytes.len() as u64;
+    topic.producers.names.store(
+        publish.name,
+        topic.entries.chain.stored_end(),
+        publish.stamp,
+        &body,
+        summary.messages(),
+        topic.producers.rule,
+    );
+    topic.sizes.push(Size::new(summary.messages(), body.bytes.len()));
+    let chunk = summary.is_chunk.then(|| body.clone());
+    let offset =
+        topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
+    let chunk = chunk.as_ref().map(metadata_of);
+    if let Some(chunk) = &chunk {
+        topic.note_chunk(offset, chunk);
+        topic.settle_uploads(&mut cx.shared.budgets);
+    }
+    shard.writer.touch(topic.ledger, cx.now);
+    shard.agenda.wake(topic.ledger);
+    let is_early_chunk = chunk.and_then(|it| it.chunk).is_some_and(|chunk| !chunk.is_last());
+    if must_wait {
+        shard.table[publish.ledger].producers.names.postpone_receipt(publish.name);
+        dating::postpone(shard, publish.address, Action::Receipt(*publish, offset, is_early_chunk));
+    } else {
+        answer_new(shard, publish, offset, is_early_chunk, cx);
+    }
+}
+
+/// Returns whether a producer may send although its attach is unanswered, or its application was in doubt.
+#[cold]
+fn steady(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl Events>) -> bool {
+    let Incoming { address, producer, .. } = incoming;
+    match producer.presence {
+        // Its topic and its name may not be durable yet.
+        _ if !producer.welcomed => detach::evict(shard, address, cx),
+        // It has been told to attach again, and ignores receipts until it has. It will resend this.
+        Presence::AskedAt(_) => _ = detach::detach(shard, address, cx),
+        Presence::Certain | Presence::Doubtful => {
+            rivals::set_presence(shard, address, Presence::Certain, cx);
+            return true;
+        }
+    }
+    false
+}
+
+/// Why a send is not stored, whatever else its producer has sent.
+enum Unfit {
+    /// One of Pulsar's brokers has written it for another, and no consumer may see it.
+    Marker,
+    Refused(String),
+}
+
+/// Parses the message's metadata, and checks that it asks for nothing that the topic refuses.
+#[inline]
+fn inspect<'a>(body: &'a Body, topic: &TopicName, policies: &Policies) -> Result<Metadata<'a>, Unfit> {
+    let metadata = body.metadata().map_err(|error| Unfit::Refused(error.to_string()))?;
+    let payload = body.payload().map_err(|error| Unfit::Refused(error.to_string()))?;
+    if metadata.in_transaction {
+        return Err(Unfit::Refused(
+            "txnid is set, but transactions are not supported; do without them".into(),
+        ));
+    }
+    if metadata.marker_type.is_some() {
+        return Err(Unfit::Marker);
+    }
+    metadata.check_claims(payload).map_err(|claim| Unfit::Refused(claim.to_string()))?;
+    policies.check_encryption(topic, metadata.is_encrypted).map_err(Unfit::Refused)?;
+    Ok(metadata)
+}
+
+#[cold]
+fn turn_down(shard: &mut Shard, incoming: Incoming, unfit: Unfit, cx: &mut Context<impl Log, impl Events>) {
+    let Incoming { address, ledger, producer, send } = incoming;
+    match unfit {
+        // Its receipt must not overtake those of the sends that were ignored.
+        Unfit::Marker if shard.table[ledger].producers.names.is_paused(producer.name) => {}
+        // Without a receipt the replicator would resend it for ever, and its backlog would never empty.
+        Unfit::Marker => {
+            shard.pending.after_barrier(cx.log, Action::Emit(address, Event::Stored(send, None)))
+        }
+        Unfit::Refused(message) => {
+            fail_send(shard, address, send, RefusalKind::NotAllowed.because(message), cx)
+        }
+    }
+}
+
+/// The planted bug: shows an entry under the id that it will probably get.
+fn deliver_early(shard: &Shard, ledger: LedgerId, body: &Body, cx: &mut Context<impl Log, impl Events>) {
+    let topic = &shard.table[ledger];
+    let last = topic.entries.chain.id_before(topic.entries.chain.stored_end());
+    let id = MessageId { entry: last.entry + 4, ..last };
+    let consumers = topic.subscriptions.iter().flat_map(|subscription| subscription.consumers.first());
+    for consumer in consumers.filter(|consumer| consumer.welcomed && last != MessageId::EARLIEST) {
+        let delivery = Delivery {
+            id,
+            partition: None,
+            redeliveries: 0,
+            unacked: &[],
+            batch_size: None,
+            epoch: None,
+            body,
+        };
+        cx.events.emit(consumer.address, Event::Delivery(delivery));
+    }
+}

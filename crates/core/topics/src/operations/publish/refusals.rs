@@ -1,0 +1,65 @@
+//! Sends that are not stored, and must not be followed by any that is.
+
+use ledger::LedgerId;
+use ledger::log::Log;
+use probe::Bug;
+
+use crate::api::{Address, Event, Events, Refusal, RefusalKind, SendId};
+use crate::log::Action;
+use crate::operations::{attach_producer, detach};
+use crate::settings::RETURN_AFTER_EVICTION;
+use crate::shard::Shard;
+use crate::shared::{Context, Producer};
+
+/// Drops a send for which there is no room, and makes its producer attach again and resend.
+pub fn refuse_send(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, impl Events>) {
+    probe::reached("publish: a send is refused for want of room");
+    if !probe::planted(Bug::StoreAfterFailedSend) {
+        detach::evict(shard, address, cx);
+    }
+}
+
+/// Refuses a send, and detaches its producer so that no later send is stored ahead of it. Clients take an error to
+/// be about their oldest unanswered send, so the error waits behind the earlier receipts.
+pub fn fail_send(
+    shard: &mut Shard,
+    address: Address,
+    send: SendId,
+    refusal: Refusal,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let producer = attach_producer::producer_at(shard, address, cx);
+    if producer.is_some_and(|(ledger, producer)| shard.table[ledger].producers.names.is_paused(producer.name))
+    {
+        // The error would be taken for an earlier send's, which was ignored. This one will be resent too.
+        return;
+    }
+    if refusal.kind == RefusalKind::Damaged {
+        probe::reached("publish: a damaged send");
+    }
+    let refusal = cx.shared.connections.client(address.client).survivable(refusal);
+    shard.pending.after_barrier(cx.log, Action::Emit(address, Event::SendRefused(send, refusal)));
+    if !probe::planted(Bug::StoreAfterFailedSend) && detach::detach(shard, address, cx) {
+        shard.pending.after_barrier(cx.log, Action::AnnounceEviction(address));
+    }
+}
+
+/// Has a paused producer resend what was ignored, if it has now read all its receipts.
+pub fn resume(
+    shard: &mut Shard,
+    address: Address,
+    ledger: LedgerId,
+    producer: Producer,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    if !shard.undated.contains_key(&address)
+        && shard.table[ledger].producers.names.may_resume(producer.name, &cx.shared.connections)
+    {
+        probe::reached("publish: a paused producer goes on");
+        // Java's can be paused for a mere sequence ID, long after any fault. That must not hand its topic to a standby.
+        if cx.shared.connections.client(address.client).sends_before_answer() {
+            shard.table[ledger].producers.keep_place(address, cx.now.time + RETURN_AFTER_EVICTION);
+        }
+        detach::evict(shard, address, cx);
+    }
+}

@@ -1,0 +1,35 @@
+//! A producer may number its messages anew at an attach, for which see `deduplication/quirks/own_count.rs`.
+//!
+//! - Client: C++, and so Python and Node.js. Before 3.4.1 it numbers before it attaches, and before 2.6.2 it hides its reconnections.
+//! - Timers: none.
+//! - Bug: `journal/bugs/old-python-counted-again.md`, `journal/bugs/python-ignored-every-receipt.md`.
+
+use records::TopicName;
+
+use super::client::Client;
+use crate::api::{Counting, ProducerOptions};
+
+/// Where a producer's count may stand when it attaches.
+#[derive(Clone, Copy, Debug)]
+pub struct CountAtAttach {
+    pub counting: Counting,
+    /// At least one, if it may be hiding a reconnection.
+    pub reconnections: u64,
+    /// Whether it may have numbered messages already, although it is new.
+    pub may_have_begun: bool,
+}
+
+impl Client {
+    pub fn counting(&self) -> Counting {
+        self.habits.counting
+    }
+
+    pub fn count_at_attach(&self, topic: &TopicName, request: &ProducerOptions) -> CountAtAttach {
+        let may_hide_one = self.habits.hides_reconnections && request.may_hide_reconnection;
+        CountAtAttach {
+            counting: self.counting(),
+            reconnections: request.reconnections.max(may_hide_one.into()),
+            may_have_begun: self.habits.numbers_before_attaching && topic.partition_index().is_some(),
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! A producer whose send is refused for good never attaches again, and does not fail that send either.
+//!
+//! - Client: Go, in every release.
+//! - Timers: none.
+//! - Bug: `journal/bugs/refused-send-ended-a-go-producer.md`.
+
+use super::client::Client;
+use crate::api::{Refusal, RefusalKind};
+
+impl Client {
+    /// The refusal of a send, in a form that this client survives.
+    pub fn survivable(&self, refusal: Refusal) -> Refusal {
+        let is_fatal = self.habits.dies_of_a_refused_send && refusal.kind != RefusalKind::Damaged;
+        if is_fatal { Refusal { kind: RefusalKind::TryAgain, ..refusal } } else { refusal }
+    }
+}
