@@ -9,7 +9,7 @@ woke and carried out its request: 186 of a new namespace's 200 topics lost their
 be waiting, which it cannot if it has hung up, or if the broker has stood still for 2 s since the request could have arrived
 (`admin-api/src/caller.rs`). From then on the change touches only what it has noted. The catalogue deletes nothing of a later revision. The owner
 checks in the same step as it acts that no operator has changed the subscription or topic since the mark, and skips nothing that was published after
-it (`topics/src/operations/holds.rs`). So a pause after the check does no harm, however long it is.
+it (`topics/src/operations/conditions.rs`). So a pause after the check does no harm, however long it is.
 
 A request that the network or a proxy holds up, and then delivers on a live connection, cannot be told from a new one: HTTP carries no time of
 sending. So Java's and Go's admin libraries, and our own commands, are first redirected to the same URL with the time in it (`admin-api/src/handshake.rs`).

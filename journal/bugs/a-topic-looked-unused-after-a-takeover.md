@@ -23,7 +23,7 @@ their way. So it did when one of two had returned and closed. And a consumer tha
 **Cause.** The state ledger said only that there were clients, and only two of the many reasons for an eviction began a wait.
 
 **Fix.** `InUse` holds the sum of the hashes of the clients' names, and the wait ends early only when exactly those are attached
-(`topics/src/attendance.rs`). Every eviction begins a wait of 8 s.
+(`topics/src/expected_clients.rs`). Every eviction begins a wait of 8 s.
 
 **Cost.** Each attach of a consumer waits for a commit, and not only the first. If the clients after a takeover are never the same as those before it,
 a deletion needs force or the whole two minutes.

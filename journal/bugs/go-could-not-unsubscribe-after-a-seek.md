@@ -4,7 +4,7 @@
 
 **Cause.** A seek sends its consumer away. The client then picks at random between attaching again and its application's next request, if that has come already.
 
-**Fix.** A subscription remembers a consumer that was its only one at a seek, until any attaches. That consumer may unsubscribe without being attached (`sought_alone` in `operations/errands.rs`).
+**Fix.** A subscription remembers a consumer that was its only one at a seek, until any attaches. That consumer may unsubscribe without being attached (`sought_alone` in `operations/relayed_requests.rs`).
 
 With other consumers it is still refused, even by force, and so is one whose topic has moved meanwhile. That is the true answer which any consumer gets while it reconnects: nothing is changed, and the application can ask again. To pass the request on to the next owner, as a seek is,
 could delete a subscription that another consumer is about to return to.

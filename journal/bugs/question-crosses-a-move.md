@@ -6,8 +6,8 @@ cleanly or a topic was unloaded. Opening a Java table view then hung. A reader o
 **Cause.** These requests name only a consumer's id. The broker forgot what that stood for as soon as it had sent the consumer away, and did not know
 yet while its attach waited. Only Go's client repeats such a request.
 
-**Fix.** A lane remembers who such a consumer is, for two minutes and at its namespace's expense (`shared/errands.rs`). The request becomes an *errand*. It waits
-with the attach, or is carried out here if the topic still is, or is passed to the next owner as an operator's request would be (`lane/src/errands.rs`). So
+**Fix.** A lane remembers who such a consumer is, for two minutes and at its namespace's expense (`shared/relayed_requests.rs`). The request becomes an *errand*. It waits
+with the attach, or is carried out here if the topic still is, or is passed to the next owner as an operator's request would be (`lane/src/relayed_requests.rs`). So
 the answer still follows a barrier of the true owner. A seek that comes when a move has been announced waits for that move, and its consumer is sent
 away only once the next owner has carried it out. Any other seek first passes a barrier, so one that reaches a deposed owner has evicted nobody yet, and is passed on in the same way. So is one that is still searching for its time.
 Go's client does not reconnect while it waits for a seek, so its seek is passed on even if it has crossed the eviction.

@@ -25,7 +25,7 @@ a busy machine. A producer that waits for each receipt would so get under half i
 that the messages of a dead broker's last 80 ms expire on time, under a limit that did not exist when they were sent. They are neither lost nor doubled. A topic that needs this can have it: any time to live, however long,
 turns the wait on.
 
-**A second attempt, also undone.** Speed alone is no reason to drop a fix, so we made the change again (`must_wait` in `dating.rs` is true for every persistent topic) and looked for what it breaks. It gives every topic
+**A second attempt, also undone.** Speed alone is no reason to drop a fix, so we made the change again (`must_wait` in `postponed_receipts.rs` is true for every persistent topic) and looked for what it breaks. It gives every topic
 [a stall](receipts-waited-for-a-snapshot.md) that only those with a time to live have now.
 
 | Trial | Without the change | With it |

@@ -1,7 +1,7 @@
 //! Asking the metadata store, again and again, whether the limits that the lane has heard of are still current.
 //!
 //! A watch that is silent looks like one that has nothing to say. Without these answers, a lane that is cut off would
-//! go on dropping messages by a limit that has been lifted. The topics' `Licence` has the rule. While the store is out
+//! go on dropping messages by a limit that has been lifted. The topics' `LimitsLease` has the rule. While the store is out
 //! of reach, the driver has the seats answer in its place. A topic's number of partitions counts as a limit here.
 
 use std::time::Duration;
@@ -67,14 +67,14 @@ impl LimitsCheck {
 
     /// Tells the topics what is known. Call it before they do any work.
     pub fn review(&mut self, shards: &mut Shards, cluster: &Cluster) {
-        let (now, licence) = (cluster.env.now.time, &mut shards.shared.policies.licence);
+        let (now, lease) = (cluster.env.now.time, &mut shards.shared.policies.lease);
         let version = LimitsVersion { roll_call: cluster.env.roll_call.id, changed: self.heard };
         if version.roll_call != self.version.roll_call {
             self.ask_at = now;
         }
         self.has_news_for_shards |= version != self.version && version.changed != Revision::ABSENT;
         self.version = version;
-        licence.set_version(version);
+        lease.set_version(version);
         let is_heard = |answer: LimitsVersion| answer <= version;
         if let Some(question) = self.question.take_if(|question| question.answer.is_some_and(is_heard)) {
             self.has_failed = false;
@@ -86,7 +86,7 @@ impl LimitsCheck {
                     self.has_news_for_shards = true;
                     self.wake_at = now;
                 }
-                licence.renew(question.asked, question.seen);
+                lease.renew(question.asked, question.seen);
             }
         }
         if self.has_news_for_shards && self.wake_at <= now {
@@ -107,19 +107,19 @@ impl LimitsCheck {
         if cluster.env.meta_requests.iter().any(|(.., request)| matches!(request, MetaRequest::Swap(_))) {
             self.question.iter_mut().for_each(|question| question.has_old_seats = true);
             if std::mem::take(&mut self.rests_on_seats) {
-                shards.shared.policies.licence.revoke();
+                shards.shared.policies.lease.revoke();
                 self.ask_at = cluster.env.now.time;
             }
         }
         let (now, policies) = (cluster.env.now, &shards.shared.policies);
         // An answer that the watch never catches up with must not end the asking.
         self.question.take_if(|question| question.answer.is_some() && self.ask_at <= now.time);
-        let is_due = self.ask_at <= now.time || !(self.has_failed || policies.licence.unjudged().is_empty());
+        let is_due = self.ask_at <= now.time || !(self.has_failed || policies.lease.unjudged().is_empty());
         let has_limits = policies.has_limits() || self.heard != Revision::ABSENT;
         self.is_idle = has_limits && self.question.is_none();
         if is_due && self.is_idle {
             self.is_idle = false;
-            let seen: Vec<_> = policies.licence.unjudged().iter().copied().collect();
+            let seen: Vec<_> = policies.lease.unjudged().iter().copied().collect();
             let id = cluster.env.ask_meta(None, MetaRequest::CheckLimits(seen.clone()));
             self.question = Some(Question {
                 id,
@@ -167,7 +167,7 @@ mod tests {
             secret: [0; 32],
         };
         let (mut shards, mut cluster) = (Shards::new(&config), Cluster::new(&config, Now::default()));
-        shards.shared.policies.licence.revoke();
+        shards.shared.policies.lease.revoke();
         let mut check = LimitsCheck { heard: Revision(1), ..LimitsCheck::default() };
         let record = ShardRecord {
             epoch: Default::default(),
@@ -199,7 +199,7 @@ mod tests {
             check.review(&mut shards, &cluster);
             check.ask(&mut shards, &mut cluster);
         }
-        shards.shared.policies.licence.allows(None, Now::default())
+        shards.shared.policies.lease.allows(None, Now::default())
     }
 
     #[test]

@@ -333,7 +333,7 @@ fn a_list_of_topics_is_not_asked_for_again_once_its_client_has_gone() {
     }
 }
 
-/// Whether Go is told a count by a lane that has just had its licence renewed, has heard these changes, and has lost the store.
+/// Whether Go is told a count by a lane that has just had its lease renewed, has heard these changes, and has lost the store.
 fn tells_go_from_memory(changes: Vec<Change>) -> bool {
     let port = &mut Port::default();
     let server = &mut server(port);

@@ -28,12 +28,12 @@
 
 mod agenda;
 mod api;
-mod attendance;
 mod backlog;
 mod connections;
 mod cursor;
 mod deduplication;
 mod entries;
+mod expected_clients;
 #[cfg(test)]
 mod golden;
 mod ledger_list;
@@ -63,8 +63,9 @@ pub use self::operations::invariants::Totals;
 pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
-    BudgetStats, Budgets, BusyTopic, Censuses, Context, DropCounts, Errand, Errands, HotProducer, Laggard,
-    Latencies, Policies, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach, Waitlist,
+    BudgetStats, Budgets, BusyTopic, Censuses, Context, DropCounts, HotProducer, Laggard, Latencies,
+    Policies, RelayedRequest, RelayedRequests, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach,
+    Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

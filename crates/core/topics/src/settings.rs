@@ -6,8 +6,8 @@ use std::time::Duration;
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// Any shard of the lane may give some of the read budget back, so a read that found none looks again this soon.
 pub const READ_BUDGET_POLL: Duration = Duration::from_millis(10);
-/// An attach looks this often whether its rival has answered a ping.
-pub const RIVAL_POLL: Duration = Duration::from_millis(20);
+/// Whatever waits for a client to answer a ping, to ack or to attach looks again this often.
+pub const CLIENT_POLL: Duration = Duration::from_millis(20);
 /// Any subscription of a namespace may free memory, but only as fast as its consumers ack.
 pub const MEMORY_POLL: Duration = Duration::from_millis(500);
 /// The wall clock may jump, so a message with a long delay is looked at again this often.

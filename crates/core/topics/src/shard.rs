@@ -29,7 +29,7 @@ pub struct Shard {
     /// What waits for its log.
     pub pending: Pending,
     /// For each producer, how many actions wait for the times of its entries to be saved.
-    pub undated: BTreeMap<Address, usize>,
+    pub postponed_actions: BTreeMap<Address, usize>,
     /// For some producers, the receipts of a message's chunks that wait for its last one.
     pub held_receipts: BTreeMap<Address, HeldReceipts>,
     /// Its reads in flight.
@@ -73,7 +73,7 @@ impl Shard {
             roster: Roster::default(),
             writer: Writer::default(),
             pending: Pending::default(),
-            undated: BTreeMap::new(),
+            postponed_actions: BTreeMap::new(),
             held_receipts: BTreeMap::new(),
             reads: Reads::default(),
             agenda: Agenda::default(),

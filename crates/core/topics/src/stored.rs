@@ -22,7 +22,7 @@ pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
 pub use self::quirks::{Host, PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
-use crate::attendance::Clients;
+use crate::expected_clients::Clients;
 
 /// Follows the version byte in each entry, and is followed by some of a commit's bytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -13,8 +13,8 @@ use crate::operations::housekeeping::Housekeeper;
 use crate::operations::invariants::Totals;
 use crate::operations::takeover::Phase;
 use crate::operations::{
-    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, errands, handover, invariants,
-    log_events, operator, permits, publish, report, requests, retention,
+    attach, attach_consumer, attach_producer, bookmarks, detach, dispatch, handover, invariants, log_events,
+    operator, permits, publish, relayed_requests, report, requests, retention,
 };
 use crate::shard::Shard;
 use crate::shared::{Context, Shared, WaitingAttach};
@@ -162,7 +162,7 @@ impl Topics {
         }
     }
 
-    /// The same, for a request that has waited as an errand, and is to wait no more.
+    /// The same, for a request that has waited to be relayed, and is to wait no more.
     pub fn resume(
         &mut self,
         address: Address,
@@ -180,7 +180,7 @@ impl Topics {
         request: Request,
         cx: &mut Context<impl Log, impl Events>,
     ) {
-        errands::on_late_request(&mut self.shard, address, request, cx);
+        relayed_requests::on_late_request(&mut self.shard, address, request, cx);
     }
 
     /// Drops a send for which there is no room, and makes its producer attach again and resend.

@@ -1,4 +1,4 @@
-//! Carrying the lanes' errands to other brokers, on the admin API's thread.
+//! Carrying the lanes' relayed requests to other brokers, on the admin API's thread.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,7 +13,7 @@ use crate::handle::LaneHandle;
 /// How many calls a broker makes at a time.
 const SOCKETS: usize = 32;
 
-/// Each lane bounds its errands, and so the tasks here.
+/// Each lane bounds its relayed requests, and so the tasks here.
 #[derive(Clone)]
 pub struct Relays {
     thread: Handle,

@@ -49,7 +49,7 @@ pub struct Catalogue {
     was_following: bool,
     /// Whether it ever was. Until then it has not seen the partitioned topics, and says nothing from memory.
     has_followed: bool,
-    /// Whether it has the licence of the limits, which covers growths too. Set it before anything that may respond.
+    /// Whether it has the lease of the limits, which covers growths too. Set it before anything that may respond.
     pub is_current: bool,
     pub watchers: Watchers,
     pub head_starts: HeadStarts,

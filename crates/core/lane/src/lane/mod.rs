@@ -18,7 +18,7 @@ use ledger::{NodeName, Now, ShardId, Time};
 use records::Change;
 use rustc_hash::FxHashMap;
 use topics::admin::{Request, RequestId, Verb};
-use topics::{ClientId, Errands};
+use topics::{ClientId, RelayedRequests};
 
 pub use self::stats::LaneStats;
 use crate::attaching::Attaching;
@@ -27,12 +27,12 @@ use crate::catalogue::Catalogue;
 use crate::clock::AwakeClock;
 use crate::cluster::Cluster;
 use crate::config::{LaneConfig, Tuning};
-use crate::errands;
 use crate::failover::{Failover, Reason};
 use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
 use crate::lookups::Lookups;
 use crate::port::{Input, Peers, Protocol};
+use crate::relayed_requests;
 use crate::shards::{Heartbeats, Shards, UnreadableShards, isolation, seats};
 
 /// A new owner or new seats are watched this soon. A takeover changes many records, and they share the work.
@@ -65,7 +65,7 @@ pub struct Lane {
     meta_waiters: FxHashMap<MetaId, (Option<ShardId>, Time)>,
     /// The connections that the last flush has closed.
     closed: Vec<ClientId>,
-    /// The errands that the driver has yet to take to other brokers.
+    /// The relayed requests that the driver has yet to take to other brokers.
     relays: Vec<(RequestId, Request)>,
 }
 
@@ -74,7 +74,7 @@ impl Lane {
     pub fn new(config: LaneConfig, now: Now) -> Self {
         let LaneConfig { settings, tuning, .. } = &config;
         let mut shards = Shards::new(&config);
-        shards.shared.policies.licence.revoke();
+        shards.shared.policies.lease.revoke();
         Self {
             clock: AwakeClock::new(now.time, tuning.timeouts.pause_gap()),
             cluster: Cluster::new(&config, now),
@@ -118,7 +118,7 @@ impl Lane {
             Input::LinkClosed(link) => self.links.closed(link, &mut self.cluster.env),
             Input::Meta(id, reply) => self.on_meta(id, reply, out),
             Input::Catalogue(id, answer) => {
-                self.license_catalogue();
+                self.review_catalogue_lease();
                 if let Some((shard, id, answer)) =
                     self.catalogue.on_answer(id, answer, &mut self.cluster, out)
                 {
@@ -132,8 +132,8 @@ impl Lane {
                     self.put_off_moves();
                 }
             }
-            Input::Relayed(id, outcome) if Errands::is_errand(id) => {
-                self.shards.shared.errands.finish(id, outcome, out)
+            Input::Relayed(id, outcome) if RelayedRequests::is_own(id) => {
+                self.shards.shared.relayed_requests.finish(id, outcome, out)
             }
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
             Input::Doubted => {
@@ -173,7 +173,7 @@ impl Lane {
         }
         self.shards.table.touch_due(now);
         loop {
-            errands::run(&mut self.shards, &self.cluster, &mut self.relays, out);
+            relayed_requests::run(&mut self.shards, &self.cluster, &mut self.relays, out);
             if self.shards.table.touched().is_empty() && self.shards.shared.hang_up.is_empty() {
                 break;
             }
@@ -193,13 +193,13 @@ impl Lane {
             self.meta_waiters.insert(id, (waiter, now));
             out.peers().meta(id, request);
         }
-        self.license_catalogue();
+        self.review_catalogue_lease();
         self.catalogue.flush(&mut self.cluster, out);
         mem::take(&mut self.closed)
     }
 
-    fn license_catalogue(&mut self) {
-        self.catalogue.is_current = self.shards.shared.policies.licence.allows(None, self.cluster.env.now);
+    fn review_catalogue_lease(&mut self) {
+        self.catalogue.is_current = self.shards.shared.policies.lease.allows(None, self.cluster.env.now);
     }
 
     /// The shards that it has lost since the last call, and not claimed again. Their old seats no longer speak for the store.
@@ -255,7 +255,7 @@ impl Lane {
                 .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.client_closed(client, cx));
         }
         self.catalogue.client_closed(client);
-        self.shards.shared.errands.forget_client(client);
+        self.shards.shared.relayed_requests.forget_client(client);
         self.shards.shared.connections.on_closed(client);
     }
 
@@ -424,7 +424,7 @@ impl Lane {
             }
             Change::RollCall(call) => {
                 if call.id != cluster.env.roll_call.id {
-                    shards.shared.policies.licence.revoke();
+                    shards.shared.policies.lease.revoke();
                 }
                 cluster.env.roll_call = call;
                 shards.on_health_changed(&cluster.env);

@@ -75,7 +75,7 @@ impl Lane {
         let out_of_room = shards.room.is_out().then(|| OUT_OF_ROOM.to_owned());
         let down = self.cluster.env.nodes.iter().filter(|(_, node)| node.occupant().is_none());
         LaneStats {
-            unreported_queues: shards.shared.errands.unreported_queues(),
+            unreported_queues: shards.shared.relayed_requests.unreported_queues(),
             owned_shards: shards.table.iter().count(),
             starting_shards: shards.table.iter().filter(|owned| !owned.is_ready()).count(),
             forked_shards: shards.table.iter().filter(|owned| owned.is_forked()).count(),
@@ -128,7 +128,7 @@ impl Lane {
     /// Whether it serves this shard, and could drop its messages by those limits if the wall clock showed `wall`.
     pub fn has_lease_for(&self, shard: ShardId, wall: WallTime) -> bool {
         self.shards.table.get(shard).is_some_and(|owned| owned.open().is_some())
-            && self.shards.shared.policies.licence.allows(None, Now { wall, ..self.cluster.env.now })
+            && self.shards.shared.policies.lease.allows(None, Now { wall, ..self.cluster.env.now })
     }
 
     /// A reason to stop the broker.

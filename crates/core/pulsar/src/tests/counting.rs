@@ -126,7 +126,7 @@ fn a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stor
         [GO, PYTHON, super::deduplication::JAVA].into_iter().flat_map(|it| [(it, 0), (it, 100)])
     {
         let mut rig = attached(version);
-        rig.shared.policies.licence.revoke();
+        rig.shared.policies.lease.revoke();
         let sends = |from| (from..NUMBERS.len()).map(|nth| numbered(nth, NUMBERS[nth]));
         // At worst it has taken no receipt, and resends everything.
         for round in 0..4 {
@@ -141,7 +141,7 @@ fn a_producer_that_is_sent_away_at_a_repeat_again_and_again_has_each_number_stor
             rig.connect(A, version);
             rig.produce(A, again("p"));
         }
-        rig.shared.policies.licence.renew(rig.now, Vec::new());
+        rig.shared.policies.lease.renew(rig.now, Vec::new());
         rig.send_frames(A, sends(0));
         assert_eq!(rig.stored(), [0, 1, 2, 4, 7], "{version}");
     }

@@ -416,12 +416,12 @@ fn the_rule_by_number_neither_drops_nor_stores_while_it_may_have_been_turned_off
     for is_turned_off in [false, true] {
         let mut rig = by_number();
         rig.produce(A, producer("p"));
-        rig.shared.policies.licence.revoke();
+        rig.shared.policies.lease.revoke();
         assert_eq!(rig.send_all(A, [5]), [true]);
         let heard = rig.ask(A, send("p", 4));
         assert!(matches!(heard[..], [Command::CloseProducer(_)]), "{heard:?}");
         rig.shared.policies.set_deduplication("public/default".into(), !is_turned_off);
-        rig.shared.policies.licence.renew(rig.now, Vec::new());
+        rig.shared.policies.lease.renew(rig.now, Vec::new());
         rig.produce(A, again("p"));
         assert_eq!(rig.send_all(A, [4, 6]), [is_turned_off, true]);
     }

@@ -154,7 +154,7 @@ fn in_doubt(kind: SubType) -> Rig {
     rig.consume(A, subscribe(kind), 100);
     rig.fill(1);
     assert_eq!(rig.received(A), [0]);
-    rig.shared.policies.licence.revoke();
+    rig.shared.policies.lease.revoke();
     rig.wait(20_000);
     rig
 }

@@ -254,7 +254,7 @@ impl Rig {
             &mut self.shared,
         );
         self.outbox = Outbox::default();
-        self.shared.errands = Default::default();
+        self.shared.relayed_requests = Default::default();
         // The successor has new connections. Only with Go's client does that make a difference.
         for (client, connect) in self.greetings.clone() {
             if Dialect::of(&connect) == Dialect::Go {

@@ -133,7 +133,7 @@ impl Names {
         // The last review may have found the name absent only at its very end.
         let Elapsed { since_start, since_end } = review.elapsed;
         let add_elapsed = |away: Duration| if away.is_zero() { since_end } else { away + since_start };
-        let undated = std::mem::take(&mut self.undated);
+        let postponed_receipts = std::mem::take(&mut self.postponed_receipts);
         self.edit_some(ids, |id, name| {
             // A name that is in use has these too: those of its earlier attachments, for which no pong can speak.
             // One that has just asked to return is about to resend, however long it has been refused.
@@ -147,7 +147,7 @@ impl Names {
             {
                 expired += name.history.remove(0..old_end);
             }
-            let is_away = name.is_absent() && !undated.contains_key(&id);
+            let is_away = name.is_absent() && !postponed_receipts.contains_key(&id);
             name.set_away(is_away.then(|| name.away().map_or(Duration::ZERO, add_elapsed)));
             if name.away() >= Some(patience) {
                 expired += 1 + name.history.len();
@@ -160,7 +160,7 @@ impl Names {
             }
             review.has_deserters |= name.away() >= Some(CLIENT_BACKOFF) && !name.history.is_empty();
         });
-        self.undated = undated;
+        self.postponed_receipts = postponed_receipts;
         long_absent.into_iter().for_each(|id| self.forget(id));
         self.settle();
         expired as u64

@@ -49,7 +49,7 @@ pub struct Names {
     pub(super) unanswered: Vec<NameId>,
     /// How many receipts of each name's stored entries still wait, for their times to be saved or for a resend's turn.
     /// Only the name knows whether they may be sent.
-    pub(super) undated: BTreeMap<NameId, u32>,
+    pub(super) postponed_receipts: BTreeMap<NameId, u32>,
 }
 
 impl Names {

@@ -43,7 +43,7 @@ impl Names {
     /// Returns whether that resend is expected. The first twin's receipt must then never be sent.
     pub fn note_return(&mut self, text: &str, subject: &str) -> bool {
         let Some(id) = self.find(text, subject) else { return false };
-        let is_answered = !self.undated.contains_key(&id);
+        let is_answered = !self.postponed_receipts.contains_key(&id);
         let expects_resend = self.edit(id, |name| {
             let Some(nth) = name.twin_refused.take() else { return false };
             let has_receipt = name.is_absent() && !name.is_unanswered && is_answered;

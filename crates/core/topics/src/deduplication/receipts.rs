@@ -48,13 +48,13 @@ impl Names {
 
     /// The receipt for an entry that has just been stored or resent must wait. Its name does not expire meanwhile.
     pub fn postpone_receipt(&mut self, id: NameId) {
-        *self.undated.entry(id).or_default() += 1;
+        *self.postponed_receipts.entry(id).or_default() += 1;
     }
 
     /// Such a receipt waits no more.
     pub fn release_receipt(&mut self, id: NameId) {
-        if let Some(count) = self.undated.remove(&id).filter(|&count| count > 1) {
-            self.undated.insert(id, count - 1);
+        if let Some(count) = self.postponed_receipts.remove(&id).filter(|&count| count > 1) {
+            self.postponed_receipts.insert(id, count - 1);
         }
     }
 

@@ -32,7 +32,7 @@ pub enum Action {
     /// Answers a send whose entry is at this offset, and may be a chunk that others follow.
     Receipt(Publish, Offset, bool),
     /// An action for this producer that has waited for the times of its entries to be saved.
-    Dated(Address, Box<Action>),
+    Postponed(Address, Box<Action>),
     /// Holds back what this producer is told next, until all that the shard knows by then is saved.
     AwaitCommit(Address),
     /// Forgets the receipts that were held for a producer that has gone.
@@ -102,7 +102,7 @@ impl Action {
             Self::Emit(address, _)
             | Self::AnnounceEviction(address)
             | Self::Unsubscribed(address, _)
-            | Self::Dated(address, _)
+            | Self::Postponed(address, _)
             | Self::Receipt(Publish { address, .. }, ..)
             | Self::Resent(Resend { address, .. }) => Some(address.client),
             Self::Publish(_)

@@ -3,15 +3,15 @@
 use ledger::LedgerId;
 use ledger::log::Log;
 
-use super::{attach_consumer, attach_producer, detach, holds, rivals};
+use super::{attach_consumer, attach_producer, blocked_attach, conditions, detach};
 use crate::api::{
     Access, Attach, Attachment, ConsumerOptions, Event, Events, Handle, ProducerOptions, Refusal, Role,
 };
-use crate::attendance::Clients;
 use crate::deduplication::Naming;
+use crate::expected_clients::Clients;
 use crate::log::Action;
 use crate::quirks::ArrivingReader;
-use crate::settings::RIVAL_POLL;
+use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
 use crate::topic::Obstacle;
@@ -33,7 +33,7 @@ pub fn validate(attach: &Attach, shared: &Shared) -> Result<(), Refusal> {
 pub fn attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<impl Log, impl Events>) {
     // The lane passes on an attach to a topic that is held only once the catalogue has admitted it.
     if let Some(ledger) = shard.table.find(&waiting.attach.topic) {
-        holds::release(shard, ledger, cx.now);
+        conditions::release(shard, ledger, cx.now);
     }
     if attach_producer::repeat_attach(shard, &waiting.attach, cx) {
         return shard.keep_until_answered(waiting.charge);
@@ -119,7 +119,7 @@ pub fn retry_standbys(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>
         }
     }
     if !passed_over.is_empty() {
-        shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+        shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
         // They come first the next time, or the same few would take all the steps again.
         cx.waitlist.put_first(passed_over);
     }
@@ -133,23 +133,23 @@ fn try_attach(shard: &mut Shard, mut waiting: WaitingAttach, cx: &mut Context<im
         return;
     };
     match obstacle {
-        Obstacle::Refused(refusal) => rivals::refuse_attach(shard, waiting, refusal, cx),
+        Obstacle::Refused(refusal) => blocked_attach::refuse_attach(shard, waiting, refusal, cx),
         Obstacle::Queued => {
             if waiting.wait != Wait::Rival {
                 cx.events.emit(waiting.attach.address, Event::ProducerQueued(waiting.attach.request_id));
             }
-            if rivals::is_any_in_doubt(shard, &waiting.attach, cx) {
-                shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+            if blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx) {
+                shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
             }
             cx.waitlist.push(waiting, Wait::Rival);
         }
         Obstacle::Rivals(rivals, refusal) => {
-            if rivals::is_any_alive(shard, &rivals, &waiting, cx)
-                && !rivals::is_any_in_doubt(shard, &waiting.attach, cx)
+            if blocked_attach::is_any_alive(shard, &rivals, &waiting, cx)
+                && !blocked_attach::is_any_in_doubt(shard, &waiting.attach, cx)
             {
-                rivals::refuse_attach(shard, waiting, refusal, cx);
+                blocked_attach::refuse_attach(shard, waiting, refusal, cx);
             } else {
-                shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+                shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
                 cx.waitlist.push(waiting, Wait::Rival);
             }
         }
@@ -229,7 +229,7 @@ fn enrol(
         }
         (Party::Consumer(_), Role::Producer(_)) => unreachable!("an attach is accepted in its own role"),
     };
-    if topic.attendance_of(party).note_arrival(identity) {
+    if topic.expected_clients_of(party).note_arrival(identity) {
         shard.writer.touch(ledger, cx.now);
     }
     let attached = Attached {

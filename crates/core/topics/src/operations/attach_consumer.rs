@@ -202,7 +202,7 @@ pub fn add_consumer(
     kind: SubscriptionKind,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    cx.shared.errands.forget(consumer.address);
+    cx.shared.relayed_requests.forget(consumer.address);
     let (subscription, chain) = shard.table.subscription(key);
     let was_active = subscription.consumers.active();
     subscription.kept_until = Default::default();
@@ -211,7 +211,7 @@ pub fn add_consumer(
         name: &consumer.name,
         epoch: consumer.epoch,
         is_durable: subscription.durable,
-        is_alone: subscription.consumers.is_empty() && !subscription.attendance.is_awaited(cx.now.time),
+        is_alone: subscription.consumers.is_empty() && !subscription.expected_clients.is_awaited(cx.now.time),
         end: chain.stored_end(),
     };
     subscription.quirks.on_join(&mut consumer.quirks, joining, cx.now.time);

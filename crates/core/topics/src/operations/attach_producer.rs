@@ -5,7 +5,7 @@ use ledger::log::Log;
 use rand::RngExt;
 use records::SchemaVersion;
 
-use super::{create, detach, rivals};
+use super::{blocked_attach, create, detach};
 use crate::api::{
     Access, Address, Attach, Counting, Event, Events, Handle, NAME_BYTES_MAX, ProducerAttached,
     ProducerOptions, Refusal, RefusalKind, Role,
@@ -13,7 +13,7 @@ use crate::api::{
 use crate::deduplication::{HashKey, Naming};
 use crate::log::Action;
 use crate::quirks::{Patience, Presence};
-use crate::settings::RIVAL_POLL;
+use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Producer, Shared};
 use crate::stored::Record;
@@ -48,7 +48,7 @@ pub fn repeat_attach(shard: &mut Shard, attach: &Attach, cx: &mut Context<impl L
     }
     let is_provoked = matches!(producer.presence, Presence::AskedAt(_));
     topic.producers.names.edit_quirks(producer.name, |quirks| quirks.expect_stragglers(is_provoked));
-    rivals::set_presence(shard, address, Presence::Certain, cx);
+    blocked_attach::set_presence(shard, address, Presence::Certain, cx);
     // The answer follows the receipts of all that came before the request, so none of that is written again.
     let handle = shard.roster.get(address).expect("it is attached");
     shard.writer.when_durable(Action::ProducerAttached { address, handle, request_id, schema_version });
@@ -101,7 +101,7 @@ pub fn admit_producer(
         Ok(AccessGrant::Free) => shard.table[ledger].producers.check_access(request.access)?,
         Ok(AccessGrant::ByForce) => AccessGrant::ByForce,
         Err(obstacle) => {
-            shard.agenda.retry_standbys_by(cx.now.time + RIVAL_POLL);
+            shard.agenda.retry_standbys_by(cx.now.time + CLIENT_POLL);
             return Err(obstacle);
         }
     };
@@ -122,7 +122,7 @@ pub fn admit_producer(
     }
     if let AccessGrant::ByForce = grant {
         detach::evict_producers(shard, ledger, cx);
-        rivals::fence_queued(shard, ledger, cx);
+        blocked_attach::fence_queued(shard, ledger, cx);
     }
 
     let topic = &mut shard.table[ledger];

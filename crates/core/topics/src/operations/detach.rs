@@ -36,14 +36,14 @@ pub fn remove_attachment(
     match party {
         Party::Producer(producer) => {
             cx.shared.attachments.remove(address, &mut shard.roster);
-            let Topic { name, producers, attendance, .. } = &mut shard.table[ledger];
+            let Topic { name, producers, expected_clients, .. } = &mut shard.table[ledger];
             let sent_at = producers.names.has_sent(producer.name).then_some(producer.reconnections);
             let was_paused = producers.names.is_paused(producer.name);
             // If Pulsar's rule has just been turned on, the name's number must stay.
             producers.rule = cx.shared.policies.rule_of(name);
             producers.remove(address, producer.name, cx.shared);
             producers.count -= 1;
-            if attendance.note_departure(identity) || producers.names.has_changes() {
+            if expected_clients.note_departure(identity) || producers.names.has_changes() {
                 shard.writer.touch(ledger, cx.now);
             }
             let may_be_held = || {
@@ -75,13 +75,13 @@ pub fn evict(shard: &mut Shard, address: Address, cx: &mut Context<impl Log, imp
     }
     if let Some(handle) = shard.roster.get(address) {
         let Attached { ledger, party, .. } = cx.shared.attachments[handle];
-        shard.table[ledger].attendance_of(party).await_present(cx.now.time + RETURN_AFTER_EVICTION);
+        shard.table[ledger].expected_clients_of(party).await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
     if !detach(shard, address, cx) {
         return;
     }
     if matches!(address.attachment, Attachment::Producer(_))
-        && (!shard.pending.is_empty() || shard.undated.contains_key(&address))
+        && (!shard.pending.is_empty() || shard.postponed_actions.contains_key(&address))
     {
         shard.pending.after(Confirmation::default(), cx.log, Action::AnnounceEviction(address));
     } else {
@@ -181,8 +181,8 @@ pub fn evict_some(
 ) {
     let name = shard.table.subscription(key).0.name.clone();
     if shard.table.subscription(key).0.consumers.addresses().any(&leaves) {
-        let attendance = shard.table[key.ledger].attendance_of(Party::Consumer(key.id));
-        attendance.await_present(cx.now.time + RETURN_AFTER_EVICTION);
+        let expected_clients = shard.table[key.ledger].expected_clients_of(Party::Consumer(key.id));
+        expected_clients.await_present(cx.now.time + RETURN_AFTER_EVICTION);
     }
     let (subscription, chain) = shard.table.subscription(key);
     let queued = subscription.queued(chain, false);
@@ -193,7 +193,7 @@ pub fn evict_some(
         identity.queued = queued
             .filter(|&(holder, _)| holder == address)
             .map(|(_, last)| (last, cx.shared.connections.ping(address.client, cx.events)));
-        cx.shared.errands.remember(address, identity, &mut cx.shared.budgets);
+        cx.shared.relayed_requests.remember(address, identity, &mut cx.shared.budgets);
         if welcomed {
             cx.shared.announce_eviction(address, None, cx.events);
         }
@@ -225,7 +225,7 @@ fn remove_consumers(
     for consumer in &gone {
         let attached =
             cx.shared.attachments.remove(consumer.address, &mut shard.roster).expect("it is listed");
-        if shard.table[key.ledger].attendance_of(attached.party).note_departure(attached.identity) {
+        if shard.table[key.ledger].expected_clients_of(attached.party).note_departure(attached.identity) {
             shard.writer.touch(key.ledger, cx.now);
         }
     }

@@ -35,7 +35,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
                 identity.queued = queued
                     .filter(|&(holder, _)| holder == consumer.address)
                     .map(|(holder, last)| (last, shared.connections.ping(holder.client, events)));
-                shared.errands.remember(consumer.address, identity, &mut shared.budgets);
+                shared.relayed_requests.remember(consumer.address, identity, &mut shared.budgets);
             }
         }
     }
@@ -78,7 +78,7 @@ pub fn abandon(mut shard: Shard, next_address: Option<&str>, events: &mut impl E
             // Without the next owner's address a client backs off first, which adds to the quiet.
             let hint = next_address.filter(|_| subscription.durable && !subscription.consumers.need_quiet());
             for consumer in subscription.consumers.iter().filter(|consumer| consumer.welcomed) {
-                if !shared.errands.withhold_eviction(consumer.address) {
+                if !shared.relayed_requests.withhold_eviction(consumer.address) {
                     let hint = hint.filter(|_| !consumer.quirks.must_look_up());
                     shared.announce_eviction(consumer.address, hint, events);
                 }
@@ -117,7 +117,7 @@ fn give_up(action: Action, next_address: Option<&str>, events: &mut impl Events,
         Action::Outcome(id, Outcome::Done) => shared.outcomes.push((id, Outcome::Interrupted)),
         Action::Outcome(id, _) => shared.outcomes.push((id, Outcome::NotNow)),
         Action::AnnounceEviction(address) => shared.announce_eviction(address, next_address, events),
-        Action::Dated(_, action) => give_up(*action, next_address, events, shared),
+        Action::Postponed(_, action) => give_up(*action, next_address, events, shared),
         // A producer resends what it has no answer to.
         Action::Emit(_, Event::Stored(..) | Event::SendRefused(..))
         | Action::Publish(_)
@@ -148,11 +148,11 @@ fn pass_on(
     events: &mut impl Events,
     shared: &mut Shared,
 ) {
-    if shared.errands.identity(address).is_some_and(|it| it.seeks_with_siblings) {
+    if shared.relayed_requests.identity(address).is_some_and(|it| it.seeks_with_siblings) {
         return events.emit(address, Event::Refused(request_id, interrupted()));
     }
     shared.on_stray(address, Request::Seek(request_id, target), events);
-    shared.errands.date_seek(address, read_at);
+    shared.relayed_requests.date_seek(address, read_at);
 }
 
 fn moved() -> Refusal {

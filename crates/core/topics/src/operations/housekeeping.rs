@@ -122,7 +122,9 @@ impl Housekeeper {
             }
             let policy = cx.shared.policies.retention_of(&topic.name);
             topic.review_ttl(&cx.shared.policies);
-            if topic.attendances().map(|each| each.expire(cx.now.time)).filter(|&did| did).count() > 0 {
+            if topic.all_expected_clients().map(|each| each.expire(cx.now.time)).filter(|&did| did).count()
+                > 0
+            {
                 shard.writer.touch(ledger, cx.now);
             }
             drop_lost_readers(shard, ledger, cx);

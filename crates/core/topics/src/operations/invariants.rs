@@ -4,7 +4,7 @@
 //! holds it, or a limit no longer limits. So the simulator compares every total with a recount after each
 //! step. Whoever adds a total adds its recount here.
 
-use crate::attendance::Clients;
+use crate::expected_clients::Clients;
 use crate::shard::Shard;
 use crate::shared::{Party, Shared};
 
@@ -46,7 +46,7 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
     shard.pending.check_invariants();
     let (mut consumers, mut present) = (0, Clients::NONE);
     for topic in shard.table.ledgers().map(|ledger| &shard.table[ledger]) {
-        present = present.and(topic.attendance.present());
+        present = present.and(topic.expected_clients.present());
         if topic.entries.checkpoint == topic.entries.chain.stored_end() {
             topic.sizes.check_invariants(&topic.entries.chain);
         }
@@ -54,7 +54,7 @@ pub fn check_invariants(shard: &Shard, shared: &Shared, totals: &mut Totals) {
         totals.tail_cache_bytes += topic.entries.tail.recount_bytes();
         for subscription in topic.subscriptions.iter() {
             subscription.check_invariants();
-            present = present.and(subscription.attendance.present());
+            present = present.and(subscription.expected_clients.present());
             totals.read_bytes +=
                 subscription.dispatcher.fetchers().map(|fetcher| fetcher.recount_bytes()).sum::<usize>();
             if let Some(charge) = subscription.dispatcher.delay_charge() {

@@ -86,7 +86,8 @@ pub fn check_rewind(
         .iter()
         .filter_map(|consumer| Some((format!("the Go consumer {:?}", consumer.name), start_of(consumer)?)));
     // A consumer that is away may be asking for this itself.
-    let is_awaited = subscription.attendance.is_awaited(now) && subscription.seek.absent_seeker().is_none();
+    let is_awaited =
+        subscription.expected_clients.is_awaited(now) && subscription.seek.absent_seeker().is_none();
     let absent = subscription.quirks.absent_start().filter(|_| is_awaited);
     let mut starts = attached.chain(absent.map(|start| ("a Go consumer that is reconnecting".into(), start)));
     match starts.find(|&(_, start)| is_before_start(offset, start, &entries.chain)) {

@@ -6,7 +6,8 @@ use ledger::{Payload, Position};
 
 use super::takeover::Phase;
 use super::{
-    acknowledge, attach_consumer, attach_producer, dating, operator, peek, publish, questions, seek,
+    acknowledge, attach_consumer, attach_producer, operator, peek, postponed_receipts, publish, questions,
+    seek,
 };
 use crate::api::{Event, Events};
 use crate::log::{Action, Reader};
@@ -22,8 +23,8 @@ pub fn on_confirmed(
     cx: &mut Context<impl Log, impl Events>,
 ) {
     while let Some((ticket, action)) = shard.pending.pop(confirmed) {
-        let waiter = if let Action::Dated(address, _) = action { Some(address) } else { None };
-        let Some(action) = dating::admit(shard, action, &cx.shared.policies) else { continue };
+        let waiter = if let Action::Postponed(address, _) = action { Some(address) } else { None };
+        let Some(action) = postponed_receipts::admit(shard, action, &cx.shared.policies) else { continue };
         let mut own_entry =
             || entry.take().filter(|_| ticket == confirmed).expect("every append is reported");
         match action {
@@ -38,7 +39,7 @@ pub fn on_confirmed(
                 shard.table[send.ledger].producers.names.release_receipt(send.name);
                 publish::answer_new(shard, &send, offset, is_early_chunk, cx)
             }
-            Action::Dated(..) => unreachable!("an action is postponed only once"),
+            Action::Postponed(..) => unreachable!("an action is postponed only once"),
             Action::State => {
                 let (position, payload) = own_entry();
                 shard.writer.entry_confirmed(position, payload.bytes.len(), cx.now);
@@ -67,7 +68,7 @@ pub fn on_confirmed(
             Action::Wake(ledger) => shard.agenda.wake(ledger),
         }
         // A paused producer's pong may have come while this waited, and no other need follow.
-        if let Some(address) = waiter.filter(|address| !shard.undated.contains_key(address))
+        if let Some(address) = waiter.filter(|address| !shard.postponed_actions.contains_key(address))
             && let Some((ledger, producer)) = attach_producer::producer_at(shard, address, cx)
             && shard.table[ledger].producers.names.is_paused(producer.name)
         {

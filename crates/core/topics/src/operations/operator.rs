@@ -6,7 +6,7 @@ use ledger::LedgerId;
 use ledger::log::Log;
 use records::TopicName;
 
-use super::{bookmarks, create, detach, errands, holds, peek, report, retention, seek, unload};
+use super::{bookmarks, conditions, create, detach, peek, relayed_requests, report, retention, seek, unload};
 use crate::api::admin::{self, Condition, Outcome, RequestId, Verb};
 use crate::api::{DropReason, Events, MessageId, NAME_BYTES_MAX, Refusal};
 use crate::entries::{Chain, Offset};
@@ -52,27 +52,29 @@ fn apply_verb(
         Verb::Inspect { .. } | Verb::Locate => {
             return Ok(Some(Outcome::Report(report::report(shard, ledger?, cx.shared).into())));
         }
-        Verb::Mark => return Ok(Some(Outcome::Mark(holds::mark(shard, topic, cx.log)))),
+        Verb::Mark => return Ok(Some(Outcome::Mark(conditions::mark(shard, topic, cx.log)))),
         Verb::If(Condition::Unused, verb) => {
-            holds::check_unused(shard, ledger?, None, cx)?;
+            conditions::check_unused(shard, ledger?, None, cx)?;
             return apply_verb(shard, id, topic, *verb, asked_end, cx);
         }
         Verb::If(condition, verb) => {
-            if !holds::pass(shard, topic, condition, &verb, cx.log) {
+            if !conditions::pass(shard, topic, condition, &verb, cx.log) {
                 return Err(Outcome::Changed);
             }
             let end = if let Condition::Unchanged(mark) = condition { mark.end } else { asked_end };
             return apply_verb(shard, id, topic, *verb, end, cx);
         }
-        Verb::CheckUnused(subscription) => holds::check_unused(shard, ledger?, subscription.as_deref(), cx)?,
+        Verb::CheckUnused(subscription) => {
+            conditions::check_unused(shard, ledger?, subscription.as_deref(), cx)?
+        }
         Verb::Hold { deletion, force, subscription } => {
             let ledger = ledger.inspect_err(|_| shard.changes.absent_at = shard.changes.note())?;
             if !force {
-                holds::check_unused(shard, ledger, subscription.as_deref(), cx)?;
+                conditions::check_unused(shard, ledger, subscription.as_deref(), cx)?;
             }
-            holds::hold(shard, ledger, deletion, cx.now);
+            conditions::hold(shard, ledger, deletion, cx.now);
         }
-        Verb::Release => holds::release(shard, ledger?, cx.now),
+        Verb::Release => conditions::release(shard, ledger?, cx.now),
         Verb::Unload => unload::begin(shard, ledger?, cx),
         Verb::Delete => delete(shard, ledger?, cx),
         Verb::Terminate => {
@@ -92,7 +94,15 @@ fn apply_verb(
             subscribe(shard, topic, &name, start, &properties, cx)?
         }
         Verb::Relay { subscription, reader, request } => {
-            return errands::carry_out(shard, id, ledger?, &subscription, reader.map(ReaderKey), request, cx);
+            return relayed_requests::carry_out(
+                shard,
+                id,
+                ledger?,
+                &subscription,
+                reader.map(ReaderKey),
+                request,
+                cx,
+            );
         }
         Verb::PeekId(at) => {
             let ledger = ledger?;
@@ -147,7 +157,7 @@ fn apply_verb(
             bookmarks::forget(shard, ledger, &name, cx.now);
             let key = idle_key_of(shard, ledger, &name)?;
             if !force {
-                holds::check_unused(shard, key.ledger, Some(&name), cx)?;
+                conditions::check_unused(shard, key.ledger, Some(&name), cx)?;
             }
             detach::evict_consumers(shard, key, cx);
             create::remove_subscription(shard, key, cx);

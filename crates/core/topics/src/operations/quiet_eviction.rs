@@ -8,7 +8,7 @@ use ledger::{LedgerId, Time};
 use super::detach;
 use crate::api::{Address, Events};
 use crate::quirks::{Departure, QUIET};
-use crate::settings::RIVAL_POLL;
+use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
 
@@ -60,7 +60,7 @@ fn finish(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, im
         return Some(due);
     }
     if seeks_again || (!leaving.is_empty() && subscription.may_be_sorting(now)) {
-        return Some(now + RIVAL_POLL);
+        return Some(now + CLIENT_POLL);
     }
     detach::evict_some(shard, key, |address| leaving.contains(&address), cx);
     None

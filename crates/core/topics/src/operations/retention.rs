@@ -21,7 +21,7 @@ use crate::topic::{Topic, expired_links, expired_start, is_outgrown, skipping_li
 #[inline]
 pub fn note_limits(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
     if let Some(first) = shard.table.iter_mut().next()
-        && let Some(version) = cx.shared.policies.licence.advance(first.limits_seen)
+        && let Some(version) = cx.shared.policies.lease.advance(first.limits_seen)
     {
         first.limits_seen = Some(version);
         shard.writer.record(first.ledger, &Record::LimitsSeen(version), cx.now);
@@ -30,7 +30,7 @@ pub fn note_limits(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 
 /// Whether the topic's limits are known to hold now. Nobody can change those of a non-persistent one.
 pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Events>) -> bool {
-    cx.shared.policies.licence.allows(shard.table.limits_seen(), cx.now)
+    cx.shared.policies.lease.allows(shard.table.limits_seen(), cx.now)
         || !shard.table[ledger].name.is_persistent()
 }
 
@@ -160,7 +160,7 @@ fn trim(shard: &mut Shard, ledger: LedgerId, start: LedgerStart, cx: &mut Contex
     probe::reached("retention: a chain is trimmed");
     let_go_before(shard, ledger, start.offset, cx);
     let topic = &mut shard.table[ledger];
-    let owes_receipts = !(shard.undated.is_empty() && shard.held_receipts.is_empty());
+    let owes_receipts = !(shard.postponed_actions.is_empty() && shard.held_receipts.is_empty());
     topic.producers.names.keep_ids(&topic.entries.chain, start.offset, owes_receipts);
     if let Some(record) = topic.producers.names.bygone.save() {
         shard.writer.record(ledger, &record, cx.now);

@@ -18,7 +18,7 @@ use crate::log::Action;
 use crate::quirks::{Departure, OTHER_SEEKS_MAX, QUIET_BEFORE_SEEK};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
-use crate::shared::{Context, Errands, SubscriptionKey};
+use crate::shared::{Context, RelayedRequests, SubscriptionKey};
 use crate::stored::Record;
 use crate::subscription::{Asker, Search};
 
@@ -191,7 +191,7 @@ fn check_expiry(
 ) -> Result<(), Refusal> {
     let topic = &mut shard.table[key.ledger];
     topic.review_ttl(&cx.shared.policies);
-    let is_operator = matches!(asker, Asker::Operator(id) if !Errands::is_errand(id));
+    let is_operator = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     let chain = &topic.entries.chain;
     if !is_operator && offset == chain.start() && topic.expired_end(cx.now.wall) < chain.readable_end() {
         return Ok(());
@@ -233,7 +233,9 @@ fn move_knowingly(
         Asker::Client(address, _) => {
             subscription.consumers.at(address).is_some_and(|it| it.quirks.seeks_with_siblings())
         }
-        Asker::Operator(id) => cx.shared.errands.get_mut(id).is_some_and(|it| it.seeks_with_siblings()),
+        Asker::Operator(id) => {
+            cx.shared.relayed_requests.get_mut(id).is_some_and(|it| it.seeks_with_siblings())
+        }
     };
     if is_one_of_several {
         subscription.quirks.await_other_seeks(cx.now.time);

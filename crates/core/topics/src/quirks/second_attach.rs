@@ -21,7 +21,7 @@ use ledger::Time;
 
 use super::turn::Turn;
 use crate::api::{ClientId, PingNumber};
-use crate::settings::{RECONNECTION, RIVAL_POLL};
+use crate::settings::{CLIENT_POLL, RECONNECTION};
 
 /// A client that attaches a consumer twice in a row needs only a lookup in between, which usually takes far less than this.
 const SECOND_ATTACH: Duration = Duration::from_millis(100);
@@ -149,8 +149,8 @@ impl Answers {
         }
         let is_awaited = now < watch.until && turn.awaits_attach(client);
         let until = match &watch.awaited_grant {
-            Some(awaited) => awaited.until.max(now + RIVAL_POLL),
-            None if is_awaited => now + RIVAL_POLL,
+            Some(awaited) => awaited.until.max(now + CLIENT_POLL),
+            None if is_awaited => now + CLIENT_POLL,
             None => watch.quiet_until,
         };
         let was_holding = std::mem::replace(&mut watch.is_holding, now < until);

@@ -10,8 +10,8 @@ use ledger::LedgerId;
 use slotmap::SlotMap;
 
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
-use crate::attendance::Clients;
 use crate::deduplication::NameId;
+use crate::expected_clients::Clients;
 use crate::quirks::Presence;
 use crate::stored::SubscriptionId;
 

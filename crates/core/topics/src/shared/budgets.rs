@@ -56,7 +56,7 @@ pub struct Budgets {
     pub(crate) gaps: Budget,
     pub(crate) waiting: Budget,
     /// It lasts for minutes, so it must not count against the attaches that wait.
-    pub(crate) errands: Budget,
+    pub(crate) relayed_requests: Budget,
     pub(crate) effort: Effort,
     pub(crate) limits_hit: LimitCounts,
     /// For every line that a client can cause.
@@ -71,7 +71,7 @@ impl Budgets {
             places: Budget::new(tuning.fixed_bytes / 2),
             loans: elastic.with_new_accounts(),
             gaps: elastic.with_new_accounts(),
-            errands: elastic.with_new_accounts(),
+            relayed_requests: elastic.with_new_accounts(),
             waiting: elastic,
             effort: Effort::new(tuning.steps_per_turn),
             limits_hit: LimitCounts::default(),

@@ -8,10 +8,10 @@ mod censuses;
 mod context;
 mod dropped;
 mod effort;
-mod errands;
 mod latencies;
-mod licence;
+mod limits_lease;
 mod policies;
+mod relayed_requests;
 mod stats;
 mod top_ten;
 mod waitlist;
@@ -32,9 +32,9 @@ pub use self::context::Context;
 pub use self::dropped::{DropCounts, Service};
 use self::effort::Effort;
 pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
-pub use self::errands::{Errand, Errands, Identity};
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
+pub use self::relayed_requests::{Identity, RelayedRequest, RelayedRequests};
 pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
@@ -56,7 +56,7 @@ pub struct Shared {
     /// The answers to an operator's requests.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// What consumers have asked between two attachments.
-    pub errands: Errands,
+    pub relayed_requests: RelayedRequests,
     /// How long publishes take.
     pub latencies: Latencies,
     /// The busiest topics and the largest backlogs.
@@ -96,7 +96,7 @@ impl Shared {
             attachments: Attachments::default(),
             hang_up: Vec::new(),
             outcomes: Vec::new(),
-            errands: Errands::default(),
+            relayed_requests: RelayedRequests::default(),
             latencies: Latencies::default(),
             top_ten: TopTen::default(),
             censuses: Censuses::default(),
@@ -124,7 +124,7 @@ impl Shared {
 
     /// Call this several times a second, so that the pace of backlogs can follow the publishes.
     pub fn tick(&mut self, now: Time) {
-        self.errands.tick(now);
+        self.relayed_requests.tick(now);
         self.leftovers.free(2 * self.tuning.load_steps_per_turn);
         let publishes = Publishes {
             count: self.latencies.count(),
@@ -165,7 +165,7 @@ impl Shared {
                 options.subscription.as_str().into(),
                 &self.connections.quirks_of(attach, options),
             );
-            self.errands.remember(attach.address, identity, &mut self.budgets);
+            self.relayed_requests.remember(attach.address, identity, &mut self.budgets);
         }
     }
 
@@ -176,26 +176,26 @@ impl Shared {
 
     /// The shard of a consumer that is between two attachments.
     pub fn shard_of_absentee(&self, address: Address) -> Option<ShardId> {
-        Some(ShardId::of_topic(self.errands.identity(address)?.topic.as_str(), self.shards))
+        Some(ShardId::of_topic(self.relayed_requests.identity(address)?.topic.as_str(), self.shards))
     }
 
-    /// Call it first for every close. It gives the request back, unless that has become an errand.
+    /// Call it first for every close. It gives the request back, unless that has become a relayed request.
     pub fn on_close(&mut self, address: Address, close: Request) -> Option<Request> {
-        self.errands.on_close(address, close, &self.connections, &mut self.budgets)
+        self.relayed_requests.on_close(address, close, &self.connections, &mut self.budgets)
     }
 
-    /// Takes a request whose sender is not attached. It becomes an errand if it can, and is answered at once if not.
+    /// Takes a request whose sender is not attached. It becomes a relayed request if it can, and is answered at once if not.
     pub fn on_stray(&mut self, address: Address, request: Request, events: &mut impl Events) {
         match request {
-            Request::Redeliver(_) => self.errands.on_redeliver(address),
+            Request::Redeliver(_) => self.relayed_requests.on_redeliver(address),
             Request::Send(send, _) => self.connections.on_stray_send(address, send.first),
             Request::Flow(_) => self.unheeded.on_stray_grant(address),
             _ => {}
         }
-        let request = match self.errands.identity(address).cloned() {
-            Some(identity) => self.errands.begin(address, identity, request, &mut self.budgets),
+        let request = match self.relayed_requests.identity(address).cloned() {
+            Some(identity) => self.relayed_requests.begin(address, identity, request, &mut self.budgets),
             None if self.connections.client(address.client).asks_before_attaching() => {
-                self.errands.await_attach(address, request)
+                self.relayed_requests.await_attach(address, request)
             }
             None => Some(request),
         };

@@ -30,7 +30,7 @@ impl Subscription {
     pub fn host_that_may_skip(&self, entries: &Entries) -> Option<Host> {
         let backlog = self.cursor.backlog(entries.chain.stored_end());
         let has_several = backlog > 1 || (backlog == 1 && entries.last_batch_size > Some(1));
-        self.quirks.host_at_risk().filter(|_| has_several && self.attendance.saved().is_some())
+        self.quirks.host_at_risk().filter(|_| has_several && self.expected_clients.saved().is_some())
     }
 }
 

@@ -31,10 +31,10 @@ use self::room::TopicCharge;
 use self::subscriptions::Subscriptions;
 pub use self::table::Table;
 use crate::api::{Refusal, RefusalKind};
-use crate::attendance::Attendance;
 use crate::backlog::Sizes;
 use crate::deduplication::Piece;
 use crate::entries::{Entries, Offset};
+use crate::expected_clients::ExpectedClients;
 use crate::places::Places;
 use crate::quirks::Known;
 use crate::shared::{Budgets, Demand, Party, Shared, SubscriptionKey};
@@ -66,7 +66,7 @@ pub struct Topic {
     pub places: Places,
     pub meter: Meter,
     /// Of its producers and readers.
-    pub attendance: Attendance,
+    pub expected_clients: ExpectedClients,
     /// The deletion for which its attaches go to the catalogue.
     pub held_for: Option<IntentId>,
     /// If it is a first partition, the others that growths have added.
@@ -106,7 +106,7 @@ impl Topic {
             subscriptions: Subscriptions::default(),
             places: Places::default(),
             meter: Meter::default(),
-            attendance: Attendance::default(),
+            expected_clients: ExpectedClients::default(),
             held_for: None,
             grown: 0..0,
             changed_at: 0,
@@ -125,15 +125,18 @@ impl Topic {
     }
 
     /// Where such a client counts. A reader's subscription does not outlive its owner, so it counts with the producers.
-    pub fn attendance_of(&mut self, party: Party) -> &mut Attendance {
+    pub fn expected_clients_of(&mut self, party: Party) -> &mut ExpectedClients {
         let subscription =
             if let Party::Consumer(id) = party { self.subscriptions.with_id(id) } else { None };
-        subscription.filter(|it| it.durable).map_or(&mut self.attendance, |it| &mut it.attendance)
+        subscription.filter(|it| it.durable).map_or(&mut self.expected_clients, |it| &mut it.expected_clients)
     }
 
     /// Its own, and each subscription's.
-    pub fn attendances(&mut self) -> impl Iterator<Item = &mut Attendance> {
-        self.subscriptions.iter_mut().map(|each| &mut each.attendance).chain([&mut self.attendance])
+    pub fn all_expected_clients(&mut self) -> impl Iterator<Item = &mut ExpectedClients> {
+        self.subscriptions
+            .iter_mut()
+            .map(|each| &mut each.expected_clients)
+            .chain([&mut self.expected_clients])
     }
 
     /// Whether its tail cache, or any subscription's own window, holds an entry.

@@ -104,7 +104,7 @@ impl Table {
         topic.ttl_seconds = None;
         topic.held_for = None;
         topic.grown = 0..0;
-        topic.attendance = Default::default();
+        topic.expected_clients = Default::default();
         topic.ttl_edition = 0;
     }
 

@@ -63,7 +63,7 @@ async fn a_topic_is_listed_on_first_use_and_implies_its_namespace_and_tenant() {
 }
 
 #[tokio::test]
-async fn a_growth_ends_the_licence_of_a_lane_that_does_not_hear_of_it() {
+async fn a_growth_ends_the_lease_of_a_lane_that_does_not_hear_of_it() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let before = limits::changed(&store).await.unwrap();
@@ -105,7 +105,7 @@ async fn growing(store: &MemoryStore) -> Option<u32> {
 }
 
 #[tokio::test]
-async fn lanes_hear_of_a_growth_or_lose_their_licence_before_the_count_rises() {
+async fn lanes_hear_of_a_growth_or_lose_their_lease_before_the_count_rises() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let (before, now) = (limits::changed(&store).await.unwrap(), deletions::now(&store).await.unwrap());
@@ -122,7 +122,7 @@ async fn lanes_hear_of_a_growth_or_lose_their_licence_before_the_count_rises() {
 }
 
 #[tokio::test]
-async fn lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_licence_before_its_name_is_free() {
+async fn lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_lease_before_its_name_is_free() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let now = deletions::now(&store).await.unwrap();

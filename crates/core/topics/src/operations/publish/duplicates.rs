@@ -9,7 +9,7 @@ use super::refusals::{fail_send, resume};
 use crate::api::{Address, Event, Events, RefusalKind};
 use crate::deduplication::{NameId, Verdict};
 use crate::log::{Action, Resend};
-use crate::operations::{dating, detach, retention};
+use crate::operations::{detach, postponed_receipts, retention};
 use crate::shard::Shard;
 use crate::shared::Context;
 
@@ -35,7 +35,7 @@ pub fn carry_out(
                 topic.producers.uploads.get_or_insert_default();
             }
             topic.producers.names.postpone_receipt(name);
-            dating::note_resend(shard, ledger, offset, cx);
+            postponed_receipts::note_resend(shard, ledger, offset, cx);
             let resend = Resend { address, send, ledger, name, offset, is_early_chunk };
             save_revision(shard, address, ledger, name, cx);
             shard.pending.after_barrier(cx.log, Action::Resent(resend));

@@ -19,15 +19,16 @@ use records::TopicName;
 pub use self::incoming::Incoming;
 pub use self::receipts::{answer, answer_new};
 pub use self::refusals::{fail_send, refuse_send, resume};
-use super::{dating, detach, rivals};
+use super::{blocked_attach, detach, postponed_receipts};
 use crate::api::{Delivery, Event, Events, MessageId, RefusalKind};
 use crate::backlog::Size;
 use crate::deduplication::Verdict;
-use crate::entries::{CachedEntry, Summary, body_of, metadata_of};
+use crate::entries::{CachedEntry, Offset, Summary, body_of, metadata_of};
 use crate::log::{Action, Publish};
 use crate::quirks::Presence;
 use crate::shard::Shard;
 use crate::shared::{Context, Policies};
+use crate::topic::Topic;
 
 /// Appends a send to its topic's ledger, unless it is a duplicate or is refused.
 #[inline]
@@ -54,7 +55,6 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
         &topic.name,
         &metadata,
         &body,
-        summary.messages(),
         cx.shared,
     ) {
         Verdict::New(stamp) => stamp,
@@ -90,45 +90,64 @@ pub fn published(
     (position, payload): (Position, Payload),
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    let must_wait = dating::must_wait(shard, publish, payload.time, cx);
-    cx.shared.latencies.record(cx.now.time - publish.arrived.time);
-
-    let body = body_of(payload);
-    let summary = publish.summary;
-    let stats = &mut cx.shared.stats;
-    stats.published_messages += u64::from(summary.messages());
-    stats.published_bytes += body.bytes.len() as u64;
-    shard.load += 1;
-
-    let topic = &mut shard.table[publish.ledger];
-    topic.meter.totals.messages_in += u64::from(summary.messages());
-    topic.meter.totals.bytes_in += body.bytes.len() as u64;
-    topic.producers.names.store(
-        publish.name,
-        topic.entries.chain.stored_end(),
-        publish.stamp,
-        &body,
-        summary.messages(),
-        topic.producers.rule,
-    );
-    topic.sizes.push(Size::new(summary.messages(), body.bytes.len()));
-    let chunk = summary.is_chunk.then(|| body.clone());
-    let offset =
-        topic.entries.push(position, CachedEntry { body, summary }, cx.now.wall, &mut stats.tail_cache_bytes);
-    let chunk = chunk.as_ref().map(metadata_of);
-    if let Some(chunk) = &chunk {
-        topic.note_chunk(offset, chunk);
-        topic.settle_uploads(&mut cx.shared.budgets);
-    }
-    shard.writer.touch(topic.ledger, cx.now);
-    shard.agenda.wake(topic.ledger);
-    let is_early_chunk = chunk.and_then(|it| it.chunk).is_some_and(|chunk| !chunk.is_last());
+    let must_wait = postponed_receipts::must_wait(shard, publish, payload.time, cx);
+    let entry = CachedEntry { body: body_of(payload), summary: publish.summary };
+    let is_early_chunk = entry.is_early_chunk();
+    count(shard, publish, &entry, cx);
+    let offset = store(&mut shard.table[publish.ledger], publish, position, entry, cx);
+    shard.writer.touch(publish.ledger, cx.now);
+    shard.agenda.wake(publish.ledger);
     if must_wait {
         shard.table[publish.ledger].producers.names.postpone_receipt(publish.name);
-        dating::postpone(shard, publish.address, Action::Receipt(*publish, offset, is_early_chunk));
+        postponed_receipts::postpone(
+            shard,
+            publish.address,
+            Action::Receipt(*publish, offset, is_early_chunk),
+        );
     } else {
         answer_new(shard, publish, offset, is_early_chunk, cx);
     }
+}
+
+/// Adds a confirmed entry to its topic, and returns its offset.
+#[inline]
+fn store(
+    topic: &mut Topic,
+    publish: &Publish,
+    position: Position,
+    entry: CachedEntry,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Offset {
+    let (producers, messages) = (&mut topic.producers, entry.summary.messages());
+    producers.names.store(
+        publish.name,
+        topic.entries.chain.stored_end(),
+        publish.stamp,
+        &entry.body,
+        messages,
+        producers.rule,
+    );
+    topic.sizes.push(Size::new(messages, entry.body.bytes.len()));
+    let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
+    let offset = topic.entries.push(position, entry, cx.now.wall, &mut cx.shared.stats.tail_cache_bytes);
+    if let Some(chunk) = chunk {
+        topic.note_chunk(offset, &metadata_of(&chunk));
+        topic.settle_uploads(&mut cx.shared.budgets);
+    }
+    offset
+}
+
+/// Counts it for the metrics and the balancer.
+#[inline]
+fn count(shard: &mut Shard, publish: &Publish, entry: &CachedEntry, cx: &mut Context<impl Log, impl Events>) {
+    let (messages, bytes) = (u64::from(entry.summary.messages()), entry.body.bytes.len() as u64);
+    cx.shared.latencies.record(cx.now.time - publish.arrived.time);
+    cx.shared.stats.published_messages += messages;
+    cx.shared.stats.published_bytes += bytes;
+    let totals = &mut shard.table[publish.ledger].meter.totals;
+    totals.messages_in += messages;
+    totals.bytes_in += bytes;
+    shard.load += 1;
 }
 
 /// Returns whether a producer may send although its attach is unanswered, or its application was in doubt.
@@ -141,7 +160,7 @@ fn steady(shard: &mut Shard, incoming: Incoming, cx: &mut Context<impl Log, impl
         // It has been told to attach again, and ignores receipts until it has. It will resend this.
         Presence::AskedAt(_) => _ = detach::detach(shard, address, cx),
         Presence::Certain | Presence::Doubtful => {
-            rivals::set_presence(shard, address, Presence::Certain, cx);
+            blocked_attach::set_presence(shard, address, Presence::Certain, cx);
             return true;
         }
     }

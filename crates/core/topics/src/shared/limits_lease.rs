@@ -12,7 +12,7 @@ use records::LIMITS_LEASE;
 
 /// What the lane and its shards tell each other about the limits.
 #[derive(Debug, Default)]
-pub struct Licence {
+pub struct LimitsLease {
     lease: Lease,
     /// The version of the limits that the lane has.
     version: Option<LimitsVersion>,
@@ -32,7 +32,7 @@ enum Lease {
     Since(Now),
 }
 
-impl Licence {
+impl LimitsLease {
     /// The store was asked at this time, has judged these versions, and the lane has heard all that it then held.
     pub fn renew(&mut self, asked: Now, judged: Vec<LimitsVersion>) {
         self.lease = Lease::Since(asked);

@@ -95,7 +95,7 @@ pub fn on_late_request(
         (&Request::Unsubscribe { request_id, force }, Some((key, place))) => {
             place.into_iter().for_each(|place| shard.table[key.ledger].places.forget(place));
             shard.writer.touch(key.ledger, cx.now);
-            cx.shared.errands.forget(address);
+            cx.shared.relayed_requests.forget(address);
             detach::unsubscribe(shard, address, key, request_id, force, cx);
         }
         _ => cx.shared.on_stray(address, request, cx.events),
@@ -110,7 +110,7 @@ fn sought_alone(
     shared: &Shared,
 ) -> Option<(SubscriptionKey, Option<ReaderKey>)> {
     let identity = shared
-        .errands
+        .relayed_requests
         .identity(address)
         .filter(|_| shared.connections.client(address.client).waits_for_its_seek())?;
     let ledger = shard.table.find(&identity.topic)?;
@@ -124,7 +124,9 @@ fn sought_alone(
 /// Counts the ack of a reader that has been sent away, if it has no other way to say that it has read the entry. Such a
 /// client hears of its eviction only after all that it had queued.
 fn note_late_ack(shard: &mut Shard, address: Address, ack: &Ack, cx: &mut Context<impl Log, impl Events>) {
-    let Some(identity) = cx.shared.errands.identity(address).filter(|it| it.is_forgetful) else { return };
+    let Some(identity) = cx.shared.relayed_requests.identity(address).filter(|it| it.is_forgetful) else {
+        return;
+    };
     let (Some(ledger), Some(reader)) = (shard.table.find(&identity.topic), identity.place) else { return };
     let topic = &mut shard.table[ledger];
     let is_whole = ack.index.is_none_or(|index| index.index + 1 == index.size);

@@ -88,9 +88,10 @@ pub fn check_unused(
         let clients = if name.is_some() { "consumers" } else { "clients" };
         return Err(Outcome::Refused(format!("it has {clients}; close them first, or force it")));
     }
-    let mut attendances =
-        subscriptions().map(|each| &each.attendance).chain(name.is_none().then_some(&topic.attendance));
-    if attendances.any(|each| each.is_awaited(cx.now.time)) {
+    let mut all_expected_clients = subscriptions()
+        .map(|each| &each.expected_clients)
+        .chain(name.is_none().then_some(&topic.expected_clients));
+    if all_expected_clients.any(|each| each.is_awaited(cx.now.time)) {
         return Err(Outcome::ClientsAwaited);
     }
     Ok(())

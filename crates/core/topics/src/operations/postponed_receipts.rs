@@ -24,7 +24,7 @@ pub fn must_wait(
     let topic = &mut shard.table[publish.ledger];
     topic.review_ttl(&cx.shared.policies);
     topic.stale_before(cx.now.wall).is_some_and(|stale| appended.get() < Some(stale))
-        || shard.undated.contains_key(&publish.address)
+        || shard.postponed_actions.contains_key(&publish.address)
 }
 
 /// A producer resends the entry at `offset`, so this may be its first receipt.
@@ -41,18 +41,18 @@ pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &Con
 
 /// Runs the action once all that the shard knows now is saved.
 pub fn postpone(shard: &mut Shard, address: Address, action: Action) {
-    *shard.undated.entry(address).or_default() += 1;
-    shard.writer.when_durable(Action::Dated(address, Box::new(action)));
+    *shard.postponed_actions.entry(address).or_default() += 1;
+    shard.writer.when_durable(Action::Postponed(address, Box::new(action)));
 }
 
 /// Takes an action whose confirmation has arrived. Returns what is to be done now.
 #[inline]
 pub fn admit(shard: &mut Shard, action: Action, policies: &Policies) -> Option<Action> {
-    if let Action::Dated(address, action) = action {
-        let waiting = shard.undated.get_mut(&address).expect("it was counted");
+    if let Action::Postponed(address, action) = action {
+        let waiting = shard.postponed_actions.get_mut(&address).expect("it was counted");
         *waiting -= 1;
         if *waiting == 0 {
-            shard.undated.remove(&address);
+            shard.postponed_actions.remove(&address);
         }
         return Some(*action);
     }
@@ -60,12 +60,12 @@ pub fn admit(shard: &mut Shard, action: Action, policies: &Policies) -> Option<A
         Action::Resent(resend) => {
             let topic = &mut shard.table[resend.ledger];
             topic.review_ttl(policies);
-            topic.ttl_seconds.is_some() || shard.undated.contains_key(&address)
+            topic.ttl_seconds.is_some() || shard.postponed_actions.contains_key(&address)
         }
         Action::AwaitCommit(_) => true,
         // A receipt for the name's earlier producer must not be taken for one that this producer has been sent.
-        Action::ProducerAttached { .. } => !shard.undated.is_empty(),
-        _ => shard.undated.contains_key(&address),
+        Action::ProducerAttached { .. } => !shard.postponed_actions.is_empty(),
+        _ => shard.postponed_actions.contains_key(&address),
     });
     let Some(address) = waiter else { return Some(action) };
     postpone(shard, address, action);

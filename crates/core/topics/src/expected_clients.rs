@@ -28,7 +28,7 @@ impl Clients {
 
 /// Who is attached, and who is expected back.
 #[derive(Debug, Default)]
-pub struct Attendance {
+pub struct ExpectedClients {
     present: Clients,
     saved: Clients,
     awaited: Option<(Clients, Time)>,
@@ -36,7 +36,7 @@ pub struct Attendance {
     has_arrivals: bool,
 }
 
-impl Attendance {
+impl ExpectedClients {
     pub fn present(&self) -> Clients {
         self.present
     }

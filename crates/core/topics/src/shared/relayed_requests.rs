@@ -2,7 +2,7 @@
 //!
 //! A request can cross its consumer's eviction, or follow an attach that still waits. Clients repeat neither after an
 //! error, and Java's table view then hangs. So the lane remembers for a while who such a consumer is, and its request
-//! becomes an *errand*, which the lane takes to whichever broker owns the topic. All of this is charged to the
+//! becomes a *relayed request*, which the lane takes to whichever broker owns the topic. All of this is charged to the
 //! namespace, and a request for which there is no room is refused as if nothing were remembered.
 
 use std::collections::BTreeMap;
@@ -24,8 +24,8 @@ use crate::settings::RECONNECTION;
 use crate::stored::ReaderKey;
 
 /// Each flush looks at them all.
-const ERRANDS_MAX: usize = 4096;
-/// Operators' requests count up from zero, and errands from here.
+const RELAYEDS_MAX: usize = 4096;
+/// Operators' requests count up from zero, and relayed requests from here.
 const FIRST_ID: u64 = 1 << 63;
 /// A place in a map, beside the names.
 const ITEM_BYTES: usize = 256;
@@ -60,7 +60,7 @@ struct Absentee {
 
 /// A question or a seek that waits for an answer from its topic's owner.
 #[derive(Debug)]
-pub struct Errand {
+pub struct RelayedRequest {
     /// Who asks.
     pub address: Address,
     /// What it asks.
@@ -77,11 +77,11 @@ pub struct Errand {
     _charge: Charge,
 }
 
-/// A lane's errands, and the consumers that may send one.
+/// A lane's relayed requests, and the consumers that may send one.
 #[derive(Debug, Default)]
-pub struct Errands {
+pub struct RelayedRequests {
     absentees: BTreeMap<Address, Absentee>,
-    open: BTreeMap<RequestId, Errand>,
+    open: BTreeMap<RequestId, RelayedRequest>,
     /// The questions that may have overtaken their consumers' attaches: who asks, the request's id, and since when.
     early: Vec<(Address, u64, Time)>,
     begun: u64,
@@ -105,12 +105,12 @@ impl Identity {
     /// They leave at least half of the namespace's room to what matters more.
     fn charge(&self, more: usize, budgets: &mut Budgets) -> Option<Charge> {
         let bytes = ITEM_BYTES + self.topic.as_str().len() + self.subscription.len() + more;
-        let account = budgets.errands.account(self.topic.namespace());
+        let account = budgets.relayed_requests.account(self.topic.namespace());
         (account.held() + bytes <= account.room()).then(|| account.charge(bytes))
     }
 }
 
-impl Errands {
+impl RelayedRequests {
     /// Notes a consumer that has been sent away, or that asks to attach.
     pub(crate) fn remember(&mut self, address: Address, identity: Identity, budgets: &mut Budgets) {
         self.forget(address);
@@ -129,7 +129,7 @@ impl Errands {
     pub(crate) fn await_attach(&mut self, address: Address, request: Request) -> Option<Request> {
         let Request::LastId(request_id) = request else { return Some(request) };
         let own = self.early.iter().filter(|it| it.0.client == address.client).count();
-        if own >= EARLY_MAX || self.early.len() >= ERRANDS_MAX {
+        if own >= EARLY_MAX || self.early.len() >= RELAYEDS_MAX {
             return Some(request);
         }
         self.early.push((address, request_id, self.now));
@@ -185,7 +185,7 @@ impl Errands {
     pub fn forget_client(&mut self, client: ClientId) {
         let at = |id| Address { client, attachment: Attachment::Consumer(id) };
         self.absentees.extract_if(at(0)..=at(u64::MAX), |_, _| true).for_each(drop);
-        self.open.retain(|_, errand| errand.address.client != client);
+        self.open.retain(|_, relayed| relayed.address.client != client);
         self.early.retain(|it| it.0.client != client);
     }
 
@@ -201,7 +201,8 @@ impl Errands {
         self.absentees.get(&address).map(|absentee| &absentee.identity)
     }
 
-    /// Makes an errand of a question, a seek, or a close that says what is queued. Gives back any other request, and one for which there is no room.
+    /// Makes a relayed request of a question, a seek, or a close that says what is queued. Gives back any other
+    /// request, and one for which there is no room.
     pub(crate) fn begin(
         &mut self,
         address: Address,
@@ -215,12 +216,12 @@ impl Errands {
             Request::Close(_) => identity.queued.map(|_| 0),
             _ => None,
         };
-        let bytes = bytes.filter(|_| self.open.len() < ERRANDS_MAX);
+        let bytes = bytes.filter(|_| self.open.len() < RELAYEDS_MAX);
         let Some(_charge) = bytes.and_then(|bytes| identity.charge(bytes, budgets)) else {
             return Some(request);
         };
         let since = self.now;
-        let errand = Errand {
+        let relayed = RelayedRequest {
             address,
             request,
             since,
@@ -230,29 +231,30 @@ impl Errands {
             identity,
             _charge,
         };
-        self.open.insert(RequestId(FIRST_ID + self.begun), errand);
+        self.open.insert(RequestId(FIRST_ID + self.begun), relayed);
         self.begun += 1;
         None
     }
 
-    /// Notes when the seek was read that has just become an errand, if one has.
+    /// Notes when the seek was read that has just become a relayed request, if one has.
     pub(crate) fn date_seek(&mut self, address: Address, read_at: WallTime) {
-        if let Some(errand) =
+        if let Some(relayed) =
             self.open.values_mut().next_back().filter(|it| it.address == address && it.is_seek())
         {
-            errand.read_at.get_or_insert(read_at);
+            relayed.read_at.get_or_insert(read_at);
         }
     }
 
     /// Whether the consumer has a seek that waits here. If so, it hears of its eviction only with the answer: a
     /// client empties its queue when a seek succeeds, and would lose what a new attachment had brought it by then.
     pub(crate) fn withhold_eviction(&mut self, address: Address) -> bool {
-        let is_its_seek = |it: &&mut Errand| it.address == address && it.is_seek() && !it.is_under_way;
-        self.open.values_mut().find(is_its_seek).map(|errand| errand.withholds_eviction = true).is_some()
+        let is_its_seek =
+            |it: &&mut RelayedRequest| it.address == address && it.is_seek() && !it.is_under_way;
+        self.open.values_mut().find(is_its_seek).map(|relayed| relayed.withholds_eviction = true).is_some()
     }
 
-    /// Whether this is the id of an errand, and not of an operator's request.
-    pub fn is_errand(id: RequestId) -> bool {
+    /// Whether this is the id of a relayed request, and not of an operator's request.
+    pub fn is_own(id: RequestId) -> bool {
         id.0 >= FIRST_ID
     }
 
@@ -262,18 +264,18 @@ impl Errands {
     }
 
     /// One that has no answer yet.
-    pub fn get_mut(&mut self, id: RequestId) -> Option<&mut Errand> {
+    pub fn get_mut(&mut self, id: RequestId) -> Option<&mut RelayedRequest> {
         self.open.get_mut(&id)
     }
 
-    /// Ends an errand without answering it.
-    pub fn take(&mut self, id: RequestId) -> Option<Errand> {
+    /// Ends a relayed request without answering it.
+    pub fn take(&mut self, id: RequestId) -> Option<RelayedRequest> {
         self.open.remove(&id)
     }
 
-    /// Ends an errand, and tells its consumer what has come of it.
+    /// Ends a relayed request, and tells its consumer what has come of it.
     pub fn finish(&mut self, id: RequestId, outcome: Outcome, events: &mut impl Events) {
-        let Some(Errand { address, request, withholds_eviction, .. }) = self.take(id) else { return };
+        let Some(RelayedRequest { address, request, withholds_eviction, .. }) = self.take(id) else { return };
         if withholds_eviction {
             events.emit(address, Event::Evicted(None));
         }
@@ -286,7 +288,7 @@ impl Errands {
     }
 }
 
-impl Errand {
+impl RelayedRequest {
     /// The topic that it is about.
     pub fn topic(&self) -> &TopicName {
         &self.identity.topic
