@@ -60,6 +60,28 @@ only to 4.74. So it is now 56 MiB/s.
 The p99 of the table's runs says nothing, since quiet seconds reached 50 ms. Repair only ever runs at its limit, so the limit is the dial between
 its speed and the publishers' latency.
 
+## Rounds that grow, and reads that rest by their own time
+
+Under load a survivor copied 16 MB/s, and 42 are needed. Nine nodes in three racks lost one, so that two received, beside 3,000 messages a second. The disks were
+in memory, with a shim that delays each sync. *Disturbed* means that the delay began after the node had learnt its usual sync time, as when a load arrives. Each figure is one run
+on a machine that was several times oversubscribed, in MB/s for each receiver, with the limit at 58.7.
+
+| Sync | Before | With credit and growing rounds | And with rests by read time |
+|---|---|---|---|
+| 2 ms; 8 ms | 47; 48 | 58; 58 | |
+| 2 ms, entries of 256 bytes in 20,000 topics | 47 | 58 | |
+| 25 ms | 31 | 54 | |
+| 2 ms, disturbed | 21 | | 57 |
+| 8 ms, disturbed | 6.4 | 7.8 | 55 |
+
+- **Credit.** The next round was timed from the moment that the last was asked, so every late timer was lost for good. Pulls may now make up 25 ms.
+- **Rounds** grow from 256 KiB to 4 MiB while pulls fall behind the limit, shrink while they wait for it, and halve when an answer takes over 250 ms. On a quick disk they stay small, which the table above chose.
+- **Rests.** We guessed that the target's syncs were the limit. Under load it was the *source*: beside a disturbed journal it slept up to 20 ms before each read of 64 KiB, even one that cost the disk
+  nothing. It now rests for seven times as long as the read took, and never longer than before. That also applies to consumers' catching up, which was not measured again.
+
+The median second's publish p99 during repair was 1.0 to 1.1 times quiet in five of six runs of the new code with a steady baseline, and 1.8 times in one. The machine was too busy to tell whose that was.
+Real disks and links were not tried.
+
 ## Wrong guesses
 
 - "The first present holder plans." A node that has just been forgotten is still present until its lease ends, so a third of its generations

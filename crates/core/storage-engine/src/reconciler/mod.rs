@@ -11,6 +11,7 @@ mod catch_up;
 mod context;
 mod generation;
 mod interface;
+mod pace;
 mod pull;
 mod questions;
 mod roll_call;

@@ -9,11 +9,11 @@ use ledger::reconcile::Gap;
 use ledger::{ClosedGeneration, Entry, EntryId, Key, LedgerId, NodeName, Time};
 
 use super::context::Context;
+use super::pace::{Pace, ROUND_BYTES_MIN};
 use super::tuning::PULL_TIMEOUT;
 
-/// Each round ends in a sync, which the journal may have to wait behind.
-const ROUND_BYTES: u64 = 256 << 10;
-const ROUND_READS: usize = 256;
+/// However little a read brings, it counts for so much of its round, which bounds their number.
+const READ_WEIGHT_MIN: u64 = 1 << 10;
 const READ_BYTES: u64 = 128 << 10;
 
 #[derive(Debug, Default)]
@@ -21,7 +21,8 @@ pub(super) struct Pull {
     key: Key,
     wanted: VecDeque<Want>,
     asked: BTreeMap<ReadId, (NodeName, Want)>,
-    timeout_at: Time,
+    /// When the round that is under way was asked for, until its answers are in.
+    asked_at: Option<Time>,
     gathered: Vec<Entry>,
     pub awaits_disk: bool,
     /// Sources that have failed to answer. This pull asks them no more.
@@ -61,7 +62,7 @@ impl Pull {
     pub fn new(key: Key) -> Self {
         // The round picks the source, so generations start at different holders.
         let rounds = key.generation.0 as usize + key.shard.0 as usize;
-        Self { key, rounds, timeout_at: Time::NEVER, awaits_disk: true, ..Self::default() }
+        Self { key, rounds, awaits_disk: true, ..Self::default() }
     }
 
     pub fn start(&mut self, gaps: Vec<Gap>) {
@@ -74,15 +75,19 @@ impl Pull {
     }
 
     /// `closed` is `None` once this node has no share in the generation.
-    pub fn step<'a>(&mut self, now: Time, closed: Option<&'a ClosedGeneration>) -> Step<'a> {
-        while let Some((_, (source, _))) = self.asked.first_key_value().filter(|_| self.timeout_at <= now) {
+    pub fn step<'a>(&mut self, now: Time, closed: Option<&'a ClosedGeneration>, pace: &mut Pace) -> Step<'a> {
+        let timeout_at = self.asked_at.map_or(Time::NEVER, |at| at + PULL_TIMEOUT);
+        while let Some((_, (source, _))) = self.asked.first_key_value().filter(|_| timeout_at <= now) {
             probe::reached("reconcile: a source timed out");
             self.give_up_on(&source.clone());
+        }
+        if let Some(asked_at) = self.asked_at.take_if(|_| self.asked.is_empty()) {
+            pace.on_answered(now - asked_at);
         }
         match closed {
             _ if self.awaits_disk => Step::Wait(Time::NEVER),
             None => Step::Done,
-            Some(_) if !self.asked.is_empty() => Step::Wait(self.timeout_at),
+            Some(_) if !self.asked.is_empty() => Step::Wait(timeout_at),
             Some(_) if !self.gathered.is_empty() => {
                 self.awaits_disk = true;
                 self.gathered.sort_by_key(|entry| (entry.ledger, entry.id));
@@ -97,15 +102,16 @@ impl Pull {
     pub fn ask(
         &mut self,
         closed: &ClosedGeneration,
+        round_bytes: u64,
         cx: &Context,
         mut next_id: impl FnMut() -> ReadId,
     ) -> (BTreeMap<NodeName, Vec<Read>>, u64) {
         let mut reads = BTreeMap::<_, Vec<_>>::new();
         let mut bytes = 0;
-        self.timeout_at = cx.now + PULL_TIMEOUT;
+        self.asked_at = Some(cx.now);
         self.rounds += 1;
-        while bytes < ROUND_BYTES
-            && self.asked.len() < ROUND_READS
+        while bytes < round_bytes
+            && (self.asked.len() as u64) < round_bytes / READ_WEIGHT_MIN
             && let Some(mut want) = self.wanted.pop_front()
         {
             let Gap { ledger, entries } = want.gap.clone();
@@ -126,7 +132,8 @@ impl Pull {
             if !sources.iter().all(|holder| cx.is_far(&holder.node)) {
                 sources.retain(|holder| !cx.is_far(&holder.node));
             }
-            let Some(source) = sources.get(self.rounds % sources.len().max(1)) else {
+            let turn = self.rounds + (bytes / ROUND_BYTES_MIN) as usize;
+            let Some(source) = sources.get(turn % sources.len().max(1)) else {
                 self.skip(want);
                 continue;
             };

@@ -12,6 +12,7 @@ use ledger::{Key, NodeName, Time};
 use super::Output;
 use super::context::Context;
 use super::generation::{Surveyed, Work};
+use super::pace::Pace;
 use super::pull::{Pull, Step};
 use super::scrub::Scrubber;
 use super::sweep::Sweeper;
@@ -41,8 +42,7 @@ pub(super) struct Scheduler {
     /// How many tasks are running, those of pulls aside.
     tasks: usize,
     pulls: BTreeMap<Key, Pull>,
-    /// When the rate limit next lets a pull ask for entries.
-    pull_at: Time,
+    pace: Pace,
     reads_sent: u64,
 }
 
@@ -161,8 +161,11 @@ impl Scheduler {
         // While a pull waits for this disk, a less urgent one would take its share of the disk and of the rate limit.
         // One that waits for a source holds up no other, since that source may be slow for good.
         let (mut most_missing_on_disk, mut deadline) = (0, Time::NEVER);
-        for (Reverse(missing), key) in keys {
-            deadline = deadline.min(self.advance_pull(key, missing >= most_missing_on_disk, cx));
+        for &(Reverse(missing), key) in &keys {
+            let is_most_urgent = keys[0].0 == Reverse(missing);
+            let ask_at =
+                if missing >= most_missing_on_disk { self.pace.next_at(is_most_urgent) } else { Time::NEVER };
+            deadline = deadline.min(self.advance_pull(key, ask_at, cx));
             if self.pulls.get(&key).is_some_and(|pull| pull.awaits_disk) {
                 most_missing_on_disk = most_missing_on_disk.max(missing);
             }
@@ -170,11 +173,11 @@ impl Scheduler {
         deadline
     }
 
-    fn advance_pull(&mut self, key: Key, may_ask: bool, cx: &mut Context) -> Time {
+    fn advance_pull(&mut self, key: Key, ask_at: Time, cx: &mut Context) -> Time {
         let pull = self.pulls.get_mut(&key).expect("a listed pull");
         loop {
             let has_share = |closed: &&ledger::ClosedGeneration| !closed.share_of(&cx.me.holder()).is_empty();
-            match pull.step(cx.now, cx.generations[&key].closed().filter(has_share)) {
+            match pull.step(cx.now, cx.generations[&key].closed().filter(has_share), &mut self.pace) {
                 Step::Wait(until) => return until,
                 Step::Store(entries) => {
                     cx.counts.pulled_bytes += ledger::payload_bytes(&entries);
@@ -182,16 +185,15 @@ impl Scheduler {
                         if takes_spare_room(key, cx) { Maintenance::Adopt } else { Maintenance::Store };
                     cx.start(task(key, entries));
                 }
-                Step::Ask(_) if !may_ask => return Time::NEVER,
-                Step::Ask(_) if cx.now < self.pull_at => return self.pull_at,
+                Step::Ask(_) if cx.now < ask_at => return ask_at,
                 Step::Ask(closed) => {
                     // IDs count on from a random number, so an answer meant for an earlier run matches no read.
                     let next_id = || {
                         self.reads_sent += 1;
                         ReadId(cx.me.incarnation.0.wrapping_add(self.reads_sent))
                     };
-                    let (reads, bytes) = pull.ask(closed, cx, next_id);
-                    self.pull_at = cx.now + time_for(bytes, cx.tuning.repair_bytes_per_second);
+                    let (reads, bytes) = pull.ask(closed, self.pace.round_bytes, cx, next_id);
+                    self.pace.on_asked(bytes, cx.now, cx.tuning.repair_bytes_per_second);
                     cx.outputs.extend(reads.into_iter().map(|(source, reads)| Output::Read(source, reads)));
                 }
                 Step::Done => break,
