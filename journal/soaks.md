@@ -5,7 +5,7 @@
 ## At `e23c4ba`
 
 **At `e23c4ba`, 3 of 200,000 fresh seeds failed, and so did 3 of 100,000 more that restore the metadata.** The runs began at 24862900000000, 77072500000000 and 42349700000000.
-All six are open, and none was seen to lose a message. The seeds marked † need `--faults restore-metadata`.
+None was seen to lose a message, and all six have since been mended. The seeds marked † need `--faults restore-metadata`.
 
 | Seeds | What is wrong |
 |---|---|

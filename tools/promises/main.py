@@ -11,13 +11,15 @@ import shutil
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from pathlib import Path
 
 import checks
 import faults
 import record
+from verdicts import FAILING, FAILING_ANSWERS, exit_status, has_failed, summary
 
 HERE = Path(__file__).resolve().parent
 NAMESPACES = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -29,11 +31,6 @@ def promises():
         names = [name for name in re.findall(r"`([a-z-]+)`", how)]
         assert set(names) <= set(checks.CHECKS), f"LIST.md names a check for {number} that does not exist"
         yield number, names, re.findall(r"\*([a-z0-9-]+)\*", how)
-
-
-def summary(judge):
-    broken, by_clients = ([finding for finding in judge.broken if bool(finding["client"]) == is_theirs] for is_theirs in (False, True))
-    return dict(cases=judge.cases, worst=judge.worst, count=len(broken), broken=broken[:200], by_clients=by_clients[:200])
 
 
 def judge(folder):
@@ -66,24 +63,26 @@ def play(binary, folder, scenario, seed, seconds):
         return False
 
 
-def report(runs):
-    """Prints the verdicts, and returns how many promises got each."""
-    verdicts = Counter()
-    for name in checks.CHECKS:
-        for run in runs:
-            if count := run["checks"][name]["count"]:
-                print(f"{name} fails {count} times in {run['run']}, first {run['checks'][name]['broken'][0]['text'][:400]}")
-            for finding in run["checks"][name]["by_clients"][:1]:
-                print(f"{name} meets a client's own bug in {run['run']}, {finding['text'][:400]}: {finding['client']}")
+def report(runs, failing):
+    """Prints what has an excuse, then what has none, and then each promise's verdict."""
+    verdicts, excused = Counter(), defaultdict(Counter)
+    for name, run in product(checks.CHECKS, runs):
+        for excuse, count in run["checks"][name]["excuses"].items():
+            excused[excuse][name] += count
+    for excuse, counts in sorted(excused.items()):
+        print(f"Excused, as {excuse}: {', '.join(f'{name} {count}' for name, count in counts.items())}")
+    for kind, name, run in product(("slow", "wrong"), checks.CHECKS, runs):
+        if count := run["checks"][name]["counts"][kind]:
+            verb = "FAILS" if kind in failing else "is slow"
+            print(f"{name} {verb} {count} times in {run['run']}, first {run['checks'][name][kind][0]['text'][:400]}")
     for number, names, under in promises():
         relevant = [run for run in runs if not under or any(fault.startswith(tuple(under)) for fault in run["faults"])]
         is_to_blame = lambda finding: not under or finding["faults"] is None or any(name.startswith(tuple(under)) for name in finding["faults"])
-        failing = {name: [run["run"] for run in relevant if any(map(is_to_blame, run["checks"][name]["broken"]))] for name in names}
+        found = lambda name, *kinds: [run["run"] for run in relevant if any(is_to_blame(f) for kind in kinds for f in run["checks"][name][kind])]
         cases = {name: sum(run["checks"][name]["cases"] for run in relevant) for name in names}
-        if any(failing.values()):
-            verdict, detail = "BROKEN", "; ".join(f"{name} in {', '.join(where)}" for name, where in failing.items() if where)
-        elif theirs := [name for name in names if any(run["checks"][name]["by_clients"] for run in relevant)]:
-            verdict, detail = "client bug", f"the cluster did its part, but see {', '.join(theirs)} above"
+        for verdict, kinds in ("BROKEN", failing), ("slow", ["slow"]), ("excused", ["excused"]):
+            if detail := "; ".join(f"{name} in {', '.join(where)}" for name in names if (where := found(name, *kinds))):
+                break
         else:
             verdict = "not checked" if not names else "held" if any(cases.values()) else "not exercised"
             detail = ", ".join(f"{name} {count:,}" for name, count in cases.items())
@@ -91,8 +90,7 @@ def report(runs):
         print(f"{number:4} {verdict:14} {detail}".rstrip())
     total = lambda key: sum(run[key] for run in runs)
     print(f"{len(runs)} runs, {sum(sum(run['faults'].values()) for run in runs)} faults, {total('acknowledged'):,} acknowledged, {total('delivered'):,} delivered")
-    print(", ".join(f"{verdicts[verdict]} {verdict}" for verdict in ("held", "BROKEN", "client bug", "not exercised", "not checked")))
-    return verdicts
+    print(", ".join(f"{verdicts[verdict]} {verdict}" for verdict in ("held", "BROKEN", "slow", "excused", "not exercised", "not checked")))
 
 
 def main():
@@ -103,18 +101,20 @@ def main():
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"{', '.join(faults.SCENARIOS)}, or faults joined by +. By default all")
     parser.add_argument("--seed", type=int, default=random.randrange(1, 1_000_000))
     parser.add_argument("--minutes", type=float, default=2, help="for how long each scenario deals faults (2)")
-    parser.add_argument("--jobs", type=int, default=4, help="how many scenarios run at once, on about two cores each (4)")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="how many scenarios run at once (one for three cores)")
+    parser.add_argument("--answers-only", action="store_true", help="report long waits, but do not fail for them")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
     parser.add_argument("--judge", nargs="+", metavar="RECORD", type=Path, help="judge these records again, and run nothing")
     parser.add_argument("--self-test", action="store_true", help="show that every check can fail")
     options = parser.parse_intermixed_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     records, began = Path(os.environ["RECORDS"]), time.monotonic()
+    failing = FAILING_ANSWERS if options.answers_only else FAILING
 
     def one(scenario):
         folder = records / f"{scenario}-{options.seed}"
         findings = play(os.path.abspath(options.binary), folder, scenario, options.seed, options.minutes * 60) and findings_of(folder)
-        is_clean = findings and not any(check["count"] or check["by_clients"] for check in findings["checks"].values())
+        is_clean = findings and not has_failed(findings, failing)
         print(f"{folder.name} {'passed' if is_clean else 'FAILED' if findings else 'ERROR: no verdict'}; see {folder}", flush=True)
         if is_clean and not options.keep:
             for path in folder.iterdir():
@@ -142,9 +142,9 @@ def main():
         else:
             print(f"seed {options.seed}", flush=True)
             runs = list(pool.map(one, options.scenarios or [name for name in faults.SCENARIOS if name != "self-test"]))
-    verdicts = report([run for run in runs if run])
+    report([run for run in runs if run], failing)
     print(f"{time.monotonic() - began:.0f} s")
-    return 1 if verdicts["BROKEN"] else 2 if not all(runs) else 3 if verdicts["client bug"] else 0
+    return exit_status(runs, failing)
 
 
 if __name__ == "__main__":

@@ -205,7 +205,7 @@ impl Actor {
             .with_batch_size(self.spec["queue"].as_u64().unwrap_or(1000) as u32);
         if is_reader {
             let mut reader = builder.with_options(options.durable(false)).into_reader::<Vec<u8>>().await?;
-            session.note("opened", json!({}));
+            session.note("opened", json!({ "subscription": reader.subscription() }));
             let end = self.after("session", 1e9);
             while self.take(&mut reader, end).await?.is_some() {}
             session.note("close", json!({}));

@@ -1,0 +1,259 @@
+"""The findings that do not fail the check: a client's listed faults, and the promises' stated exceptions.
+
+Each function is given a finding, and returns its excuse only if the wire shows what that fault needs. A finding that
+merely looks alike must fail, or a new bug of the cluster's would hide behind an old one of a client's. No client's
+fault excuses a lost message. Under TLS the tap is blind, and a fault of the cluster at that time stands in for the wire.
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any
+
+from record import SECOND, Attach, Record, entry_of, place_of
+
+Event = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Excuse:
+    words: str
+    page: str  # Under docs/.
+    listed_as: str  # What that page must hold. The self-test fails once it does not.
+
+    def __str__(self) -> str:
+        kind = "a stated exception" if self.page == PROMISES else "a client's fault"
+        return f"{kind}: {self.words} (docs/{self.page})"
+
+
+PROMISES = "concepts/promises.md"
+LATE_RECEIPT = Excuse("a late receipt completed another send with the same ID", PROMISES, "late-receipt-completed-another-send.md")
+ABSENT_AT_A_COLD_START = Excuse("shards waited for a node that was absent at a cold start", PROMISES, "hangs/power-cut-loses-a-node")
+CUT_OFF_QUESTION = Excuse("a question failed, as no broker could answer", PROMISES, "a_question_is_answered_although_its_broker_is_cut_off")
+KEEP_ALIVE = Excuse("it waited for its own keep-alive", "develop/clients.md", "clients wait for their own keep-alive")
+SEEK_AT_A_MOVE = Excuse("a seek failed as its topic moved", "develop/clients.md", "question-crosses-a-move.md")
+FIRST_SUBSCRIBE = Excuse("it never repeated its first subscribe to a new topic", "develop/clients.md", "a-new-topics-subscribe-timed-out.md")
+BEGUN_BATCH = Excuse("it never acked a batch that another had begun", "develop/clients.md", "a-begun-batch-was-never-acked.md")
+MADE_UP_ANSWER = Excuse("it made up an answer that it had not heard", "develop/python.md", "python-took-an-error-for-success.md")
+JAVA_SORTS_LATE = Excuse("Java gave out a message of a connection that had ended", "develop/java.md", "java-skipped-messages-at-a-move.md")
+GO_READS_ON = Excuse("Go gave out a message of a connection that had ended", "develop/go.md", "go-read-a-closed-connection.md")
+GO_SEEKS_BACK = Excuse("Go cannot go back by time beyond the ID that it names", "develop/go.md", "go-reader-skipped-after-a-seek-back.md")
+RUST_QUEUE = Excuse("pulsar-rs got its queue again after a broken connection", "develop/rust.md", "pulsar-rs-got-its-queue-twice.md")
+RUST_NAMES = Excuse("pulsar-rs began again, as its reader's names look chosen", "develop/rust.md", "although_its_names_look_chosen")
+RUST_STREAM = Excuse("pulsar-rs ended its stream when one reconnection failed", "develop/rust.md", "pulsar-rs-ends-its-stream.md")
+EXCUSES = [value for value in globals().values() if isinstance(value, Excuse)]
+
+# Seconds. The clients' default keep-alives take up to 90, and they then back off for up to 60.
+KEEP_ALIVE_MAX, BACKOFF_MAX = 90, 60
+RUST_QUEUE_MAX = 1000
+
+
+def attaches_of(r: Record, event: Event) -> list[Attach]:
+    return r.by_title[f"{event['a']}#{event['s']}"]
+
+
+def session_until(r: Record, event: Event, *kinds: str) -> list[Event]:
+    return [each for each in r.by_actor[event["a"]] if each["s"] == event["s"] and each["t"] <= event["t"] and each["e"] in kinds]
+
+
+def language_of(r: Record, event: Event) -> str:
+    return r.actors[event["a"]]["language"]
+
+
+def had_a_fault(r: Record, began: float, ended: float) -> bool:
+    """A client's keep-alive or backoff can make a fault felt some time after its end."""
+    return bool(r.during(began - 30 * SECOND, ended))
+
+
+def was_cut_short(r: Record, asked: Event, answered: Event, kind: str) -> bool:
+    """The call returned although no broker had answered it, or the answer's connection had ended."""
+    if r.is_blind:
+        return had_a_fault(r, asked["t"], answered["t"])
+    commands = [command for command in r.on_wire(asked, kind) if asked["t"] < command["t"] < answered["t"]]
+    replies = [command["answer"] for command in commands if "answer" in command and command["answer"]["t"] < answered["t"]]
+    if replies:
+        return r.ends[replies[-1]["c"]] <= answered["t"] + SECOND // 10
+    is_attached = any(attach.request["answer"]["t"] < asked["t"] and answered["t"] < attach.ended for attach in attaches_of(r, asked))
+    # A client that gives up a connection whose packets are dropped may never get to transmit its end.
+    return not is_attached or bool(r.during(asked["t"], answered["t"]))
+
+
+# Publishing
+
+
+def late_receipt(r: Record, sent: Event) -> Excuse | None:
+    """The receipt names an earlier send of its own session with the same sequence ID, and a send there had timed out."""
+    if sent["e"] != "sent" or sent["m"] not in r.sends:
+        return None
+    send, log = r.sends[sent["m"]], r.logs.get(r.topic_of(sent), [])
+    named = next((r.sends.get(got["m"]) for got in log if place_of(got["id"]) == place_of(sent["id"])), None)
+    is_namesake = named and named["t"] < send["t"] and send.get("seq") is not None and all(named.get(key) == send[key] for key in ("a", "s", "seq"))
+    has_timed_out = any("time" in failure["error"].lower() for failure in session_until(r, sent, "send-failed"))
+    return LATE_RECEIPT if is_namesake and has_timed_out else None
+
+
+def long_wait(r: Record, actor: Event, began: float, ended: float, limit: float, is_prompt: bool) -> Excuse | None:
+    """The wait began with one of these faults, and ended as soon after it as the client allows."""
+    for fault in r.during(began, ended):
+        is_prompt_again = ended - fault.ended < (limit if is_prompt else BACKOFF_MAX + limit) * SECOND
+        if fault.began - began >= limit * SECOND or not is_prompt_again:
+            continue
+        if fault.name in ("power-cut-loses-a-node", "cold-etcd-two-absent"):
+            return ABSENT_AT_A_COLD_START
+        has_long_keep_alive = not actor["client"].startswith("fast") or actor["language"] == "python"
+        is_silent = fault.name in ("silent-broker", "unreachable-broker") and r.plan["front"] != "proxy"
+        if is_silent and has_long_keep_alive and ended - began < (KEEP_ALIVE_MAX + BACKOFF_MAX) * SECOND:
+            return KEEP_ALIVE
+    return None
+
+
+# Reading
+
+
+def from_an_ended_connection(r: Record, got: Event, skipped: str) -> Excuse | None:
+    """Both messages were sent in order on a connection that had just ended. The client dropped one and kept the other."""
+    entries = entry_of(r.stored(skipped)["id"]), entry_of(got["id"])
+    for attach in attaches_of(r, got):
+        has_just_ended = 0 < got["t"] - r.ends[attach.request["c"]] < 5 * SECOND
+        if has_just_ended and all(entry in attach.deliveries for entry in entries):
+            return {"java": JAVA_SORTS_LATE, "go": GO_READS_ON}.get(language_of(r, got))
+    return None
+
+
+def made_up_answer(r: Record, asked: Event, answered: Event) -> Excuse | None:
+    """Python then returns as if from an empty topic. Go's `HasNext` can return no error, so it says no at a timeout too."""
+    language, kind = language_of(r, answered), "seek" if asked["e"] == "seek" else "last?"
+    if answered["e"] == "last" and entry_of(answered["id"]) != (-1, -1):
+        return None
+    is_go = language == "go" and asked["e"] == "has?"
+    if is_go and not r.is_blind:
+        replies = [command.get("answer", {}) for command in r.on_wire(asked, kind) if asked["t"] < command["t"] < answered["t"]]
+        if answered["t"] - asked["t"] >= 5 * SECOND or any(reply.get("e") == "error" for reply in replies):
+            return MADE_UP_ANSWER if had_a_fault(r, asked["t"], answered["t"]) else None
+    return MADE_UP_ANSWER if (language == "python" or is_go) and was_cut_short(r, asked, answered, kind) else None
+
+
+def go_sought_back(r: Record, event: Event) -> Excuse | None:
+    """Its last seek was to a time, and a message of that time lies no later than the ID that it names at each attach."""
+    seeks = session_until(r, event, "seek")
+    if language_of(r, event) != "go" or not seeks or "time" not in seeks[-1]:
+        return None
+    named = [entry_of(seek["id"]) for seek in seeks if "id" in seek][-1:]
+    if r.actors[event["a"]]["kind"] == "reader":
+        named += [entry_of(got["id"]) for got in session_until(r, seeks[-1], "got")[-1:]]
+    on_wire = [attach.request for attach in attaches_of(r, event) if seeks[-1]["t"] < attach.request["t"] < event["t"]]
+    named = [entry_of(request["id"]) for request in on_wire if "id" in request] or named
+    is_passed = any(got["time"] >= seeks[-1]["time"] and entry_of(got["id"]) <= start for got in r.logs[r.topic_of(event)] for start in named)
+    return GO_SEEKS_BACK if is_passed else None
+
+
+def changed_hands(r: Record, topic: str, began: float, ended: float) -> bool:
+    """Its producers were sent away, lost their connections, or had no broker."""
+    if r.is_blind:
+        return had_a_fault(r, began, ended)
+    began, ended = began - 5 * SECOND, ended + 5 * SECOND
+    attaches = [attach for attach in r.producers if attach.request["topic"] == topic]
+    is_served = any(attach.request["t"] < began and ended < attach.ended for attach in attaches)
+    was_evicted = any(close["down"] and began < close["t"] < ended for attach in attaches for close in attach.of("close-producer"))
+    return was_evicted or not is_served
+
+
+def final_error(r: Record, event: Event) -> Excuse | None:
+    error, calls = event["error"], session_until(r, event, "seek", "sought", "has?", "last?", "has", "last")
+    call: Event = calls[-1] if calls else {"e": None}
+    if event["e"] == "ack-failed":
+        return go_closed_its_partitions(r, event)
+    if "once sought to a message id" in error or "consumer closed" in error:
+        return go_sought_back(r, event)
+    if not any(words in error for words in ("ConsumerNotFound", "not attached")):
+        return None
+    if event["e"] == "failed" and call["e"] == "seek":
+        has_moved = changed_hands(r, r.topic_of(event), call["t"], event["t"]) or was_cut_short(r, call, event, "seek")
+        return SEEK_AT_A_MOVE if has_moved else None
+    if event["e"] == "ask-failed" and call["e"] in ("has?", "last?") and had_a_fault(r, call["t"], event["t"]):
+        return CUT_OFF_QUESTION if was_cut_short(r, call, event, "last?") else None
+    return None
+
+
+def rust_ended_its_stream(r: Record, event: Event) -> Excuse | None:
+    was_a_broker_away = any(node.startswith("broker") for fault in r.during(event["t"] - 2 * SECOND, event["t"]) for node in fault.nodes)
+    is_detached = all(attach.ended < event["t"] for attach in attaches_of(r, event))
+    return RUST_STREAM if "stream has ended" in event["error"] and was_a_broker_away and is_detached else None
+
+
+def looks_chosen(subscription: str) -> bool:
+    """About one in sixty of the names that pulsar-rs draws looks like a word or two, perhaps with a number."""
+    stem = subscription.removeprefix("sub_").rstrip("0123456789")
+    breaks, vowels = len(re.findall("[^a-z]", stem[1:])), len(re.findall("[aeiou]", stem.lower()))
+    return breaks == 0 or (vowels >= 2 and (breaks == 1 or (stem.isalpha() and stem.isupper())))
+
+
+def rust_repeated(r: Record, session: list[Event], got: Event) -> Excuse | None:
+    earlier = [each["m"] for each in session if each["e"] == "got" and each["t"] <= got["t"]]
+    has_begun_again = earlier.count(earlier[0]) > 1
+    if has_begun_again and any(looks_chosen(each["subscription"]) for each in session if "subscription" in each):
+        return RUST_NAMES
+    if r.is_blind:
+        was_queued = len(set(earlier)) - earlier.index(got["m"]) <= RUST_QUEUE_MAX
+        return RUST_QUEUE if was_queued and had_a_fault(r, got["t"], got["t"]) else None
+    return rust_got_its_queue_again(r, got)
+
+
+def rust_got_its_queue_again(r: Record, got: Event) -> Excuse | None:
+    """The entry's earlier connection broke without an answered close, and before an ack of it had to be saved."""
+    entry = entry_of(got["id"])
+    sent_on = [attach for attach in attaches_of(r, got) if any(time < got["t"] for time in attach.deliveries.get(entry, []))]
+    for earlier, later in pairwise(sent_on):
+        has_broken = r.ends[earlier.request["c"]] < later.deliveries[entry][0]
+        has_closed = any(not close["down"] and "answer" in close for close in earlier.of("close-consumer"))
+        acks = [ack["t"] for ack in earlier.of("ack") if entry in map(entry_of, ack.get("ids", []))]
+        was_saved = acks and acks[-1] + 3 * SECOND < earlier.ended and not r.during(acks[-1], acks[-1] + 3 * SECOND)
+        if has_broken and not has_closed and not was_saved:
+            return RUST_QUEUE
+    return None
+
+
+# A subscription that has not caught up at the end
+
+
+def go_closed_its_partitions(r: Record, event: Event) -> Excuse | None:
+    """If Go's client cannot subscribe to a new partition, it closes its consumers of the old ones too."""
+    actor = r.actors[event["a"]]
+    closes = [close for close in r.on_wire(event, "close-consumer") if not close["down"] and close["t"] < event["t"]]
+    return FIRST_SUBSCRIBE if actor["language"] == "go" and actor.get("partitioned") and closes else None
+
+
+def pattern_gave_up(r: Record, name: str, topic: str) -> Excuse | None:
+    """Its client has logged a failed subscribe, and it has neither been attached to that topic nor asked since the faults."""
+    if not any(f"{name}]" in line for line in r.failed_patterns):
+        return None
+    asked = [each for each in r.wire if each["e"] == "subscribe" and (each["topic"], each["subscription"]) == (topic, name)]
+    is_live = any(each["t"] > r.phases["calm"] for each in asked if each["t"] < r.phases["closing"])
+    was_read = any(attach.cursor == (topic, name) and attach.request["t"] < r.phases["closing"] and attach.of("flow") for attach in r.consumers)
+    return None if is_live or was_read else FIRST_SUBSCRIBE
+
+
+def holds_a_begun_batch(r: Record, closing: Event, missing: list[str]) -> Excuse | None:
+    """It does not ack by index, and has left unacked a part of a batch whose key all the missing messages have."""
+    actor = r.actors[closing["a"]]
+    if actor["language"] not in ("python", "go") or actor.get("batch_index") or actor["type"] != "Key_Shared":
+        return None
+    for attach in attaches_of(r, closing)[-1:]:
+        acked = {entry_of(id) for ack in attach.of("ack") for id in ack.get("ids", [])}
+        begun = {entry_of(message["id"]) for message in attach.of("message") if message.get("bits")} - acked
+        keys = {got["key"] for got in r.logs[actor["topic"]] if entry_of(got["id"]) in begun}
+        if all(r.sends[label]["key"] in keys for label in missing):
+            return BEGUN_BATCH
+    return None
+
+
+def left_behind(r: Record, name: str, topic: str, missing: list[str]) -> Excuse | None:
+    def candidates() -> Iterator[Excuse | None]:
+        yield pattern_gave_up(r, name, topic)
+        for closing in r.by_subscription[name]:
+            if closing["e"] == "close" and closing["t"] > r.phases["closing"]:
+                yield go_closed_its_partitions(r, closing)
+                yield holds_a_begun_batch(r, closing, missing)
+
+    return next(filter(None, candidates()), None)

@@ -1,0 +1,243 @@
+"""Shows that each excuse is narrow. A doctor plants a listed fault in a real record twice: once with what the wire would show of
+it, which must be excused, and once without, which must fail the check."""
+
+from collections.abc import Callable
+
+import excuses
+from checks import is_early_chunk
+from excuses import Event, Excuse
+from record import SECOND, Attach, Record, entry_of
+from selftest import doctor, gots, hold_up, keep_only, middle, rust_reader, stored
+
+Planter = Callable[[Record, bool], None]
+
+
+def both_ways(excuse: Excuse, *names: str) -> Callable[[Planter], None]:
+    def register(plant: Planter) -> None:
+        def with_its_cause(r: Record) -> None:
+            plant(r, True)
+
+        def without_its_cause(r: Record) -> None:
+            plant(r, False)
+
+        for function, expected in (with_its_cause, str(excuse)), (without_its_cause, ""):
+            function.__name__ = f"{plant.__name__}_{function.__name__}"
+            doctor(*names, excuse=expected)(function)
+
+    return register
+
+
+def add(r: Record, like: Event, kind: str, at: int, **fields: object) -> Event:
+    event = {"a": like["a"], "s": like["s"], "e": kind, "t": at, **fields}
+    r.live.append(event)
+    r.live.sort(key=lambda each: each["t"])
+    return event
+
+
+def end_connection(r: Record, attach: Attach, time: int) -> None:
+    """What it carried afterwards stays, so that the rest of the record keeps its sense."""
+    later = [event for event in r.wire if event.get("c") == attach.request["c"] and event["t"] > time]
+    undone = {id(event) for event in later if event["e"] in ("end", "close-consumer")}
+    r.wire[:] = [event for event in r.wire if id(event) not in undone]
+    r.wire.insert(-1, {"e": "end", "c": attach.request["c"], "t": time})
+
+
+def add_fault(r: Record, name: str, began: int, ended: int) -> None:
+    r.events.append({"e": "fault", "number": -1, "name": name, "nodes": ["broker-0"], "enough": True, "t": began})
+    r.events.append({"e": "healed", "number": -1, "t": ended})
+
+
+def attach_at(r: Record, event: Event) -> Attach | None:
+    """The attach of its session, if that has a second to go on either side."""
+    attaches = excuses.attaches_of(r, event)
+    return next((attach for attach in attaches if attach.request["t"] + SECOND < event["t"] < attach.ended - SECOND), None)
+
+
+def on_a_sound_attach(r: Record, kind: str, language: str, holds: Callable[[Event], object] = bool) -> tuple[Event, Attach]:
+    events = (event for event in r.by_kind[kind] if r.actors[event["a"]]["language"] == language and holds(event))
+    return middle((event, attach) for event in events if (attach := attach_at(r, event)))
+
+
+@both_ways(excuses.MADE_UP_ANSWER, "last-id-as-told")
+def tell_python_that_a_topic_is_empty(r: Record, has_cause: bool) -> None:
+    answer, attach = on_a_sound_attach(r, "last", "python", lambda event: event["id"][1] > 0)
+    answer["id"] = [-1, -1, -1, -1]
+    if has_cause:
+        end_connection(r, attach, answer["t"] - 1)
+
+
+@both_ways(excuses.CUT_OFF_QUESTION, "no-fatal-error")
+def fail_a_question(r: Record, has_cause: bool) -> None:
+    answer, attach = on_a_sound_attach(r, "last", "python")
+    answer |= {"e": "ask-failed", "error": "ConsumerNotFound"}
+    add_fault(r, "maroon-broker", answer["t"] - SECOND, answer["t"])
+    if has_cause:
+        end_connection(r, attach, answer["t"] + 1)
+
+
+@both_ways(excuses.SEEK_AT_A_MOVE, "no-fatal-error")
+def fail_a_seek(r: Record, has_cause: bool) -> None:
+    def is_quiet(sought: Event) -> bool:
+        return not excuses.changed_hands(r, r.topic_of(sought), sought["t"] - 2 * SECOND, sought["t"])
+
+    sought = middle(event for event in r.by_kind["sought"] if "java" in event["a"] and is_quiet(event))
+    sought |= {"e": "failed", "error": "ConsumerNotFound"}
+    if has_cause:
+        producer = next(attach for attach in r.producers if attach.request["topic"] == r.topic_of(sought) and attach.ended > sought["t"])
+        close = {"e": "close-producer", "t": sought["t"], "c": producer.request["c"], "who": producer.request["who"], "down": 1}
+        r.wire.insert(producer.request["answer"]["i"] + 1, close)
+
+
+@both_ways(excuses.GO_SEEKS_BACK, "no-fatal-error")
+def close_gos_reader_after_a_seek(r: Record, has_cause: bool) -> None:
+    got = [event for event in r.by_kind["got"] if event["a"].startswith("R-go") and "seek" not in r.actors[event["a"]]][-1]
+    add(r, got, "seek", got["t"] + 1, time=got["time"] - 1 if has_cause else got["time"] + 10**7)
+    add(r, got, "failed", got["t"] + 2, error="consumer closed: ConsumerClosed")
+
+
+def drop_a_message(r: Record, language: str, has_cause: bool) -> None:
+    def is_plain(got: Event) -> bool:
+        actor = r.actors[got["a"]]
+        return actor["kind"] == "reader" and "ask" in actor and got["id"][1] > 8
+
+    got, attach = on_a_sound_attach(r, "got", language, is_plain)
+    session = [event for event in gots(r.by_actor[got["a"]]) if event["s"] == got["s"]]
+    r.live.remove(session[session.index(got) - 1])
+    if has_cause:
+        end_connection(r, attach, got["t"] - 1)
+
+
+@both_ways(excuses.JAVA_SORTS_LATE, "reader-gap-free")
+def let_java_drop_a_message(r: Record, has_cause: bool) -> None:
+    drop_a_message(r, "java", has_cause)
+
+
+@both_ways(excuses.GO_READS_ON, "reader-gap-free")
+def let_go_drop_a_message(r: Record, has_cause: bool) -> None:
+    drop_a_message(r, "go", has_cause)
+
+
+@both_ways(excuses.RUST_STREAM, "rust-client")
+def end_rusts_stream(r: Record, has_cause: bool) -> None:
+    got, attach = on_a_sound_attach(r, "got", "rust")
+    add(r, got, "failed", got["t"] + 2, error="the stream has ended")
+    add_fault(r, "kill-broker", got["t"], got["t"] + SECOND)
+    if has_cause:
+        end_connection(r, attach, got["t"] + 1)
+        r.wire[:] = [event for event in r.wire if event["e"] != "subscribe" or event["t"] < got["t"] or not event.get("name", "").startswith(got["a"])]
+
+
+@both_ways(excuses.RUST_QUEUE, "rust-client")
+def send_rusts_reader_a_message_again(r: Record, has_cause: bool) -> None:
+    """Without its cause, the client was sent away on a sound connection."""
+    got, attach = on_a_sound_attach(r, "got", "rust", lambda event: event["a"].startswith("R-"))
+    message = next(each for each in attach.of("message") if entry_of(each["id"]) == entry_of(got["id"]))
+    line = {"c": -1, "who": 0, "t": got["t"] + 2}
+    again = [attach.request | line, attach.request["answer"] | line, message | line]
+    r.wire[-1:-1] = [{key: value for key, value in event.items() if key != "answer"} for event in again]
+    r.live.append(got | {"t": got["t"] + 3})
+    if has_cause:
+        end_connection(r, attach, got["t"] + 1)
+
+
+@both_ways(excuses.RUST_NAMES, "rust-client")
+def start_rusts_reader_again(r: Record, has_cause: bool) -> None:
+    session = rust_reader(r)
+    excuses.session_until(r, session[0], "opened")[0]["subscription"] = "sub_billing1" if has_cause else "sub_x9QzR7kT"
+    r.live.append(session[0] | {"t": session[-1]["t"] + 1})
+
+
+@both_ways(excuses.LATE_RECEIPT, "acked-durable", "late-receipt")
+def complete_a_send_with_the_receipt_before(r: Record, has_cause: bool) -> None:
+    log = next(log for topic, log in r.logs.items() if topic.endswith("same-id-and-timeouts"))
+    earlier, later = [got for got in log if "java" in got["m"] and got["m"] in r.receipts][1:3]
+    r.receipts[later["m"]]["id"] = earlier["id"]
+    r.last.remove(later)
+    if has_cause:
+        r.receipts[earlier["m"]] |= {"e": "send-failed", "error": "TimeoutException"}
+
+
+@both_ways(excuses.ABSENT_AT_A_COLD_START, "stall")
+def stall_a_probe_at_a_cold_start(r: Record, has_cause: bool) -> None:
+    """Without its cause, the wait goes on long after the node is back."""
+    keep_only(r, "none")
+    add_fault(r, "power-cut-loses-a-node", r.phases["load"], r.phases["load"] + (45 if has_cause else 5) * SECOND)
+    hold_up(r, r.phases["load"], 45)
+
+
+@both_ways(excuses.KEEP_ALIVE, "stall-any-client")
+def stall_go_at_a_silent_broker(r: Record, has_cause: bool) -> None:
+    """Without its cause, the client has a short keep-alive."""
+    actor = next(actor for actor in r.plan["actors"] if actor["kind"] == "producer" and actor["language"] == "go")
+    actor["client"], first = "stock" if has_cause else "fast-a", r.by_actor[actor["name"]][0]
+    add_fault(r, "silent-broker", first["t"] - 45 * SECOND, first["t"])
+    first["t"] -= 45 * SECOND
+
+
+def starve(r: Record, name: str, topic: str) -> list[str]:
+    """The subscription's own consumers never get the topic's last message."""
+    label = r.acked_on[topic][-1]["m"]
+    r.live[:] = [event for event in r.live if event.get("m") != label or r.actors[event["a"]].get("subscription") != name]
+    return [label]
+
+
+@both_ways(excuses.FIRST_SUBSCRIBE, "recovers")
+def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
+    """Without its cause, the consumer was attached to that topic."""
+    name, (_, topics) = next(item for item in r.subscriptions.items() if "pattern" in item[1][0] and item[1][0]["language"] == "python")
+    topic = next(attach.cursor[0] for attach in r.consumers if attach.cursor[1] == name and attach.cursor[0] in topics and attach.of("ack"))
+    starve(r, name, topic)
+    r.failed_patterns.append(f"[{name}] Unable to create Consumer")
+    if has_cause:
+        r.wire[:] = [event for event in r.wire if (event.get("topic"), event.get("subscription")) != (topic, name)]
+
+
+@both_ways(excuses.BEGUN_BATCH, "recovers")
+def stall_a_key(r: Record, has_cause: bool) -> None:
+    def is_meant(actor: Event) -> bool:
+        return actor.get("type") == "Key_Shared" and actor["language"] == "python" and r.kind(actor["topic"]) == "plain"
+
+    closing = [event for event in r.by_kind["close"] if is_meant(r.actors[event["a"]]) and event["t"] > r.phases["closing"]][-1]
+    actor, attach = r.actors[closing["a"]], excuses.attaches_of(r, closing)[-1]
+    actor["batch_index"] = False
+    entry = entry_of(r.stored(starve(r, actor["subscription"], actor["topic"])[0])["id"])
+    for ack in attach.of("ack"):
+        ack["ids"] = [id for id in ack["ids"] if entry_of(id) != entry]
+    message = {"e": "message", "t": closing["t"] - 1, "c": attach.request["c"], "who": attach.request["who"], "id": [*entry, None, None]}
+    r.wire.insert(attach.request["answer"]["i"] + 1, message | ({"bits": "2"} if has_cause else {}))
+
+
+# What the last ID must be where there are chunks
+
+
+def ask_for_the_last_id(r: Record, time: int, entry: tuple[int, int]) -> None:
+    answer = {"ledgerId": entry[0], "entryId": entry[1]}
+    r.admin.append({"e": "last-id", "status": 200, "topic": r.topic_of(stored(r, "large")), "began": time, "answer": answer})
+
+
+def receipts_of_large(r: Record) -> list[tuple[Event, bool]]:
+    """In their order, each with whether it is that of a message's end."""
+    topic = r.topic_of(stored(r, "large"))
+    receipts = sorted((each for attach in r.producers if attach.request["topic"] == topic for each in attach.of("receipt")), key=lambda each: each["i"])
+    whole = {entry for entry, message in r.entries[topic].items() if not is_early_chunk(message)}
+    return [(receipt, entry_of(receipt["id"]) in whole) for receipt in receipts]
+
+
+@doctor("last-id", excuse=None)
+def leave_an_unfinished_message_out_of_the_last_id(r: Record) -> None:
+    receipts = receipts_of_large(r)
+    ends = (index for index, (_, is_end) in enumerate(receipts[:-2]) if is_end and not receipts[index + 1][1])
+    index = next(index for index in ends if receipts[index + 1][0]["t"] + 1 < receipts[index + 2][0]["t"])
+    ask_for_the_last_id(r, receipts[index + 1][0]["t"] + 1, entry_of(receipts[index][0]["id"]))
+
+
+@doctor("last-id")
+def leave_a_finished_message_out_of_the_last_id(r: Record) -> None:
+    earlier, later = [receipt for receipt, is_end in receipts_of_large(r) if is_end][:2]
+    ask_for_the_last_id(r, later["t"] + 1, entry_of(earlier["id"]))
+
+
+@doctor("last-id")
+def call_an_early_chunk_the_last_id(r: Record) -> None:
+    receipt = next(receipt for receipt, is_end in receipts_of_large(r) if not is_end)
+    ask_for_the_last_id(r, receipt["t"], entry_of(receipt["id"]))
