@@ -20,8 +20,8 @@ check: tools
 ## Run what CI runs: the linters, every Rust test, and the cases that guard against losses. None depends on chance.
 test: tools
 	scripts/provide java python go chromium promtool prometheus strace network haproxy linters python-linters
-	scripts/together 'make lint' 'make test-programs' 'tests/cases/build'
-	scripts/together 'make scenarios' 'make crate-tests' 'make ci-cases'
+	scripts/together 'make test-programs' 'tests/cases/build'
+	scripts/together 'make lint' 'make scenarios' 'make crate-tests' 'make ci-cases'
 
 ## Judge answers at length: every case, the promise check, and 100,000 fresh seeds. It takes half an hour on 32 cores.
 long: build
