@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use super::toolchain::CHROMIUM;
@@ -79,6 +80,21 @@ impl Browser {
         ));
         self.call("Input.insertText", json!({ "text": text }));
         self.call("Input.dispatchKeyEvent", json!({ "type": "keyDown", "key": "Enter" }));
+    }
+
+    /// Saves the whole page as a picture, if `PICTURES` names a folder.
+    pub fn picture(&mut self, name: &str) {
+        let Some(folder) = std::env::var_os("PICTURES") else { return };
+        let mut show = |height: Value| {
+            let size = json!({ "width": 1440, "height": height, "deviceScaleFactor": 1, "mobile": false });
+            self.call("Emulation.setDeviceMetricsOverride", size);
+            self.run("Math.ceil(document.body.getBoundingClientRect().height)")
+        };
+        let height = show(900.into());
+        show(height);
+        let picture = self.call("Page.captureScreenshot", json!({}))["data"].take();
+        let bytes = BASE64_STANDARD.decode(picture.as_str().unwrap()).unwrap();
+        std::fs::write(std::path::Path::new(&folder).join(format!("{name}.png")), bytes).unwrap();
     }
 
     /// Waits until the page at `url` has loaded, and returns what the script's promise gives there.

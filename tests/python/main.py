@@ -9,6 +9,7 @@ import traceback
 import pulsar
 
 from features import Features
+from freight import Freight
 from newcomers import Newcomers
 from stream import Stream
 
@@ -34,5 +35,5 @@ if url.startswith("pulsar+ssl:"):
     token = pulsar.AuthenticationToken(pathlib.Path("token").read_text)
     security = dict(authentication=token, tls_trust_certs_file_path="authority.pem", tls_validate_hostname=True)
 client = pulsar.Client(url, logger=logging.getLogger("pulsar"), **security)
-serve({"Features": Features, "Newcomers": Newcomers, "Stream": Stream}[name](client))
+serve({"Features": Features, "Freight": Freight, "Newcomers": Newcomers, "Stream": Stream}[name](client))
 os._exit(0)

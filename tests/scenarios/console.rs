@@ -1,6 +1,6 @@
 //! The web console, in a real browser, while nodes fail.
 
-use crate::harness::{Browser, Cluster, Load, eventually};
+use crate::harness::{Browser, Client, Cluster, Load, PYTHON, Process, eventually, ledgerline};
 
 const SAFE: &[&str] = &["All data is safe"];
 
@@ -117,4 +117,86 @@ fn standalone_has_it_too_and_names_are_only_text() {
     page.sees("#chain .open", &["3 entries", "standalone"]);
     page.enter("#search", "nothing");
     page.sees("main", &["does not exist"]);
+}
+
+#[test]
+fn it_answers_an_operators_five_questions() {
+    five_questions(600);
+}
+
+#[test]
+#[ignore = "it needs a release build"]
+fn it_answers_an_operators_five_questions_among_50_000_topics() {
+    five_questions(50_000);
+}
+
+fn five_questions(topics: usize) {
+    let mut cluster = Cluster::init("--meta 1 --storage 6 --racks 3 --brokers 2 --shards 128");
+    cluster.configure("storage", "repair_bytes_per_second = 100000");
+    cluster.start_all();
+    let mut bench = ledgerline();
+    bench.args([
+        "bench",
+        "--rate",
+        "400",
+        "--message-bytes",
+        "2000",
+        "--warmup",
+        "0",
+        "--duration",
+        "3600",
+        "--threads",
+        "2",
+    ]);
+    bench.args(["--subscription", "tracking:failover", "--subscription", "billing:shared:pause=1..3600"]);
+    bench.args(["--topics", &topics.to_string(), "--url", &cluster.manifest.service_url]);
+    let _bench = Process::spawn(&mut bench, &cluster.dir.join("bench.log"));
+    let mut python = Client::new(&PYTHON, &cluster, "Freight");
+    python.call("scan");
+    python.call("flood");
+    let mut page = console(&cluster, "broker-0");
+
+    // Which service lags, and by how long? The test waits for half a minute of that, and judges no time.
+    let all = format!("of {},{:03}", topics / 1000, topics % 1000).replace(" 0,", " ");
+    page.sees("#services tbody tr:first-child", &["billing", &all]);
+    page.sees("#services tbody tr:first-child .tag.warn", &[" s"]);
+    page.sees("#services tr", &["tracking", "keeps up"]);
+    // Which producer is hot?
+    page.sees("#hottest tbody tr:first-child", &["stuck-scanner", "yard"]);
+    // Could a zone be lost now?
+    let answers = |page: &mut Browser, wanted: &str| {
+        let tags = "[...document.querySelectorAll('#zones .tag')].map((tag) => tag.innerText).sort().join()";
+        eventually(&format!("the zones' answers are {wanted}"), || page.run(tags) == wanted);
+    };
+    answers(&mut page, "Yes,Yes,Yes");
+    page.picture("console");
+
+    // What is in this message?
+    page.click("#all-topics");
+    page.click("#topics a.next");
+    page.sees("#topics", &["Page 2"]);
+    page.enter("#search", "Wraehouse 17");
+    page.sees("#topics tbody tr:first-child", &["warehouse-17"]);
+    page.picture("console-search");
+    page.click("#topics a.name");
+    page.click("#messages a.latest");
+    page.sees("main", &["dock-door-4", "AVRO v0"]);
+    page.sees("#message-0", &["HM-1041", r#""state": "SORTED""#, r#""kilograms": "12.50""#, "-9", "night"]);
+    page.sees("#message-1", &["key HM-1042", "LOADED", "<b>fragile"]);
+    page.picture("console-message");
+    page.click(".brand");
+    page.click("#services a.name");
+    page.sees("#subscriptions", &["billing"]);
+    page.picture("console-topic");
+    page.click("#subscriptions a");
+    page.sees("#message-0 pre", &[]);
+
+    // When will repair end?
+    page.click(".brand");
+    cluster.kill("storage-1");
+    answers(&mut page, "No,No,Yes");
+    page.sees("#zones", &["Copies on storage-1 are out of reach"]);
+    assert!(cluster.operate("storage forget storage-1 --yes").0);
+    page.sees("#repair", &["storage-1", "to go; ends in about"]);
+    page.picture("console-repair");
 }

@@ -253,6 +253,18 @@ impl<'a> BatchEntries<'a> {
             _ => None,
         })
     }
+
+    /// The properties of the message that comes next, each as a name and a value.
+    pub fn next_properties(&self) -> impl Iterator<Item = [&'a [u8]; 2]> + use<'a> {
+        let part = |fields: &'a [u8], wanted| {
+            Fields::new(fields).map_while(Result::ok).filter_map(move |field| match field {
+                (tag, Value::Bytes(bytes)) if tag == wanted => Some(bytes),
+                _ => None,
+            })
+        };
+        let pairs = part(split_sized(self.rest).unwrap_or_default().0, BATCHED_PROPERTIES);
+        pairs.map(move |pair| [1, 2].map(|tag| part(pair, tag).last().unwrap_or_default()))
+    }
 }
 
 impl<'a> Iterator for BatchEntries<'a> {

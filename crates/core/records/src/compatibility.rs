@@ -125,7 +125,7 @@ pub fn halves(schema: &Schema) -> Option<[&[u8]; 2]> {
     Some([next()?, next()?])
 }
 
-fn half_kinds(schema: &Schema) -> [Option<&str>; 2] {
+pub(crate) fn half_kinds(schema: &Schema) -> [Option<&str>; 2] {
     let property =
         |name| schema.properties.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str());
     ["key.schema.type", "value.schema.type"].map(property)

@@ -20,6 +20,19 @@ pub struct Schema {
 }
 
 impl Schema {
+    /// The types' names, in the order of their numbers in the protocol.
+    #[rustfmt::skip]
+    pub const KINDS: [&str; 21] = [
+        "NONE", "STRING", "JSON", "PROTOBUF", "AVRO", "BOOLEAN", "INT8", "INT16", "INT32", "INT64", "FLOAT", "DOUBLE",
+        "DATE", "TIME", "TIMESTAMP", "KEY_VALUE", "INSTANT", "LOCAL_DATE", "LOCAL_TIME", "LOCAL_DATE_TIME",
+        "PROTOBUF_NATIVE",
+    ];
+
+    /// As the admin API spells its type.
+    pub fn kind_name(&self) -> &'static str {
+        usize::try_from(self.kind).ok().and_then(|kind| Self::KINDS.get(kind)).unwrap_or(&"unknown")
+    }
+
     /// About how much room it takes in the store.
     pub fn bytes(&self) -> usize {
         let properties: usize = self.properties.iter().map(|(key, value)| key.len() + value.len() + 2).sum();

@@ -8,6 +8,7 @@ mod api;
 mod caller;
 mod change;
 mod cluster;
+mod decoded;
 mod deduplication;
 mod deletion;
 mod failure;
@@ -56,6 +57,7 @@ fn routes() -> Routes {
         topics::routes(),
         subscriptions::routes(),
         peek::routes(),
+        decoded::routes(),
         schemas::routes(),
     ];
     parts.into_iter().fold(Routes::new(), Routes::merge)

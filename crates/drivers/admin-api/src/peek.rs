@@ -5,11 +5,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use message::Body;
+use serde::Deserialize;
 use topics::MessageId;
 use topics::admin::{Outcome, Verb};
 
 use crate::api::Api;
 use crate::failure::Failure;
+use crate::input::Query;
 use crate::path::{Names, TOPIC};
 use crate::route::{Routes, get};
 
@@ -22,6 +24,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .route(&format!("{TOPIC}/ledger/{{ledger}}/entry/{{entry}}"), get(by_id))
         .route(&format!("{TOPIC}/subscription/{{subscription}}/position/{{nth}}"), get(by_place))
+        .route(&format!("{TOPIC}/examinemessage"), get(examine))
 }
 
 async fn by_id(api: Api, names: Names) -> Entry {
@@ -33,10 +36,33 @@ async fn by_place(api: Api, names: Names) -> Entry {
     peek(&api, &names, Verb::PeekUnacked { name: names.get("subscription")?, nth: names.get("nth")? }).await
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Examined {
+    initial_position: Option<String>,
+    message_position: Option<i64>,
+}
+
+/// The nth entry from either end. Pulsar takes whatever it does not understand for the first from the latest.
+async fn examine(api: Api, names: Names, Query(examined): Query<Examined>) -> Entry {
+    let nth = examined.message_position.unwrap_or(1).max(1);
+    let verb = match examined.initial_position.as_deref() {
+        Some("earliest") => Verb::PeekFrom { place: MessageId::EARLIEST, steps: nth - 1 },
+        _ => Verb::PeekFrom { place: MessageId::LATEST, steps: -nth },
+    };
+    peek(&api, &names, verb).await
+}
+
 async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
+    let (id, body) = read(api, names, verb).await?;
+    show(id, &body)
+}
+
+/// The entry that a verb peeks at.
+pub async fn read(api: &Api, names: &Names, verb: Verb) -> Result<(MessageId, Body), Failure> {
     api.check_single(&names.topic).await?;
     match api.ask(&names.topic, verb).await? {
-        Outcome::Entry(id, bytes) => show(id, &Body::new(bytes)),
+        Outcome::Entry(id, bytes) => Ok((id, Body::new(bytes))),
         Outcome::NoSubscription => Err(Failure::missing(format!("{} has no such subscription", names.topic))),
         Outcome::Done
         | Outcome::Report(_)
@@ -56,21 +82,18 @@ async fn peek(api: &Api, names: &Names, verb: Verb) -> Entry {
 
 fn show(id: MessageId, body: &Body) -> Entry {
     let metadata = body.metadata().map_err(Failure::refused)?;
-    if metadata.compression != 0 || metadata.is_encrypted {
-        let reason =
-            format!("{id} is compressed or encrypted, and brokers never unpack a message; use a reader");
-        return Err(Failure::new(StatusCode::NOT_IMPLEMENTED, reason));
-    }
-    let published = UNIX_EPOCH + Duration::from_millis(metadata.publish_time.min(MILLIS_MAX));
+    let payload =
+        body.uncompressed(&metadata).ok_or_else(|| Failure::new(StatusCode::NOT_IMPLEMENTED, sealed(id)))?;
     let properties: BTreeMap<_, _> =
         body.properties().into_iter().map(|pair| (pair.key, pair.value)).collect();
     let fields = [
         ("x-pulsar-message-id", Some(id.to_string())),
-        ("x-pulsar-publish-time", Some(humantime::format_rfc3339_millis(published).to_string())),
+        ("x-pulsar-publish-time", Some(date_of(metadata.publish_time))),
         ("x-pulsar-producer-name", Some(metadata.producer_name.into())),
         ("x-pulsar-sequence-id", Some(metadata.sequence_id.to_string())),
         ("x-pulsar-num-batch-message", metadata.batch_size.map(|size| size.to_string())),
         ("x-pulsar-partition-key", metadata.partition_key.map(|key| String::from_utf8_lossy(key).into())),
+        ("x-pulsar-deliver-at-time", metadata.deliver_at.map(|time| date_of(time.max(0).cast_unsigned()))),
         ("x-pulsar-property", serde_json::to_string(&properties).ok()),
     ];
     let mut headers = HeaderMap::new();
@@ -79,5 +102,14 @@ fn show(id: MessageId, body: &Body) -> Entry {
             headers.insert(name, value);
         }
     }
-    Ok((headers, body.payload().map_err(Failure::refused)?.to_vec()))
+    Ok((headers, payload.into_owned()))
+}
+
+/// Why an entry's payload cannot be shown.
+pub fn sealed(id: MessageId) -> String {
+    format!("{id} is encrypted, a chunk of a compressed message, or too large to unpack; use a reader")
+}
+
+pub fn date_of(millis: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(millis.min(MILLIS_MAX))).to_string()
 }

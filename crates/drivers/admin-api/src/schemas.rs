@@ -17,13 +17,6 @@ use crate::path::Names;
 use crate::route::{Routes, get, post};
 use crate::topics::Force;
 
-/// The types' names, in the order of their numbers in the binary protocol.
-#[rustfmt::skip]
-const KINDS: [&str; 21] = [
-    "NONE", "STRING", "JSON", "PROTOBUF", "AVRO", "BOOLEAN", "INT8", "INT16", "INT32", "INT64", "FLOAT", "DOUBLE",
-    "DATE", "TIME", "TIMESTAMP", KEY_VALUE, "INSTANT", "LOCAL_DATE", "LOCAL_TIME", "LOCAL_DATE_TIME",
-    "PROTOBUF_NATIVE",
-];
 /// Its definition is binary, and Pulsar translates it for HTTP.
 const KEY_VALUE: &str = "KEY_VALUE";
 
@@ -60,7 +53,7 @@ struct Upload {
 
 impl Upload {
     fn into_schema(self, names: &Names) -> Result<Schema, Failure> {
-        let kind = KINDS.iter().position(|&kind| kind == self.kind && kind != KEY_VALUE);
+        let kind = Schema::KINDS.iter().position(|&kind| kind == self.kind && kind != KEY_VALUE);
         Ok(Schema {
             kind: kind.ok_or_else(|| not_over_http(&self.kind))? as i32,
             definition: self.schema.unwrap_or_default().into(),
@@ -106,8 +99,7 @@ async fn remove(api: Api, names: Names, Query(Force { force }): Query<Force>) ->
 }
 
 fn describe((version, schema): (SchemaVersion, Schema)) -> Result<Value, Failure> {
-    let kind =
-        usize::try_from(schema.kind).ok().and_then(|kind| KINDS.get(kind)).copied().unwrap_or("unknown");
+    let kind = schema.kind_name();
     let data = match records::compatibility::halves(&schema).filter(|_| kind == KEY_VALUE) {
         // Spliced as text, because clients compare definitions byte for byte.
         Some(halves) => {

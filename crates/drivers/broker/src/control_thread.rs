@@ -48,11 +48,12 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let admin_thread = threads::spawn("admin")?;
     admin_thread.spawn(admin_api::attend(desk.clone()));
     let relays = Relays::new(admin_thread.clone(), desk.clone());
-    let admin = threads::serve_on(admin_thread, admin_api::router(desk.clone()));
+    let admin = admin_api::router(desk.clone()).merge(console.topics_router(desk.clone()));
+    let admin = threads::serve_on(admin_thread, admin);
     let routes = overview.router().merge(admin);
     let hosts =
         Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]));
-    tokio::spawn(transport::status::serve(http, routes.merge(console.router(desk.clone())), hosts));
+    tokio::spawn(transport::status::serve(http, routes.merge(console.router()), hosts));
 
     let (failures, mut failure) = mpsc::channel(1);
     let (client, catalogue, membership) = tokio::select! {

@@ -15,6 +15,14 @@ export const byteRate = known((value) => `${bytes(value)}/s`);
 export const millis = known((value) => scaled(Math.round(value * (value < 1 ? 100 : 10)) / (value < 1 ? 100 : 10), [" ms", " s"]));
 export const percent = known((share) => `${Math.round(100 * share)}%`);
 
+/** In its two largest units. */
+export const duration = known((seconds) => {
+  const whole = Math.max(1, Math.round(seconds));
+  const parts = [[Math.floor(whole / 86400), "d"], [Math.floor(whole / 3600) % 24, "h"], [Math.floor(whole / 60) % 60, "min"], [whole % 60, "s"]];
+  const first = parts.findIndex(([value]) => value > 0);
+  return parts.slice(first, first + 2).filter(([value]) => value > 0).map((part) => part.join(" ")).join(" ");
+});
+
 export const counted = (value, one, many = `${one}s`) => `${count(value)} ${value === 1 ? one : many}`;
 
 export function time(at) {

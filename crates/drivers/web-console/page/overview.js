@@ -2,7 +2,8 @@
 
 import { chart } from "./chart.js";
 import { fact, h, meter, panel, prose, table, topicLink } from "./dom.js";
-import { byteRate, bytes, count, counted, millis, percent, rate } from "./format.js";
+import { byteRate, bytes, count, counted, duration, millis, percent, rate, time } from "./format.js";
+import { behind, hottest, services } from "./services.js";
 import { takeoverTable } from "./takeovers.js";
 
 const CONCERNS = {
@@ -31,9 +32,11 @@ export function overview(survey) {
       chart(survey, "throughput", "Throughput", byteRate, [["bytesIn", "in"], ["bytesOut", "out"]]),
       chart(survey, "latency", "Publish latency in the broker", millis, [["p50", "median"], ["p99", "99th percentile"]]),
     ),
+    services(survey.services),
     h(".two", brokers(survey), storage(survey)),
-    h(".two", panel("takeovers", "Takeovers", "that running brokers remember", takeoverTable(survey.takeovers)), repair(survey.repair)),
-    h(".two", busiest(survey.leaders), behind(survey.leaders)),
+    h(".two", zones(survey.zones), repair(survey.repair, survey.at)),
+    h(".two", hottest(survey.leaders), busiest(survey.leaders)),
+    h(".two", behind(survey.leaders), panel("takeovers", "Takeovers", "that running brokers remember", takeoverTable(survey.takeovers))),
   ];
 }
 
@@ -48,7 +51,7 @@ function verdict(survey) {
     h(".words", h("h1", { role: "status" }, headline), tone === "good" && h("p", promise), h("ul", survey.findings.map(finding))),
     h(
       ".facts",
-      fact("topics", count(survey.topics)),
+      fact("topics", h("a", { href: "#topics" }, count(survey.topics))),
       fact("producers", count(survey.producers)),
       fact("consumers", count(survey.consumers)),
       fact("on disk", bytes(survey.storedBytes)),
@@ -91,23 +94,26 @@ function busiest({ busiest }) {
   return panel("busiest", "Busiest topics", "", table(["Topic", ">In/s", ">Out/s", ">Writes"], rows, "No topic is in use yet."));
 }
 
-function behind({ behind }) {
-  const rows = behind.map(({ topic, subscription, consumers, backlog }) => [
-    topicLink(topic),
-    h("span.name.short", { title: subscription }, subscription),
-    consumers ? count(consumers) : h("span.tag.warn", "none"),
-    count(backlog),
+function zones({ each, shortfall }) {
+  const title = "Could a zone be lost now?";
+  if (shortfall) return panel("zones", title, "", h("p.empty", h("span.tag.warn", "No"), " ", shortfall));
+  const rows = each.map(({ name, nodes, running, obstacle }) => [
+    h("b", name),
+    `${running} of ${nodes}`,
+    h(`span.tag.${obstacle ? "bad" : "good"}`, obstacle ? "No" : "Yes"),
+    h("span.faint", obstacle ?? "Nothing would be lost, and no topic would stop."),
   ]);
-  const headings = ["Topic", "Subscription", ">Consumers", ">Backlog"];
-  return panel("behind", "Subscriptions furthest behind", "in entries", table(headings, rows, "No subscription has a backlog."));
+  const note = h("p.note", "This goes by the storage nodes. A broker and most of etcd's members must be in the other zones too.");
+  return panel("zones", title, "", table(["Zone", ">Running", "", ""], rows), note);
 }
 
-function repair({ leavers, fetching, bytes }) {
-  const task = (title, { left, peak }) =>
+function repair({ leavers, fetching, bytes }, now) {
+  const end = (seconds) => (seconds == null ? "none done lately" : `ends in about ${duration(seconds)}, at ${time(now + 1000 * seconds)}`);
+  const task = (title, { left, peak, seconds }) =>
     h(
       ".task",
       h("b", title),
-      h("span.faint", left ? `${counted(left, "generation")} to go` : "done"),
+      h("span.faint", left ? `${counted(left, "generation")} to go; ${end(seconds)}` : "done"),
       meter(left ? 1 - left / peak : 1, left ? "warn" : "good"),
     );
   const tasks = leavers.filter(({ peak }) => peak > 0).map((leaver) => task(`Copies to replace from ${leaver.node}`, leaver));

@@ -1,8 +1,10 @@
 // One topic: its chain of ledgers with their copies, and its subscriptions.
 
 import { fact, h, panel, table, topicLink } from "./dom.js";
-import { bytes, count, counted, rate, time } from "./format.js";
+import { byteRate, bytes, count, counted, rate, time } from "./format.js";
+import { messageLink } from "./message.js";
 import { toneOf } from "./overview.js";
+import { waited } from "./services.js";
 
 export function topic(found, survey) {
   const title = h("h1", topicLink(found.topic));
@@ -24,13 +26,14 @@ export function topic(found, survey) {
         fact("kept", bytes(chain.reduce((sum, { ledger }) => sum + ledger.bytes, 0))),
       ),
     ),
+    subscriptions(found, survey.at),
+    h(".two", producers(found), messages(found)),
     panel(
       "chain",
       "Chain of ledgers, and where the copies are",
       `${counted(chain.length, "ledger")}, the oldest first`,
       chain.length ? h("ol.chain", chain.map((each) => link(each, survey))) : h("p.empty", "It holds no messages."),
     ),
-    subscriptions(found),
   ];
 }
 
@@ -49,15 +52,30 @@ function link({ ledger, closedAt, copies }, survey) {
   );
 }
 
-function subscriptions({ subscriptions }) {
-  const rows = subscriptions.map(({ name, kind, consumers, ackedThrough, delayed, backlog }) => [
+function subscriptions({ topic, subscriptions }, now) {
+  const drops = (dropped) => Object.entries(dropped).filter(([, messages]) => messages > 0).map(([reason, messages]) => `${count(messages)} ${reason.replace("_", " ")}`);
+  const rows = subscriptions.map(({ name, kind, consumers, ackedThrough, delayed, backlog, bytes: size, waitingSince, dropped }) => [
     h("span.name", { title: name }, name),
     kind ?? "–",
     count(consumers),
     ackedThrough ? h("code", ackedThrough) : "–",
     count(delayed),
-    count(backlog),
+    backlog ? h("a", { href: messageLink(topic, { subscription: name }), title: "Show the oldest" }, count(backlog)) : 0,
+    bytes(size),
+    waited(now - (waitingSince ?? now)),
+    drops(dropped).join(", ") || "–",
   ]);
-  const headings = ["Name", "Type", ">Consumers", ">Acked through", ">Delayed", ">Backlog"];
+  const headings = ["Name", "Type", ">Consumers", ">Acked through", ">Delayed", ">Backlog", ">Size", ">Behind by", ">Dropped"];
   return panel("subscriptions", "Subscriptions", "", table(headings, rows, "It has none."));
+}
+
+function producers({ hottest }) {
+  const rows = hottest.map(({ name, client, rate: sent }) => [h("span.name", { title: name }, name), h("span.faint", client), rate(sent.messages), byteRate(sent.bytes)]);
+  return panel("producers", "Producers", "the hottest first", table(["Name", "Client", ">In/s", ">Writes"], rows, "None is attached."));
+}
+
+function messages({ topic }) {
+  const link = (messageId, text) => h(`a.${messageId}`, { href: messageLink(topic, { messageId }) }, text);
+  const field = h("input", { id: "message-id", "data-topic": topic, placeholder: "Or an ID, such as 68719476737:4", "aria-label": "A message's ID", spellcheck: false });
+  return panel("messages", "Look into a message", "", h("p.steps", link("latest", "The newest"), link("earliest", "The oldest"), field));
 }

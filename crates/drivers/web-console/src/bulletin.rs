@@ -1,11 +1,13 @@
-//! What a broker tells a survey beyond its metrics: alerts, the busiest topics and its takeovers.
+//! What a broker tells a survey beyond its metrics: alerts, the busiest topics, the backlogs and its takeovers.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use lane::{LaneStats, Timeline};
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use topics::TopTen;
+use topics::census::Lag;
 
 use crate::lock::lock;
 
@@ -22,6 +24,8 @@ pub trait Lanes: Send + Sync + 'static {
 pub struct Bulletin {
     pub alerts: Vec<String>,
     pub leaders: TopTen,
+    /// Each with its namespace and its name.
+    pub services: Vec<(SmolStr, SmolStr, Lag)>,
     pub timelines: Vec<Arc<Timeline>>,
     /// How many timelines to skip next time.
     pub seen: usize,

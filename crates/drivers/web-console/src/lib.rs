@@ -6,6 +6,8 @@
 
 mod bulletin;
 mod console;
+mod forecast;
+mod likeness;
 mod lock;
 mod node;
 mod overview;
@@ -17,9 +19,12 @@ mod survey;
 mod surveyor;
 mod takeovers;
 mod topic;
+mod topic_list;
 mod verdict;
 mod visit;
 mod watched;
+mod words;
+mod zones;
 
 pub use self::bulletin::{Lanes, Timelines};
 pub use self::console::Console;

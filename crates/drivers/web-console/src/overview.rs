@@ -1,8 +1,12 @@
 //! A survey as the page reads it. Rates are for a second and times in milliseconds; `null` is unknown.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use ledger::{NodeName, StorageState};
 use serde_json::{Value, json};
 use topics::TopTen;
+use topics::census::Lag;
 use transport::Clock;
 
 use crate::node::{Node, Role};
@@ -10,13 +14,18 @@ use crate::survey::{PUBLISH_TIME, Survey};
 use crate::takeovers::Summary;
 use crate::verdict::Concern;
 
+const SERVICES_SHOWN: usize = 100;
+const KEEPING_UP_MILLIS: u64 = 2_000;
+
 impl Survey {
     pub fn overview(&self, broker: &str, takeovers: Vec<Summary>) -> Value {
         let findings = self.findings();
         let leaders = self.all(Role::Broker).map(|(_, node)| &node.bulletin.leaders);
         let leavers = self.repair.leavers.iter().filter_map(|(name, leaver)| {
-            Some(json!({ "node": name, "left": leaver.generations.as_ref()?.len(), "peak": leaver.peak }))
+            let (left, seconds) = (leaver.generations.as_ref()?.len(), leaver.forecast.seconds_left());
+            Some(json!({ "node": name, "left": left, "peak": leaver.peak, "seconds": seconds }))
         });
+        let (zones, seconds) = (self.zones(), self.repair.forecast.seconds_left());
         json!({
             "servedBy": broker,
             "at": Clock::start().now().wall,
@@ -32,13 +41,29 @@ impl Survey {
             "brokers": self.all(Role::Broker).map(|(name, node)| self.broker(name, node)).collect::<Value>(),
             "storage": self.all(Role::Storage).map(|(name, node)| self.storage(name, node)).collect::<Value>(),
             "leaders": leaders.fold(TopTen::default(), TopTen::merged),
+            "services": self.services(),
+            "zones": { "each": zones.as_ref().ok(), "shortfall": zones.as_ref().err() },
             "repair": {
                 "leavers": leavers.collect::<Value>(),
-                "fetching": { "left": self.repair.fetching, "peak": self.repair.fetching_peak },
+                "fetching": { "left": self.repair.fetching, "peak": self.repair.fetching_peak, "seconds": seconds },
                 "bytes": self.total_rate(Role::Storage, "storage_pulled_bytes_total"),
             },
             "takeovers": takeovers,
         })
+    }
+
+    /// The subscription names that are furthest behind, each summed over the brokers.
+    fn services(&self) -> Value {
+        let mut sums = BTreeMap::<_, Lag>::new();
+        for (namespace, name, lag) in self.all(Role::Broker).flat_map(|(_, node)| &node.bulletin.services) {
+            sums.entry((namespace, name)).or_default().add(lag);
+        }
+        let mut services: Vec<_> = sums.into_iter().collect();
+        // Those that keep up go by their names, so that the rows stay where they are.
+        services.sort_by_key(|(_, lag)| Reverse(if lag.millis < KEEPING_UP_MILLIS { 0 } else { lag.millis }));
+        let row =
+            |((namespace, name), lag): &(_, _)| json!({ "namespace": namespace, "name": name, "lag": lag });
+        json!({ "count": services.len(), "worst": services.iter().take(SERVICES_SHOWN).map(row).collect::<Value>() })
     }
 
     fn broker(&self, name: &NodeName, node: &Node) -> Value {

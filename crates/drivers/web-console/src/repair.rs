@@ -7,6 +7,7 @@ use ledger::{Key, NodeName, StorageState};
 use metadata::{Client, seats};
 use tokio::time::timeout;
 
+use crate::forecast::Forecast;
 use crate::node::{Node, Role};
 use crate::watched::Records;
 
@@ -20,6 +21,7 @@ pub struct Repair {
     /// The generations that running nodes are fetching, and the most there have been since there were none.
     pub fetching: u64,
     pub fetching_peak: u64,
+    pub forecast: Forecast,
 }
 
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub struct Leaver {
     /// The closed generations that still name it. `None` until they have been counted.
     pub generations: Option<Vec<Key>>,
     pub peak: usize,
+    pub forecast: Forecast,
     pub is_unreachable: bool,
     asked_at: Option<Instant>,
 }
@@ -41,6 +44,7 @@ impl Repair {
         nodes: &BTreeMap<(Role, NodeName), Node>,
     ) {
         self.fetching = fetching;
+        self.forecast.note(Instant::now(), fetching);
         self.fetching_peak = if fetching == 0 { 0 } else { fetching.max(self.fetching_peak) };
 
         let mut earlier = std::mem::take(&mut self.leavers);
@@ -58,6 +62,7 @@ impl Repair {
         {
             leaver.asked_at = Some(Instant::now());
             if let Ok(Ok(generations)) = timeout(ETCD_PATIENCE, seats::generations_of(store, name)).await {
+                leaver.forecast.note(Instant::now(), generations.len() as u64);
                 leaver.peak = leaver.peak.max(generations.len());
                 // A seat in an open generation is about to be one in a closed generation.
                 let open = records.shards.values().filter_map(|shard| shard.open.as_ref());

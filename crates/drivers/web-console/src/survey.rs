@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ledger::{NodeName, Replication, WallTime};
+use ledger::{NodeName, Replication, Seat, WallTime};
 use serde::Serialize;
 use transport::Clock;
 
@@ -59,6 +59,15 @@ impl Survey {
 
     pub fn is_silent(&self, role: Role, name: &NodeName) -> bool {
         self.nodes.get(&(role, name.clone())).is_none_or(|node| node.is_silent)
+    }
+
+    pub fn open_seats(&self) -> impl Iterator<Item = &[Option<Seat>]> {
+        self.records.shards.values().filter_map(|shard| Some(&shard.open.as_ref()?.seats[..]))
+    }
+
+    pub fn is_absent(&self, seat: &Seat) -> bool {
+        let is_gone = self.records.storage.get(&seat.node).is_none_or(|node| node.has_lost(seat.disk));
+        is_gone || self.is_silent(Role::Storage, &seat.node)
     }
 
     /// `None` until some node has been read twice.

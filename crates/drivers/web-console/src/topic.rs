@@ -12,13 +12,14 @@ use records::TopicName;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use topics::admin::{LedgerReport, SubscriptionReport};
+use topics::admin::{LedgerReport, ProducerReport, SubscriptionReport};
 
 use crate::Console;
 use crate::lock::lock;
 use crate::watched::Records;
 
 const PATIENCE: Duration = Duration::from_secs(3);
+const PRODUCERS_SHOWN: usize = 100;
 
 #[derive(Deserialize)]
 pub struct Name {
@@ -70,6 +71,7 @@ async fn describe(api: &Api, console: &Console, topic: &TopicName, shard: ShardI
         "chain": report.ledgers.iter().map(link).collect::<Value>(),
         "rates": report.rates,
         "producers": report.producers.len(),
+        "hottest": hottest(&report.producers),
         "subscriptions": report.subscriptions.iter().map(subscription).collect::<Value>(),
     }))
 }
@@ -82,8 +84,18 @@ fn subscription(report: &SubscriptionReport) -> Value {
         // As text, because JavaScript would round a ledger's number.
         "ackedThrough": (report.acked_through.entry >= 0).then(|| report.acked_through.to_string()),
         "delayed": report.delayed,
-        "backlog": report.backlog,
+        "backlog": report.backlog_messages,
+        "bytes": report.backlog_bytes,
+        "waitingSince": report.waiting_since,
+        "dropped": report.dropped.iter().map(|(reason, count)| (reason.name(), count)).collect::<Value>(),
     })
+}
+
+fn hottest(producers: &[ProducerReport]) -> Value {
+    let mut producers: Vec<_> = producers.iter().collect();
+    producers.sort_by(|first, second| second.rate.messages.total_cmp(&first.rate.messages));
+    let row = |it: &ProducerReport| json!({ "name": it.name, "client": it.client.version, "rate": it.rate });
+    producers.into_iter().take(PRODUCERS_SHOWN).map(row).collect()
 }
 
 fn copies(closed: &ClosedGeneration, records: &Records) -> Vec<Value> {

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::node::{Node, Role};
 use crate::survey::Survey;
+use crate::words::{counted, listed, sentence};
 
 /// From the least to the worst. The page has a headline for each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -31,13 +32,6 @@ pub struct Finding {
     pub concern: Concern,
     pub what: String,
     pub advice: String,
-}
-
-/// `1 shard`, `1,024 shards`.
-fn counted(count: u64, noun: &str) -> String {
-    let digits = count.to_string().into_bytes();
-    let groups: Vec<_> = digits.rchunks(3).rev().map(String::from_utf8_lossy).collect();
-    format!("{} {noun}{}", groups.join(","), if count == 1 { "" } else { "s" })
 }
 
 fn finding(concern: Concern, what: impl Into<String>, advice: impl Into<String>) -> Finding {
@@ -169,35 +163,9 @@ impl Survey {
         Some(finding(Concern::Waiting, what.unwrap_or("A broker has gone.".into()), advice))
     }
 
-    fn open_seats(&self) -> impl Iterator<Item = &[Option<Seat>]> {
-        self.records.shards.values().filter_map(|shard| Some(&shard.open.as_ref()?.seats[..]))
-    }
-
     fn is_lost(&self, name: &NodeName) -> bool {
         self.records.storage[name].state == StorageState::Lost
     }
-
-    fn is_absent(&self, seat: &Seat) -> bool {
-        let is_gone = self.records.storage.get(&seat.node).is_none_or(|node| node.has_lost(seat.disk));
-        is_gone || self.is_silent(Role::Storage, &seat.node)
-    }
-}
-
-fn sentence(clause: &str) -> String {
-    let mut letters = clause.chars();
-    letters.next().map(|first| format!("{}{}.", first.to_uppercase(), letters.as_str())).unwrap_or_default()
-}
-
-/// `None` for no names.
-fn listed<'a>(names: impl Iterator<Item = &'a NodeName>) -> Option<String> {
-    Some(match &names.collect::<Vec<_>>()[..] {
-        [] => return None,
-        [only] => only.to_string(),
-        [first, second] => format!("{first} and {second}"),
-        [first, second, rest @ ..] => {
-            format!("{first}, {second} and {}", counted(rest.len() as u64, "other"))
-        }
-    })
 }
 
 #[cfg(test)]

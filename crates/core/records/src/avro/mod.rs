@@ -7,12 +7,15 @@
 //! counts all its work and gives up at a bound.
 
 mod defaults;
+mod reading;
 mod resolution;
 mod types;
 
 pub use resolution::Decoder;
 use serde_json::Value;
 use types::Schemas;
+
+use crate::shown::Input;
 
 /// Checks that a definition is a valid schema. The error says why not.
 pub fn check(definition: &[u8]) -> Result<(), String> {
@@ -31,6 +34,14 @@ pub fn can_read(reader: &[u8], writer: &[u8], decoder: Decoder) -> Result<(), St
     let reader = schemas.add_root(&reader)?;
     let writer = schemas.add_root(&writer)?;
     resolution::resolve(&schemas, reader, writer, decoder)
+}
+
+/// Reads a value that was written with this schema.
+pub(crate) fn read(definition: &[u8], input: &mut Input) -> Result<Value, String> {
+    let json = parse(definition)?;
+    let mut schemas = Schemas::default();
+    let root = schemas.add_root(&json)?;
+    reading::read(&schemas, root, input, 0)
 }
 
 fn parse(definition: &[u8]) -> Result<Value, String> {

@@ -191,7 +191,7 @@ impl<'a> Resolution<'a> {
             (Type::Union(..), Type::Union(..)) => {
                 self.pairs.push(Pair { reader, writer, place: self.pairs[at].place })
             }
-            (Type::Enum { name, symbols, has_default }, Type::Enum { symbols: written, .. }) => {
+            (Type::Enum { name, symbols, has_default, .. }, Type::Enum { symbols: written, .. }) => {
                 self.steps.spend(written.len())?;
                 let falls_back = *has_default && self.decoder != Decoder::Json;
                 if let Some(&lacking) = written.iter().find(|symbol| symbols.binary_search(symbol).is_err())

@@ -44,6 +44,8 @@ pub enum Type<'a> {
     Enum {
         name: Name,
         symbols: Vec<Word>,
+        /// The same, as they are numbered.
+        in_order: Vec<Word>,
         has_default: bool,
     },
     Fixed(Name, u64, Option<Logical>),
@@ -171,6 +173,7 @@ impl<'a> Schemas<'a> {
 
     fn enumeration(&mut self, name: Name, json: &'a Value) -> Type<'a> {
         let mut symbols: Vec<_> = strings(&json["symbols"]).map(|symbol| self.word(symbol)).collect();
+        let in_order = symbols.clone();
         symbols.sort_unstable();
         let has_default = json["default"].as_str().is_some_and(|default| self.is_among(default, &symbols));
         if json["symbols"].as_array().map(Vec::len) != Some(symbols.len()) {
@@ -180,7 +183,7 @@ impl<'a> Schemas<'a> {
         } else if !has_default && !json["default"].is_null() {
             self.note_flaw(format!("the default of {} is none of its symbols", self.quote(name.short)));
         }
-        Type::Enum { name, symbols, has_default }
+        Type::Enum { name, symbols, in_order, has_default }
     }
 
     fn fields(&mut self, listed: &'a [Value], namespace: Word) -> Result<Vec<Field<'a>>, String> {

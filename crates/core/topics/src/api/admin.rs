@@ -60,6 +60,13 @@ pub enum Verb {
         /// Counted from 1.
         nth: u64,
     },
+    /// The same, for the entry so many `steps` after a place, or before it if they are negative.
+    PeekFrom {
+        /// An entry, or the earliest, or the place after the latest.
+        place: MessageId,
+        /// In entries.
+        steps: i64,
+    },
     /// Creates a durable subscription.
     Subscribe {
         /// The subscription's name.

@@ -110,6 +110,12 @@ fn apply_verb(
             let offset = chain.find(at).ok().filter(|_| !chain.is_foreign(at));
             return Ok(peek::peek(shard, id, ledger, offset, cx));
         }
+        Verb::PeekFrom { place, steps } => {
+            let ledger = ledger?;
+            let chain = &shard.table[ledger].entries.chain;
+            let offset = place_of(place, chain)?.checked_add_signed(steps);
+            return Ok(peek::peek(shard, id, ledger, offset.filter(|&it| it >= chain.start()), cx));
+        }
         Verb::PeekUnacked { name, nth } => {
             let key = key_of(shard, ledger?, &name)?;
             let offset = (nth > 0).then(|| shard.table.subscription(key).0.cursor.after_unacked(nth) - 1);

@@ -52,6 +52,11 @@ impl TopicPages {
         Self(Pages::under(key::topic(&format!("{namespace}/"))))
     }
 
+    /// Those of every namespace.
+    pub fn all() -> Self {
+        Self(Pages::under(key::TOPICS.into()))
+    }
+
     /// The next page, which may be empty, or `None` after the last.
     pub async fn next(
         &mut self,

@@ -3,6 +3,8 @@
 //! Protobuf's decoders see only numbers and wire types, and seldom fail. A field that has changed comes out as another
 //! value, or as its default. So the two root messages are compared field by field, and so are those that they hold.
 
+pub mod reading;
+
 use std::collections::{HashMap, HashSet};
 
 use base64::Engine;
