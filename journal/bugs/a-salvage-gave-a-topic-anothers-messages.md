@@ -20,12 +20,12 @@ their topics stop counting against the budget as soon as before. With more, the 
 That costs a shard up to 128 idle places in its table, and one roll and one snapshot for each 128 deletions. Whenever more than 128 wait, the budget is free again ten to fifteen seconds later than it was, or later still if the shard's state is so large that its snapshots are spaced out. A namespace at its limit is refused new topics meanwhile. A new owner cannot know how old a deletion is, so it holds every idle ledger back
 until its own first snapshot, and topics that are made before that add places. A ledger that an earlier build has reused is exposed until the generations from before that have gone. No format changed.
 
-**What stays open.** A table never shrinks, so those added places add up over the takeovers. With two short-lived topics a second in one shard and a takeover each minute, it grew by ten places each time. To bound that, the state
-would have to say which ledgers are free, which is a change of its format, or a new topic would have to wait for the new owner's first snapshot. Neither has been built. The old bug was worse, so the hold stays.
+**The table grew.** A table never shrinks, so those added places added up over the takeovers: ten each time, with two short-lived topics a second in one shard and a takeover each minute.
+The state now saves the last generation that may name each deleted topic, so a new owner frees those ledgers at its first look.
 
 **An attempt that was undone.** We first held every such ledger back without hastening anything. The roll and the snapshot may be an hour away. Meanwhile the topic kept its place in
 the budget, so a namespace at its limit was refused a new topic although it had just deleted one, as `a_namespace_cannot_fill_a_shard_or_a_lane_with_topics_even_through_a_takeover` showed.
 
 **Test.** `a_name_from_an_unfinished_commit_is_not_given_to_a_later_owners_messages`, `a_name_from_a_commit_without_an_end_is_kept_if_anything_bears_it_out`,
 `a_topic_whose_deletion_is_lost_does_not_get_the_messages_of_a_later_one`, `a_deleted_topics_ledger_is_not_reused_while_the_metadata_lists_its_entries` and `topics_that_come_and_go_take_few_ledger_ids_and_few_rolls`.
-`known_issue_topics_that_are_made_just_after_each_takeover_reuse_ledger_ids` is expected to fail.
+`topics_that_are_made_just_after_each_takeover_reuse_ledger_ids` holds the size of the table.

@@ -93,10 +93,8 @@ fn a_deleted_topics_ledger_is_not_reused_while_the_metadata_lists_its_entries() 
     }
 }
 
-/// A new owner holds all idle ledgers back for one round of housekeeping, and the topics made meanwhile add places.
 #[test]
-#[should_panic(expected = "the table grows with each takeover")]
-fn known_issue_topics_that_are_made_just_after_each_takeover_reuse_ledger_ids() {
+fn topics_that_are_made_just_after_each_takeover_reuse_ledger_ids() {
     let mut rig = Rig::new();
     for _ in 0..30 {
         rig.crash();

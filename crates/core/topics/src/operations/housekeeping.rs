@@ -14,7 +14,7 @@ use crate::deduplication::Elapsed;
 use crate::settings::TIMER_RESOLUTION;
 use crate::shard::Shard;
 use crate::shared::{Context, SubscriptionKey};
-use crate::stored::Record;
+use crate::stored::{EntriesRecord, Record};
 use crate::topic::{Life, ROLL_BYTES_MIN, overdue};
 
 /// A shard may roll this many times in a row for less than [`ROLL_BYTES_MIN`].
@@ -113,7 +113,11 @@ impl Housekeeper {
                 shard.writer.touch(ledger, cx.now);
             }
             if topic.life == Life::Deleted {
-                let named_until = *topic.named_until.get_or_insert(shard.writer.last_generation());
+                let named_until = *topic.named_until.get_or_insert_with(|| {
+                    let last = shard.writer.last_generation();
+                    shard.writer.record(ledger, &Record::Entries(EntriesRecord::NamedUntil(last)), cx.now);
+                    last
+                });
                 emptied.extend(topic.entries.chain.links().is_empty().then_some((ledger, named_until)));
             }
             if topic.life != Life::Live {

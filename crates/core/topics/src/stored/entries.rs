@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledger::WallTime;
+use ledger::{GenerationId, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// A record's place in this list is its number.
@@ -21,6 +21,8 @@ pub enum EntriesRecord {
     StartsAt(u64),
     /// No chunk lies before this offset, unless in a ledger of format 2.
     ChunksFrom(u64),
+    /// The topic is deleted, and no generation of the state after this one has its name.
+    NamedUntil(GenerationId),
 }
 
 /// All that the ids of one ledger's entries are made from.

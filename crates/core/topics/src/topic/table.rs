@@ -103,6 +103,7 @@ impl Table {
         topic.meter = Meter::default();
         topic.ttl_seconds = None;
         topic.held_for = None;
+        topic.named_until = None;
         topic.grown = 0..0;
         topic.expected_clients = Default::default();
         topic.ttl_edition = 0;
@@ -132,7 +133,6 @@ impl Table {
         assert_ne!(self[ledger].life, Life::Live, "a live topic keeps its ledger id");
         self[ledger].life = Life::Free;
         self[ledger].charge = None;
-        self[ledger].named_until = None;
         self.free.insert(ledger);
     }
 
