@@ -20,9 +20,8 @@ have asked (`storage-node/src/syncs.rs`). With such settings and 600 kB a second
 **What is left.**
 
 - A node commits at most an eighth of a segment with each sync, which is 1 MiB by default. A load beyond that waits in a queue, for as long as it lasts: 33 s at 800 kB a second in the same cluster, without any roll for size.
-- An attach is answered once a commit has made it durable, and that commit waits for the one before it. Each takes up to two syncs, so an attach takes up to four. A client whose operation timeout is shorter gives up
-  and begins again, each time. A second commit in flight would halve that, and only move the limit. It was not built, because each commit's header points to the last confirmed snapshot, and trimming relies on that.
-  `known_issue_an_attach_waits_for_no_earlier_commit` shows the wait.
+- An attach is answered once a commit has made it durable. That commit used to wait for the one before it, which took up to four syncs in all. It now follows up to 15 that are in flight, unless
+  one of them is a snapshot (`an_attach_waits_for_no_earlier_commit`). Acks still gather behind one commit.
 - Even with a long timeout, that wait lets [Java drop its connection again and again](java-dropped-its-connection-for-a-closed-consumer.md) if the application keeps closing consumers.
 
 **Tests.** `a_roll_for_size_waits_while_it_would_write_much_again`, `those_who_wait_to_sync_the_directory_share_the_next_sync_and_its_outcome`, and the case `storage/slow-disks-and-small-generations`.

@@ -170,8 +170,7 @@ fn a_slow_snapshot_is_not_followed_at_once_by_another() {
 
 /// Otherwise it takes two trips to storage, which on slow disks can outlast a short operation timeout every time.
 #[test]
-#[should_panic(expected = "it is not answered yet")]
-fn known_issue_an_attach_waits_for_no_earlier_commit() {
+fn an_attach_waits_for_no_earlier_commit() {
     let mut rig = Rig::new();
     rig.produce(A, producer("first"));
     rig.tell(B, producer("second"));
@@ -179,6 +178,21 @@ fn known_issue_an_attach_waits_for_no_earlier_commit() {
     (0..rig.log.unconfirmed.len()).for_each(|_| assert!(rig.confirm_one()));
     assert_eq!(rig.heard(B).len(), 1);
     assert!(!rig.heard(C).is_empty(), "it is not answered yet");
+}
+
+#[test]
+fn commits_that_follow_each_other_are_bounded_and_any_prefix_of_them_loads() {
+    let named = |number: u64| Subscribe { subscription: format!("s{number}"), ..subscribe(SubType::Shared) };
+    for survivors in 0..=16 {
+        let mut rig = Rig::new();
+        rig.fill(1);
+        rig.wait(100);
+        (0..40).for_each(|number| rig.tell(topics::ClientId(100 + number), named(number)));
+        assert_eq!(rig.log.unconfirmed.iter().filter(|(_, entry)| entry.is_some()).count(), 16);
+        let mut left = 0..survivors;
+        rig.take_over(|_| left.next().is_some());
+        assert_eq!(rig.inspect().subscriptions.len(), survivors);
+    }
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! A change takes effect in memory at once, and whoever must hear that it is durable waits here for
 //! the next commit. One commit is in flight at a time, so the busier a shard is the more each one
-//! carries, and during an outage changes merge in memory instead of queueing.
+//! carries, and during an outage changes merge in memory instead of queueing. Only an attach has a commit follow others that
+//! are in flight, because its client gives up on it after a while.
 //!
 //! A commit can be as large as the shard's state. So its entries are appended only as the lane's window for them has
 //! room, and a snapshot is made only as fast as it is appended.
@@ -33,6 +34,9 @@ const EARLY_SNAPSHOT_BYTES_PER_SECOND: usize = 64 << 10;
 /// After a snapshot, small commits have the state ledger to themselves for this many times as long as it took. An attach
 /// that timed out behind one then gets through when it is repeated, however slow the disks or small the window.
 const RESPITE: u32 = 3;
+
+/// An attach that finds this many commits in flight waits for the oldest.
+const IN_FLIGHT_MAX: usize = 16;
 
 /// A shard with nothing unconfirmed may append this much whatever the window, so that stuck shards stop no other.
 const ASSURED_BYTES: usize = 4 << 10;
@@ -78,8 +82,11 @@ pub struct Writer {
     delay: Duration,
     waiting: Vec<Action>,
     commit: Option<Commit>,
-    /// From the start of a commit until all of it is confirmed.
-    in_flight: bool,
+    /// How many commits have begun and are not confirmed in full, and whether the last is a snapshot.
+    in_flight: usize,
+    is_snapshot_in_flight: bool,
+    /// Whether an attach waits for a commit that has not begun.
+    is_urgent: bool,
     /// The sizes of the entries that are unconfirmed, in order, and what the lane's window is charged for them.
     unconfirmed: VecDeque<usize>,
     window: Option<Charge>,
@@ -120,6 +127,7 @@ impl Writer {
 
     /// Runs `action` once every change so far is confirmed, and a barrier begun after now has passed.
     pub fn when_durable(&mut self, action: Action) {
+        self.is_urgent |= matches!(action, Action::ProducerAttached { .. } | Action::ConsumerAttached { .. });
         self.waiting.push(action);
     }
 
@@ -160,7 +168,7 @@ impl Writer {
     }
 
     pub fn deadline(&self) -> Time {
-        self.commit_at.filter(|_| !self.in_flight).unwrap_or(Time::NEVER)
+        self.commit_at.filter(|_| self.in_flight == 0).unwrap_or(Time::NEVER)
     }
 
     /// Whether a change has waited long enough, somebody waits for a commit, or one is being appended.
@@ -169,7 +177,7 @@ impl Writer {
         !self.waiting.is_empty() || self.commit.is_some() || now >= self.deadline()
     }
 
-    /// Commits the changes, unless a commit is in flight, and queues what waited behind that commit.
+    /// Commits the changes, unless they must wait for a commit in flight, and queues what waited behind that commit.
     pub fn flush(
         &mut self,
         shard: ShardId,
@@ -178,7 +186,7 @@ impl Writer {
         cx: &mut Context<impl Log, impl Events>,
     ) {
         let confirmation = pending.next();
-        if self.commit_at.is_some() && !self.in_flight {
+        if self.commit_at.is_some() && (self.in_flight == 0 || self.may_follow()) {
             self.begin_commit(table, cx);
         }
         let mut answers = 0;
@@ -197,14 +205,25 @@ impl Writer {
         }
         if self.commit_at.is_none() {
             answers = self.waiting.len();
+            self.is_urgent = false;
         }
         for action in self.waiting.drain(..answers) {
             pending.after(confirmation, cx.log, action);
         }
     }
 
+    /// Whether a commit may begin behind those in flight. A recovered ledger is a prefix, so a successor that finds it finds
+    /// them too. None follows a snapshot, since its entries must point to the last one that is confirmed.
+    fn may_follow(&self) -> bool {
+        self.is_urgent
+            && self.commit.is_none()
+            && !self.is_snapshot_in_flight
+            && self.in_flight < IN_FLIGHT_MAX
+    }
+
     fn begin_commit(&mut self, table: &mut Table, cx: &mut Context<impl Log, impl Events>) {
         self.commit_at = None;
+        self.is_urgent = false;
         while let Some(ledger) = self.unsaved.pop() {
             Record::write_progress(&mut table[ledger], &mut self.records);
         }
@@ -232,11 +251,12 @@ impl Writer {
         } else {
             self.gap_bytes += bytes.len() + ENTRY_COST;
         }
-        let first = self.chain.stored_end();
+        let first = self.chain.stored_end() + self.unconfirmed.len() as u64;
         let (unfinished, answers) = (is_snapshot.then(Snapshot::new), self.waiting.len());
         self.commit =
             Some(Commit { first, next: first, bytes, appended: 0, is_snapshot, unfinished, answers });
-        self.in_flight = true;
+        self.in_flight += 1;
+        self.is_snapshot_in_flight = is_snapshot;
     }
 
     /// Goes on with a snapshot until it is finished, or there is more than an entry of it to append.
@@ -310,8 +330,9 @@ impl Writer {
     }
 
     pub fn committed(&mut self, snapshot_at: Option<Offset>, now: Time, log: &mut impl Log) {
-        self.in_flight = false;
+        self.in_flight -= 1;
         if snapshot_at.is_some() {
+            self.is_snapshot_in_flight = false;
             let took = self.snapshot_time.map_or(Duration::ZERO, |began| now - began);
             self.respite_until = now + RESPITE * took.min(CLIENT_BACKOFF);
             self.snapshot_at = snapshot_at;
