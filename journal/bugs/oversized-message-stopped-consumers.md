@@ -18,8 +18,9 @@ the pong. The client's complaint comes before its pong. A Shared subscription ha
 
 **Rejected.** To record the highest limit in etcd, and refuse a lower one, would need a way to force it. It would not help with messages that are stored already.
 
-**What is left.** A delivery lists the acked messages of its batch. For a batch of over 11,000 messages that is partly acked, and within 10 KiB of the limit, that list can
-make the frame too large.
+**A batch that is acked in part.** Its delivery lists its messages, in up to 11 bytes for each 64, and that could make the frame too large. The longest such list now counts against the 8 KiB when a batch is published.
+That refuses only a batch that nearly fills the limit and has some 45,000 messages or more, or very large metadata. One that was stored before stays as it was. To raise the announced limit for it instead would let
+producers cut chunks that no broker takes.
 
 **Cost.** Connections that begin in those two minutes may also publish up to the higher limit, since their producers cut chunks to it. An ordered consumer of Python or C++ gets only one
 compressed entry of over 64 KiB in each round trip. Those clients may publish 64 KiB although the limit is lower.

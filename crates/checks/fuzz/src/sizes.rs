@@ -9,12 +9,16 @@ use crate::rig::Rig;
 
 /// Returns whether a message with a payload of this size gets a receipt.
 fn publish(rig: &mut Rig, size: usize) -> bool {
+    publish_payload(rig, &vec![0; size], None)
+}
+
+fn publish_payload(rig: &mut Rig, payload: &[u8], batch_size: Option<u32>) -> bool {
     let client = rig.connect(PROTOCOL_VERSION);
     let name = format!("p{}", client.0);
     rig.send(client, Producer { topic: "t".into(), producer_name: Some(name.clone()), ..Default::default() });
     rig.tick(None);
     (rig.port.listener, rig.port.heard) = (Some(client), Vec::new());
-    let body = Body::compose(&Metadata { producer_name: &name, ..Default::default() }, &vec![0; size]);
+    let body = Body::compose(&Metadata { producer_name: &name, batch_size, ..Default::default() }, payload);
     rig.send(client, Frame { command: SendMessage::default().into(), body: Some(body) });
     rig.tick(None);
     rig.port.heard.iter().any(|command| matches!(command, Command::SendReceipt(_)))
@@ -49,6 +53,27 @@ fn a_message_over_the_announced_size_is_refused() {
     let rig = &mut Rig::new(Default::default());
     lower_limit(rig);
     assert_eq!([1000, 1001].map(|size| publish(rig, size)), [true, false]);
+}
+
+#[test]
+fn a_batch_is_taken_only_if_its_delivery_fits_a_frame_however_it_is_acked() {
+    const SIZE_MAX: usize = 1 << 20;
+    let rig = &mut Rig::new(Default::default());
+    rig.config.tuning.message_bytes_max = SIZE_MAX;
+    rig.restart_broker();
+    (0..4).for_each(|_| rig.tick(None));
+    for (messages, slack, is_taken) in [(1_000, 0, true), (100_000, 0, false), (100_000, 10_000, true)] {
+        let mut payload = Vec::new();
+        (1..messages).for_each(|_| message::append_to_batch(b"", &mut payload));
+        message::append_to_batch(&vec![0; SIZE_MAX - slack - payload.len() - 16], &mut payload);
+        assert_eq!(publish_payload(rig, &payload, Some(messages)), is_taken);
+
+        let ack_set = vec![-2; messages.div_ceil(64) as usize];
+        let delivery = Command::Message(pulsar_wire::Message { ack_set, ..Default::default() });
+        let mut frame = Vec::new();
+        pulsar_wire::encode(&delivery, Some(&Body::compose(&Metadata::default(), &payload)), &mut frame);
+        assert_eq!(frame.len() <= SIZE_MAX + pulsar_wire::FRAME_ALLOWANCE, is_taken);
+    }
 }
 
 #[test]

@@ -4,9 +4,15 @@
 
 use bytes::Bytes;
 
+use crate::claims::BATCH_MESSAGES_MAX;
 use crate::fields::{Fields, Value, put_bytes, put_sized};
 use crate::metadata::{CHUNK_UUID, PUBLISH_TIME, split};
 use crate::{Malformed, Metadata};
+
+/// So much of a body does not count towards its size, if it is not payload.
+const METADATA_ALLOWANCE: usize = 8 << 10;
+/// The most that 64 messages take in a delivery's list of those that are unacked.
+const ACK_WORD_BYTES: usize = 11;
 
 /// A message could hold millions of empty properties, which take 24 times their size once decoded.
 const PROPERTIES_MAX: usize = 4096;
@@ -111,13 +117,24 @@ impl Body {
     /// Its size, as a limit on messages counts it: the payload, and the metadata beyond 8 KiB. Clients allow a frame
     /// 10 KiB more than that limit, and the rest of that is for the command which delivers it.
     pub fn size(&self) -> usize {
-        self.payload().map_or(0, <[u8]>::len).max(self.bytes.len().saturating_sub(8 << 10))
+        self.payload().map_or(0, <[u8]>::len).max(self.bytes.len().saturating_sub(METADATA_ALLOWANCE))
     }
 
     /// Whether its [size](Self::size) is over a limit.
     #[inline]
     pub fn exceeds(&self, size_max: usize) -> bool {
         self.bytes.len() > size_max && self.size() > size_max
+    }
+
+    /// Whether it is a batch that could be over a limit once it is acked in part. Its delivery then lists its messages, and
+    /// that list must fit beside the metadata.
+    #[inline]
+    pub fn may_outgrow(&self, size_max: usize) -> bool {
+        let overflows = |messages: u32| {
+            self.bytes.len() + messages.div_ceil(64) as usize * ACK_WORD_BYTES > size_max + METADATA_ALLOWANCE
+        };
+        overflows(BATCH_MESSAGES_MAX)
+            && self.metadata().is_ok_and(|metadata| metadata.batch_size.is_some_and(overflows))
     }
 
     /// The sequence ids of the messages in a batch with this `metadata`. There are none if it [cannot be read](Self::uncompressed).

@@ -117,10 +117,9 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         }
         let mut parsed = parse(client, frame);
         if let Parsed::Request(_, Request::Send(_, body)) = &mut parsed
-            && body.as_ref().is_ok_and(|body| body.exceeds(session.size_max))
+            && let Some(refusal) = body.as_ref().ok().and_then(|body| refuse_size(body, session.size_max))
         {
-            let reason = format!("a message may have {} bytes at most; send it in chunks", session.size_max);
-            *body = Err(RefusalKind::NotAllowed.because(reason));
+            *body = Err(refusal);
         }
         session.commands += u64::from(!matches!(parsed, Parsed::Pong));
         let commands = session.commands;
@@ -344,4 +343,17 @@ fn consult(quirks: &mut Quirks, parsed: &Parsed, lane: &Lane) -> Option<Reaction
 fn close_again(client: ClientId, consumer_id: u64, out: &mut impl Clients) {
     let close = CloseConsumer { consumer_id, request_id: NO_REQUEST, ..Default::default() };
     out.send(client, &close.into(), None);
+}
+
+/// Why a send is too large, if it is.
+#[inline]
+fn refuse_size(body: &message::Body, size_max: usize) -> Option<topics::Refusal> {
+    let reason = if body.exceeds(size_max) {
+        format!("a message may have {size_max} bytes at most; send it in chunks")
+    } else if body.may_outgrow(size_max) {
+        format!("a batch of so many messages must stay further below {size_max} bytes; send smaller batches")
+    } else {
+        return None;
+    };
+    Some(RefusalKind::NotAllowed.because(reason))
 }
