@@ -33,5 +33,11 @@ pub const FRAME_ALLOWANCE: usize = 10 << 10;
 /// The `max_frame` for [`decode`] that goes with [`DEFAULT_MAX_MESSAGE_SIZE`].
 pub const DEFAULT_MAX_FRAME: usize = DEFAULT_MAX_MESSAGE_SIZE + FRAME_ALLOWANCE;
 
+// A message begins with the size of its metadata, highest byte first. See `journal/entry-kinds.md`.
+const _: () = assert!(
+    DEFAULT_MAX_FRAME < 1 << 24,
+    "a message's first byte is zero, which leaves the rest for other kinds"
+);
+
 /// The request id of a [`CloseProducer`] or [`CloseConsumer`] that the broker sends unasked.
 pub const NO_REQUEST: u64 = u64::MAX;

@@ -265,3 +265,18 @@ fn a_producer_that_comes_back_after_its_replacement_has_its_new_messages_stored(
     run(&mut rig, reconnected(), &[(2, 2), (3, 3), (4, 4)]);
     assert_eq!(rig.stored(), [0, 1, 99, 20, 21, 2, 3, 4]);
 }
+
+#[test]
+fn no_client_can_store_an_entry_of_another_kind() {
+    let mut rig = Rig::new();
+    for kind in 0..=u8::MAX {
+        let mut frame = send("p", kind.into());
+        let mut bytes = frame.body.unwrap().bytes.to_vec();
+        bytes[0] |= kind;
+        frame.body = Some(message::Body::new(bytes.into()));
+        rig.produce(A, producer("p"));
+        rig.ask(A, frame);
+    }
+    let kinds: Vec<_> = rig.log.entries(LEDGER).map(|entry| entry.bytes[0]).collect();
+    assert_eq!(kinds, [0]);
+}
