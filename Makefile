@@ -59,7 +59,7 @@ golden:
 settings:
 	UPDATE_SETTINGS=1 cargo test --quiet -p ledgerline --lib reference
 
-## Write small data directories that every later build must open: make fixture NAME=format-4.
+## Write small data directories that every later build must open: make fixture NAME=format-3.
 fixture: build
 	scripts/fixture target/release/ledgerline tests/fixtures/$(NAME)
 

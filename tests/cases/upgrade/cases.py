@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -14,7 +15,7 @@ from deployment import Deployment, Wrong, call, eventually, expect
 SECONDS = 600
 FIXTURES = Path(__file__).resolve().parents[2] / "fixtures"
 # The folders whose clusters need an upgrade, and those that open as they are.
-EARLIER, PRESENT = ["e6206ed", "dafac1f"], []
+EARLIER, PRESENT = ["e6206ed", "dafac1f"], ["format-3"]
 
 
 def unpack(folder, fixture):
@@ -99,6 +100,20 @@ def separate_machines(folder):
     return check_twice(site, record)
 
 
+def undone_and_done_again(folder):
+    """The operator puts the backup back, as the manual says. The next upgrade must make another."""
+    site, record = unpack(folder, "dafac1f/losses")
+    before, member = files(site), Path(site.nodes("meta")[0]["data_dir"])
+    for _ in range(2):
+        site.run("cluster", "upgrade")
+        shutil.rmtree(member / "etcd")
+        for kept in (member / "before-upgrade").iterdir():
+            kept.replace(member / kept.name)
+        expect(files(site) == {path: it for path, it in before.items() if path.suffix != ".tmp"}, "the backup differs")
+    site.run("cluster", "upgrade")
+    return check_twice(site, record)
+
+
 def what_is_refused(folder):
     """A cluster that runs, and a copy whose settings still name the original."""
     site, _ = unpack(folder, "dafac1f/losses")
@@ -123,7 +138,7 @@ def judged(case, *arguments):
     return run
 
 
-OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, what_is_refused]
+OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, undone_and_done_again, what_is_refused]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
     **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},

@@ -7,7 +7,8 @@ use std::path::Path;
 use formats::{MEMBER_DIRECTORY, UPGRADED_FROM};
 use metadata::Embedded;
 
-use crate::{Error, store};
+use crate::Error;
+use crate::store::{self, Stage};
 
 /// The folder that keeps the metadata as it was.
 const BACKUP: &str = "before-upgrade";
@@ -19,9 +20,12 @@ pub fn standalone(embedded: &Embedded) -> Result<(), Error> {
     let file = embedded.path();
     let failed = |error| Error::File(file.clone(), error);
     tokio::runtime::Builder::new_current_thread().enable_time().build().map_err(failed)?.block_on(async {
-        if store::is_needed(embedded).await? {
-            let dir = std::path::absolute(&file).map_err(failed)?.with_file_name("");
+        let stage = store::stage(embedded).await?;
+        let dir = std::path::absolute(&file).map_err(failed)?.with_file_name("");
+        if stage == Stage::Untouched {
             back_up(&dir, &Embedded::files(&file)).map_err(failed)?;
+        }
+        if stage != Stage::Done {
             store::records(embedded, drop).await?;
             tracing::info!("{} has been upgraded to this build's formats", dir.display());
         }
@@ -57,13 +61,9 @@ fn restamp(dir: &Path) -> io::Result<()> {
     folder.sync_all()
 }
 
-/// A backup gets its name once it is whole. One that is there already may be from an upgrade that was interrupted, and
-/// is then the only one from before it.
+/// A backup gets its name once it is whole. One that is there already is from an upgrade that changed nothing, or was undone.
 fn back_up(dir: &Path, sources: &[impl AsRef<Path>]) -> io::Result<()> {
     let (backup, draft) = (dir.join(BACKUP), dir.join(BACKUP).with_extension("new"));
-    if backup.exists() {
-        return Ok(());
-    }
     if draft.exists() {
         fs::remove_dir_all(&draft)?;
     }
@@ -72,6 +72,9 @@ fn back_up(dir: &Path, sources: &[impl AsRef<Path>]) -> io::Result<()> {
         // The disk may be full.
         _ = fs::remove_dir_all(&draft);
         return Err(io::Error::new(error.kind(), format!("cannot copy it to {}: {error}", backup.display())));
+    }
+    if backup.exists() {
+        fs::remove_dir_all(&backup)?;
     }
     fs::rename(draft, &backup)?;
     tracing::info!("the metadata from before the upgrade is kept in {}", backup.display());

@@ -3,9 +3,11 @@
 //! A record's first byte says whether it has been, so there is no other progress to keep. Each write is guarded by the
 //! record that it replaces, so every member may run this at once, and a write that arrives late does nothing.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use formats::{METADATA, UPGRADED_FROM};
+use futures_util::future::try_join_all;
 use ledger::Revision;
 use metadata::kv::{Item, Op, Outcome, Store, Txn};
 use metadata::{Error, Fatal, encoding, in_force, key};
@@ -17,9 +19,14 @@ const EVERYTHING: &str = "/ledgerline/";
 /// etcd's limit on a transaction's guards, and on its operations.
 const OPS_MAX: usize = 128;
 const BYTES_MAX: usize = 1 << 20;
-/// Each record takes two guards.
-const PAGE: usize = OPS_MAX / 2;
-const RETRY: Duration = Duration::from_millis(100);
+/// etcd counts all the keys that follow a page, so small pages would take quadratic time. Each is twice as long as the one
+/// before, unless that had many bytes.
+const PAGE: RangeInclusive<usize> = 32..=16_384;
+const PAGE_BYTES: usize = 4 << 20;
+/// etcd syncs the writes that it has at the same time together.
+const WRITES_AT_ONCE: usize = 8;
+/// A member whose write has lost waits this long too, so that the members do not keep spoiling each other's.
+const RETRY: Duration = Duration::from_millis(300);
 
 /// Converts all the records of a store, and then lets this build serve it. It does nothing to one that is empty or has
 /// been converted, and waits for one that does not answer. `progress` hears how many records it has read.
@@ -44,17 +51,38 @@ pub async fn records(store: &impl Store, progress: impl Fn(u64)) -> Result<(), F
     for kind in [Checked::Retention { restored_at }, Checked::Shard, Checked::Closed] {
         pass.convert(kind.prefix(), Some(kind)).await?;
     }
-    pass.convert(EVERYTHING, None).await?;
+    let mut from = String::new();
+    while let Some(next) = pass.page(EVERYTHING, &from, 1).await?.pop() {
+        // The records of one folder are of a kind, and so of a size.
+        let folder: String = next.key.split_inclusive('/').take(3).collect();
+        pass.convert(&folder, None).await?;
+        from = if folder.ends_with('/') { format!("{folder}{}", char::MAX) } else { format!("{folder}\0") };
+    }
     while let Some(formats) = pass.get(key::FORMATS).await?.filter(version_2::is_left) {
         pass.write(Txn::of([in_force::raise()]).guarded(formats.key, formats.revision)).await?;
     }
     Ok(())
 }
 
-/// Whether a store is of version 2, in whole or in part.
-pub async fn is_needed(store: &impl Store) -> Result<bool, Fatal> {
-    let formats = Pass { store, progress: drop, read: 0 }.get(key::FORMATS).await?;
-    Ok(formats.is_some_and(|formats| version_2::is_left(&formats) && version_2::fields(&formats).is_some()))
+/// How far a store has been converted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    Untouched,
+    Begun,
+    /// Or it is not of version 2 at all.
+    Done,
+}
+
+pub async fn stage(store: &impl Store) -> Result<Stage, Fatal> {
+    let pass = Pass { store, progress: drop, read: 0 };
+    let is_old = |record: Option<Item>| {
+        record.is_some_and(|it| version_2::is_left(&it) && version_2::fields(&it).is_some())
+    };
+    Ok(match (is_old(pass.get(key::CLUSTER).await?), is_old(pass.get(key::FORMATS).await?)) {
+        (true, _) => Stage::Untouched,
+        (false, true) => Stage::Begun,
+        (false, false) => Stage::Done,
+    })
 }
 
 struct Pass<'a, S, P> {
@@ -65,10 +93,9 @@ struct Pass<'a, S, P> {
 
 impl<S: Store, P: Fn(u64)> Pass<'_, S, P> {
     async fn convert(&mut self, prefix: &str, kind: Option<Checked>) -> Result<(), Fatal> {
-        let mut from = String::new();
+        let (mut from, mut limit) = (String::new(), *PAGE.start());
         loop {
-            let page = Op::Page { prefix: prefix.into(), from: from.clone(), limit: PAGE };
-            let page = self.read([page]).await?.reads.swap_remove(0);
+            let page = self.page(prefix, &from, limit).await?;
             let Some(last) = page.last() else { return Ok(()) };
             // Storage nodes remember the revision of the second, by which they notice a restore.
             let is_spared =
@@ -80,19 +107,38 @@ impl<S: Store, P: Fn(u64)> Pass<'_, S, P> {
                 Some(kind) => self.checked(kind, &left).await?,
                 None => self.plain(&left).await?,
             };
-            if self.replace(left.into_iter().zip(writes)).await? {
-                from = format!("{}\0", last.key);
-                self.read += page.len() as u64;
-                (self.progress)(self.read);
+            if !self.replace(&left, writes).await? {
+                tokio::time::sleep(RETRY).await;
+                continue;
             }
+            self.read += page.len() as u64;
+            (self.progress)(self.read);
+            if page.len() < limit {
+                return Ok(());
+            }
+            from = format!("{}\0", last.key);
+            let is_large = page.iter().map(|record| record.value.len()).sum::<usize>() > PAGE_BYTES;
+            limit = if is_large { limit / 2 } else { 2 * limit }.clamp(*PAGE.start(), *PAGE.end());
         }
     }
 
+    async fn page(&self, prefix: &str, from: &str, limit: usize) -> Result<Vec<Item>, Fatal> {
+        Ok(self
+            .read([Op::Page { prefix: prefix.into(), from: from.into(), limit }])
+            .await?
+            .reads
+            .swap_remove(0))
+    }
+
     async fn checked(&self, kind: Checked, records: &[&Item]) -> Result<Vec<Vec<Op>>, Fatal> {
-        let checksums = self.read(records.iter().map(|record| Op::Get(key::checksum(&record.key)))).await?;
+        let mut checksums = Vec::new();
+        for records in records.chunks(OPS_MAX) {
+            checksums.extend(
+                self.read(records.iter().map(|record| Op::Get(key::checksum(&record.key)))).await?.reads,
+            );
+        }
         // Another member may have converted both meanwhile. The guard will show that.
         let checksums = checksums
-            .reads
             .iter()
             .map(|found| found.first().filter(|item| encoding::unseal(&item.key, &item.value).is_err()));
         Ok(records.iter().zip(checksums).map(|(record, checksum)| kind.convert(record, checksum)).collect())
@@ -127,20 +173,29 @@ impl<S: Store, P: Fn(u64)> Pass<'_, S, P> {
     }
 
     /// Returns false if some of the records may be left, because a write has lost or was not answered.
-    async fn replace(&self, replacements: impl Iterator<Item = (&Item, Vec<Op>)>) -> Result<bool, Fatal> {
-        let mut txn = Txn::default();
-        for (record, writes) in replacements {
-            let is_full =
-                txn.then.len() + writes.len() > OPS_MAX || txn.bytes() + 2 * record.value.len() > BYTES_MAX;
-            if is_full && !self.write(std::mem::take(&mut txn)).await? {
-                return Ok(false);
+    async fn replace(&self, records: &[&Item], writes: Vec<Vec<Op>>) -> Result<bool, Fatal> {
+        let mut txns = vec![Txn::default()];
+        let mut bytes = 0;
+        for (record, writes) in records.iter().zip(writes) {
+            let last = txns.last().expect("there is one from the start");
+            bytes += 2 * record.value.len();
+            if (last.then.len() + writes.len()).max(2 * last.guards.len() + 2) > OPS_MAX || bytes > BYTES_MAX
+            {
+                txns.push(Txn::default());
+                bytes = 2 * record.value.len();
             }
+            let txn = txns.last_mut().expect("there is one from the start");
             txn.guards.push((record.key.clone(), record.revision));
             // Or one member's damaged copy would be written to all the others.
             txn.contents.push((record.key.clone(), record.value.clone()));
             txn.then.extend(writes);
         }
-        self.write(txn).await
+        for txns in txns.chunks(WRITES_AT_ONCE) {
+            if try_join_all(txns.iter().map(|txn| self.write(txn.clone()))).await?.contains(&false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn write(&self, txn: Txn) -> Result<bool, Fatal> {

@@ -40,6 +40,11 @@ pub fn run(Args { dir }: &Args) -> Result<()> {
     }
     let mut manifest = Manifest::read(dir)?;
     ensure_local_and_stopped(dir, &manifest)?;
+    ensure!(
+        transport::credentials::installed().is_some()
+            || manifest.nodes.iter().all(|node| node.ready_url.starts_with("http:")),
+        "this cluster is secured. Nothing was changed; set LEDGERLINE_CREDENTIALS to its host's folder in the vault"
+    );
     let this = std::env::current_exe()?.display().to_string();
     for node in &mut manifest.nodes {
         node.command.first_mut().context("a node's command is empty")?.clone_from(&this);
