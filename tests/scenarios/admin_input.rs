@@ -84,8 +84,13 @@ fn each_call_passes_over_an_unknown_parameter_or_field_and_its_name_is_logged_on
         succeeds(&cluster, &format!("{method} {path}?tide=high"), &body.to_string());
     }
     for name in ["tide", "swell"] {
-        cluster.await_log("broker-0", &[name]);
-        assert_eq!(cluster.log("broker-0").matches(name).count(), 1, "{name}");
+        // An audit line quotes its request, whatever is in it.
+        let mentions = || {
+            let log = cluster.log("broker-0");
+            log.lines().filter(|line| !line.contains(" audit: ")).flat_map(|line| line.matches(name)).count()
+        };
+        eventually("the name is logged", || mentions() > 0);
+        assert_eq!(mentions(), 1, "{name}");
     }
 }
 
