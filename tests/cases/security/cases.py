@@ -9,6 +9,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import commands
 import credentials
 import logins
 from harness import CONTROL, PROGRAMS, by_name
@@ -307,6 +308,7 @@ def relayed_question(_):
 
 SECONDS = 300
 CASES = by_name(
+    *commands.CASES,
     *credentials.CASES,
     *logins.CASES,
     crossed_id_skips,

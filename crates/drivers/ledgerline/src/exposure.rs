@@ -11,6 +11,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use toml::Table;
 
+use crate::context;
 use crate::interpret::interpret;
 
 const ADDRESS_KEYS: [&str; 3] = ["listen", "http", "peer_listen"];
@@ -50,8 +51,9 @@ impl Exposure {
 
     /// From here on, every port and connection of the process uses the credentials.
     pub fn install(&self) -> Result<()> {
-        if let Some(dir) = &self.credentials {
-            transport::credentials::install(dir)?.serve()?;
+        ensure!(!context::is_chosen(), "a node finds its cluster by its settings, and takes no --context");
+        if let Some(dir) = self.credentials.clone().or_else(context::folder_in_environment) {
+            transport::credentials::install(&dir)?.serve()?;
         } else if self.insecure {
             tracing::warn!(
                 "running without security: whoever reaches this node's ports can read or destroy its data"

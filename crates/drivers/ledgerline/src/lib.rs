@@ -2,6 +2,7 @@
 
 mod broker;
 pub mod cluster;
+mod context;
 mod exposure;
 mod interpret;
 mod maintenance;
@@ -17,6 +18,7 @@ mod terminal;
 #[cfg(test)]
 mod tests;
 mod version;
+mod waiting;
 
 use std::process::ExitCode;
 
@@ -28,12 +30,30 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Durable publish and subscribe for stock Pulsar clients.
 #[derive(Parser)]
 #[command(name = "ledgerline", version = version::TEXT.as_str())]
+struct Line {
+    /// The saved context to use, in place of the current one.
+    #[arg(
+        long = "context",
+        id = "chosen_context",
+        global = true,
+        value_name = "NAME",
+        help_heading = "Connection"
+    )]
+    context: Option<String>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Run everything in one process, with a single copy of the data: for laptops and tests.
     Standalone(standalone::Args),
     /// Lay out, start, inspect and stop a whole cluster.
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Save how to reach a cluster, so that other commands need no flags for that.
+    #[command(subcommand)]
+    Context(context::Command),
     /// Publish messages, or lines of standard input, to a topic.
     Produce(terminal::produce::Args),
     /// Print a topic's messages.
@@ -66,10 +86,12 @@ enum Command {
 
 /// Runs the subcommand that the process's arguments name.
 pub fn main() -> ExitCode {
-    let command = Command::parse();
+    let Line { context, command } = Line::parse();
+    context::choose(context);
     transport::build::install(version::COMMIT);
     process::prepare();
-    let outcome = process::install_credentials().and_then(|()| match command {
+    let outcome = match command {
+        Command::Context(command) => context::run(command),
         Command::Standalone(args) => standalone::run(&args),
         Command::Cluster(command) => cluster::run(command),
         Command::Produce(args) => terminal::produce::run(args),
@@ -79,16 +101,18 @@ pub fn main() -> ExitCode {
         Command::Namespaces(args) => args.run(rest::namespaces::run),
         Command::Tenants(args) => args.run(rest::tenants::run),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Command::command(), "ledgerline", &mut std::io::stdout());
+            clap_complete::generate(shell, &mut Line::command(), "ledgerline", &mut std::io::stdout());
             Ok(())
         }
-        Command::Bench(args) => load_generator::run(*args),
+        Command::Bench(mut args) => {
+            args.target().map_or(Ok(()), terminal::aim).and_then(|()| load_generator::run(*args))
+        }
         Command::Broker(args) => broker::run(&args),
         Command::Storage(args) => storage::run(&args),
         Command::Security(command) => security::run(command),
         Command::Meta(args) => meta::run(&args),
         Command::Retention(command) => maintenance::retention::run(&command),
-    });
+    };
     match outcome {
         Ok(()) => {
             transport::log::finish();

@@ -87,10 +87,13 @@ impl Node {
         get(&self.ready_url).is_ok()
     }
 
-    /// What the node says that it waits for, if it answers that it is not ready.
+    /// What the node says that it waits for, if it answers that it is not ready; or why it cannot be asked.
     pub fn obstacle(&self) -> Option<String> {
         let asked = call::send(call::Request::get(&self.ready_url), String::new(), HTTP_PATIENCE, usize::MAX);
-        let answer = call::wait(asked).ok().filter(|answer| !answer.status().is_success())?;
+        let answer = match call::wait(asked) {
+            Ok(answer) => Some(answer).filter(|answer| !answer.status().is_success())?,
+            Err(error) => return error.likely_cause().map(|cause| format!("out of reach: {error}. {cause}")),
+        };
         Some(String::from_utf8_lossy(answer.body()).trim().to_owned())
     }
 

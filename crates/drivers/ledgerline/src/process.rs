@@ -80,15 +80,6 @@ fn abort_on_panic() {
     }));
 }
 
-/// Tools find their credentials in the environment: a host's folder for operators' commands, or the
-/// client's for `produce`, `consume` and `bench`.
-pub fn install_credentials() -> anyhow::Result<()> {
-    if let Some(dir) = std::env::var_os("LEDGERLINE_CREDENTIALS") {
-        transport::credentials::install(dir.as_ref())?;
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;

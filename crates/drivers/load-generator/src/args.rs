@@ -28,6 +28,13 @@ pub struct Args {
     pub(crate) client: Settings,
 }
 
+impl Args {
+    /// The cluster to put under load, unless this only merges reports.
+    pub fn target(&mut self) -> Option<&mut Target> {
+        self.merge.is_none().then_some(&mut self.target)
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum Merge {
     /// Combine the JSON reports of processes that ran side by side, and judge the whole

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use pulsar_wire::{Command, Lookup, LookupOutcome, LookupResponse, ServerError};
+use pulsar_wire::{Command, Lookup, LookupOutcome, LookupResponse, NO_REQUEST, ServerError};
 use transport::ConnectionId;
 
 use crate::attachment::Stage;
@@ -64,11 +64,12 @@ impl Client {
                 }
                 command => self.on_command(link, command, notices),
             },
-            Arrival::Garbled(error) => notices.push(Notice::Fatal(error.to_string())),
+            Arrival::Hopeless(why) => notices.push(Notice::Fatal(why)),
             Arrival::Ended { id, link, cause } => {
                 if let Cause::Failed(why) = cause {
                     self.hosts.avoid(&link.address, self.clock.now());
                     self.trouble = format!("{}: {why}", link.address);
+                    self.has_failed_to_connect |= link.is_in_handshake();
                 }
                 for handle in link.users {
                     if self.attachments[handle].link() == Some(id) {
@@ -86,6 +87,13 @@ impl Client {
                 self.on_attached(success.request_id, success.last_sequence_id.try_into().ok(), notices);
             }
             Command::Success(success) => self.on_attached(success.request_id, None, notices),
+            // It is about the connection, which the broker now closes.
+            Command::Error(error) if error.request_id == NO_REQUEST => {
+                if error.error() == ServerError::Authentication {
+                    notices.push(Notice::Fatal(format!("the broker refused the login: {}", error.message)));
+                }
+                self.links.fail(link, error.message);
+            }
             Command::Error(error) => {
                 self.on_refused(error.request_id, error.error(), &error.message, notices)
             }

@@ -55,6 +55,7 @@ pub struct Client {
     pub(crate) attached: usize,
     /// Why the latest attempt to attach failed.
     pub(crate) trouble: String,
+    pub(crate) has_failed_to_connect: bool,
     pub(crate) arrivals: Vec<Arrival>,
 }
 
@@ -72,6 +73,7 @@ impl Client {
             deadlines: VecDeque::new(),
             attached: 0,
             trouble: "no broker has answered".to_owned(),
+            has_failed_to_connect: false,
             arrivals: Vec::new(),
         })
     }
@@ -142,5 +144,10 @@ impl Client {
 
     pub fn trouble(&self) -> &str {
         &self.trouble
+    }
+
+    /// Whether any connection has ended before a broker had greeted it.
+    pub fn has_failed_to_connect(&self) -> bool {
+        self.has_failed_to_connect
     }
 }

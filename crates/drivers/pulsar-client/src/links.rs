@@ -7,13 +7,14 @@ use std::io;
 use std::time::Duration;
 
 use message::Body;
-use pulsar_wire::{
-    Command, Connect, DEFAULT_MAX_FRAME, DecodeError, Frame, PROTOCOL_VERSION, decode, encode,
-};
+use pulsar_wire::{Command, Connect, DEFAULT_MAX_FRAME, Frame, PROTOCOL_VERSION, decode, encode};
 use rustc_hash::{FxHashMap, FxHashSet};
 use transport::{ConnectionId, Event, Network};
 
 use crate::clock::{Clock, Nanos};
+
+/// The first byte of what a TLS server answers to anything else.
+const TLS_ALERT: u8 = 21;
 
 /// Names a producer or a consumer, here and on the wire. They count from 0 in the order of [`Client::add`](crate::Client::add).
 pub type Handle = usize;
@@ -24,8 +25,13 @@ pub struct Pool(usize);
 
 pub enum Arrival {
     Frame(ConnectionId, Frame),
-    Garbled(DecodeError),
-    Ended { id: ConnectionId, link: Box<Link>, cause: Cause },
+    /// To try again would change nothing, for this reason.
+    Hopeless(String),
+    Ended {
+        id: ConnectionId,
+        link: Box<Link>,
+        cause: Cause,
+    },
 }
 
 pub enum Cause {
@@ -147,7 +153,13 @@ impl Links {
         while let Some(event) = self.network.next_event() {
             match event {
                 Event::Readable(id) => self.read(id, arrivals),
-                Event::Closed { id, error, .. } => self.fail(id, error),
+                Event::Closed { id, error, .. } => {
+                    let link = self.links.get(&id).filter(|link| link.is_in_handshake());
+                    if let Some((link, cause)) = link.zip(transport::call::likely_cause_in_tls(&error)) {
+                        arrivals.push(Arrival::Hopeless(format!("{}: {error}. {cause}", link.address)));
+                    }
+                    self.fail(id, error);
+                }
                 Event::Incoming(_) | Event::Drained(_) => {}
             }
         }
@@ -172,7 +184,17 @@ impl Links {
                         arrivals.extend(link.take(network, id, frame).map(|frame| Arrival::Frame(id, frame)));
                     }
                     Err(error) => {
-                        failure = Some(error);
+                        failure = Some(match rest {
+                            _ if !link.is_in_handshake() => error.to_string(),
+                            [TLS_ALERT, ..] => format!(
+                                "{} speaks TLS; use a pulsar+ssl:// URL, with credentials",
+                                link.address
+                            ),
+                            _ => format!(
+                                "{} does not speak Pulsar's protocol; is it a broker's port for clients?",
+                                link.address
+                            ),
+                        });
                         return bytes.len();
                     }
                 }
@@ -180,7 +202,7 @@ impl Links {
         });
         if let Some(error) = failure {
             self.fail(id, &error);
-            arrivals.push(Arrival::Garbled(error));
+            arrivals.push(Arrival::Hopeless(error));
         }
     }
 
@@ -238,6 +260,10 @@ impl Links {
 }
 
 impl Link {
+    pub fn is_in_handshake(&self) -> bool {
+        self.held.is_some()
+    }
+
     /// Answers what concerns the link alone, and passes on the rest.
     fn take(&mut self, network: &mut Network, id: ConnectionId, frame: Frame) -> Option<Frame> {
         self.silent = false;

@@ -6,14 +6,14 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 
 #[derive(Clone, clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(multiple = false)]
 pub struct Target {
     /// The service URL, such as pulsar://host:6650,other:6650
     #[arg(long)]
-    url: Option<String>,
+    pub url: Option<String>,
     /// A cluster.json, or its folder, to take the service URL from
-    #[arg(long, value_name = "PATH")]
-    manifest: Option<PathBuf>,
+    #[arg(long, visible_alias = "dir", value_name = "PATH")]
+    pub manifest: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]

@@ -46,6 +46,44 @@ pub enum Error {
     Other(Box<dyn std::error::Error + Send + Sync>),
 }
 
+impl Error {
+    /// The mistake that a person has most likely made, if the error looks like one.
+    pub fn likely_cause(&self) -> Option<&'static str> {
+        let Self::Other(error) = self else { return None };
+        let chain = || {
+            std::iter::successors(Some(&**error as &(dyn std::error::Error + 'static)), |error| {
+                error.source()
+            })
+        };
+        let io = || chain().filter_map(|error| error.downcast_ref::<io::Error>());
+        let http = error.downcast_ref::<hyper::Error>();
+        let is_cut = |error: &io::Error| {
+            [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof].contains(&error.kind())
+        };
+        let is_dropped =
+            http.is_some_and(|it| it.is_incomplete_message() || it.is_canceled()) || io().any(is_cut);
+        io().find_map(likely_cause_in_tls).or(match (http.is_some_and(hyper::Error::is_parse), is_dropped) {
+            (true, _) if credentials::installed().is_none() => Some("The port seems to speak TLS; set LEDGERLINE_CREDENTIALS"),
+            (true, _) | (_, true) => Some("Either the node has just stopped, or the port is another kind, or differs in whether it is secured"),
+            (false, false) => None,
+        })
+    }
+}
+
+/// As [`Error::likely_cause`], for a connection that has failed in its handshake.
+pub fn likely_cause_in_tls(error: &io::Error) -> Option<&'static str> {
+    match error.get_ref()?.downcast_ref::<rustls::Error>()? {
+        rustls::Error::InvalidMessage(_) => Some("The port does not speak TLS, so it needs no credentials"),
+        rustls::Error::InvalidCertificate(_) => Some(
+            "Its certificate must be current, name this host, and come from an authority in the credentials' authority.pem",
+        ),
+        rustls::Error::AlertReceived(_) => {
+            Some("The port takes only a node's certificate; give a host's folder as the credentials")
+        }
+        _ => None,
+    }
+}
+
 fn other(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
     Error::Other(error.into())
 }

@@ -13,7 +13,7 @@ use anyhow::Result;
 pub use init::RoleSetting;
 use selection::Selection;
 
-use crate::maintenance;
+use crate::{context, maintenance};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -22,7 +22,7 @@ pub enum Command {
     /// Start the nodes in the background, and wait until they are ready.
     Up(up::Args),
     /// Show which nodes run and which are ready. Fails unless all are ready.
-    Status(Selection),
+    Status(status::Args),
     /// Stop the nodes. Their data stays.
     Down(Selection),
     /// Convert a stopped cluster's data to this build's formats. It can be interrupted and run again.
@@ -40,9 +40,9 @@ pub enum Command {
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Init(args) => init::run(&args),
-        Command::Up(args) => up::run(&args),
-        Command::Status(selection) => status::run(&selection),
-        Command::Down(selection) => down::run(&selection),
+        Command::Up(mut args) => args.selection.locate(context::reach).and_then(|()| up::run(&args)),
+        Command::Status(mut args) => args.selection.locate(context::reach).and_then(|()| status::run(&args)),
+        Command::Down(mut selection) => selection.locate(context::find).and_then(|()| down::run(&selection)),
         Command::Upgrade(args) => upgrade::run(&args),
         Command::Verify(access) => maintenance::verify::run(&access),
         Command::SkipAbsent(args) => maintenance::skip_absent::run(&args),

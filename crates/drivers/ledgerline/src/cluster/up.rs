@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use super::daemon::Daemon;
 use super::selection::Selection;
 use crate::manifest::{Manifest, Role};
+use crate::waiting::Waiting;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(25);
@@ -17,7 +18,7 @@ const POLL: Duration = Duration::from_millis(25);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    selection: Selection,
+    pub selection: Selection,
     /// Which binary to start, if the manifest names another than the one that you are running.
     #[arg(long)]
     binary: Option<Binary>,
@@ -95,7 +96,7 @@ fn is_this_program(path: impl AsRef<Path>) -> bool {
 }
 
 fn await_ready(daemon: &Daemon, mut child: Option<Child>, deadline: Instant) -> Result<()> {
-    let name = &daemon.node.name;
+    let (name, mut waiting) = (&daemon.node.name, Waiting::begin());
     loop {
         // One that seemed to run may have been dying of a kill.
         if child.is_none() && daemon.pid().is_none() {
@@ -110,6 +111,8 @@ fn await_ready(daemon: &Daemon, mut child: Option<Child>, deadline: Instant) -> 
             return Ok(());
         }
         ensure!(Instant::now() < deadline, "{name} runs but is not ready yet. {}", daemon.last_words());
+        waiting
+            .report(|| format!("{name} is {}", daemon.node.obstacle().unwrap_or("not answering yet".into())));
         std::thread::sleep(POLL);
     }
 }

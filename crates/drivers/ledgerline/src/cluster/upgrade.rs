@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
 use super::daemon::Daemon;
+use crate::context;
 use crate::maintenance::{METADATA_FILE, is_standalone};
 use crate::manifest::{self, Manifest, Node, Role};
 
@@ -39,6 +40,7 @@ pub fn run(Args { dir }: &Args) -> Result<()> {
         return Ok(());
     }
     let mut manifest = Manifest::read(dir)?;
+    context::reach(context::Context { dir: Some(dir.clone()), ..Default::default() })?;
     ensure_local_and_stopped(dir, &manifest)?;
     ensure!(
         transport::credentials::installed().is_some()

@@ -71,10 +71,13 @@ pub async fn for_each_shard<T: Send + 'static, F: Future<Output = Result<T>> + S
             examination.await
         });
     }
-    let bar = ProgressBar::new(shards.len() as u64);
+    let (bar, mut waiting) = (ProgressBar::new(shards.len() as u64), crate::waiting::Waiting::begin());
     while let Some(shard) = shards.join_next().await {
         visit(shard??);
         bar.inc(1);
+        if bar.is_hidden() {
+            waiting.report(|| format!("{} shards are left to read", shards.len()));
+        }
     }
     bar.finish_and_clear();
     Ok(())

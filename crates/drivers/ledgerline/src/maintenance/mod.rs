@@ -16,20 +16,23 @@ pub mod verify;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context as _, Result, bail};
 use ledger::StorageRecord;
 use metadata::Client;
 use transport::call;
 
 pub use self::embedded::{METADATA_FILE, is_in as is_standalone};
+use crate::context::{self, Context};
 use crate::manifest::{Manifest, Role};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(15);
+/// A cluster that is well has answered by then.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
 const LIVENESS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How to reach a cluster.
 #[derive(clap::Args)]
-#[group(required = true, multiple = false)]
+#[group(multiple = false)]
 pub struct Access {
     /// The directory that `cluster init` wrote.
     #[arg(long)]
@@ -45,10 +48,17 @@ impl Access {
         Self { dir: Some(dir), etcd: Vec::new() }
     }
 
+    fn flags(&self) -> Context {
+        Context { dir: self.dir.clone(), etcd: self.etcd.clone(), ..Context::default() }
+    }
+
     fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
         let urls = self.urls()?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let etcd = tokio::time::timeout(CONNECT_PATIENCE, Client::connect(&urls, None)).await.ok();
+            let etcd = tokio::select! {
+                etcd = tokio::time::timeout(CONNECT_PATIENCE, Client::connect(&urls, None)) => etcd.ok(),
+                Some(mistake) = find_mistake(&urls) => bail!(mistake),
+            };
             let etcd =
                 etcd.with_context(|| format!("no cluster answers at {}; is it up?", urls.join(", ")))??;
             audit::reporting(&etcd, command(etcd.clone())).await
@@ -56,11 +66,37 @@ impl Access {
     }
 
     fn urls(&self) -> Result<Vec<String>> {
-        let Some(dir) = &self.dir else { return Ok(self.etcd.clone()) };
+        let Context { dir, etcd, .. } = context::reach(self.flags())?;
+        if !etcd.is_empty() {
+            return Ok(etcd);
+        }
+        let dir =
+            &dir.with_context(|| format!("name the cluster with --dir or --etcd, {}", context::OR_SAVE))?;
         let members = Manifest::read(dir)?.nodes.into_iter().filter(|node| node.role == Role::Meta);
         let url = |host: Option<&str>, port| format!("http://{}:{port}", host.unwrap_or("127.0.0.1"));
         Ok(members.filter_map(|node| Some(url(node.host.as_deref(), *node.ports.first()?))).collect())
     }
+}
+
+/// Why none of these can ever be reached as etcd's client port. If they may only be down, it says so and gives `None`.
+async fn find_mistake(urls: &[String]) -> Option<String> {
+    tokio::time::sleep(DOUBT_AFTER).await;
+    let mut mistake = None;
+    for url in urls {
+        let url = transport::node_url(url).ok()?;
+        let cause = match call::get(&format!("{url}/version"), CONNECT_PATIENCE).await.err()? {
+            call::Error::Refused => {
+                eprintln!("Nothing listens at {url}.");
+                return None;
+            }
+            call::Error::Status(status) => {
+                format!("it answers {status}. Is that etcd's client port, the first of a member's?")
+            }
+            error => format!("{error}. {}", error.likely_cause()?),
+        };
+        mistake.get_or_insert(format!("cannot reach etcd at {url}: {cause}"));
+    }
+    mistake
 }
 
 async fn storage_node(etcd: &Client, name: &str) -> Result<StorageRecord> {

@@ -10,11 +10,18 @@ use records::{BacklogPolicy, LIMITS_LEASE, LimitKinds, Retention};
 
 use super::Access;
 use crate::rest::whole_seconds;
+use crate::waiting::Waiting;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show a namespace's retention.
-    Get(Namespace),
+    Get {
+        #[command(flatten)]
+        namespace: Namespace,
+        /// Print JSON instead, in seconds and bytes.
+        #[arg(long)]
+        json: bool,
+    },
     /// Change the limits that are given, and keep the others. The value `none` removes a limit.
     Set(Limits),
     /// After a restore of etcd, list the limits that drop nothing until they are confirmed, and confirm them all.
@@ -140,7 +147,7 @@ impl Limits {
 
 pub fn run(command: &Command) -> Result<()> {
     let namespace = match command {
-        Command::Get(namespace) | Command::Set(Limits { namespace, .. }) => namespace,
+        Command::Get { namespace, .. } | Command::Set(Limits { namespace, .. }) => namespace,
         Command::Confirm(confirmation) => return confirm(confirmation),
     };
     let name = &namespace.name;
@@ -154,6 +161,7 @@ pub fn run(command: &Command) -> Result<()> {
                 tokio::time::sleep(LIMITS_LEASE + LIMITS_LEASE / 10).await;
                 let saved =
                     tokio::time::timeout(SAVING_PATIENCE, limits::await_saved(&etcd, etcd.settings()));
+                let saved = Waiting::during("the storage nodes have not all saved the change yet", saved);
                 ensure!(saved.await.is_ok(), limits::NOT_SAVED);
             }
         }
@@ -166,12 +174,27 @@ pub fn run(command: &Command) -> Result<()> {
             Ok(_) => {}
         }
         let retention = cluster::retention(&etcd, name).await?.unwrap_or_default().in_force();
-        if let Command::Get(_) = command {
+        if let Command::Get { .. } = command {
             let in_force = limits::await_in_force(&etcd, name, etcd.settings(), 0, |_| None);
             tokio::time::timeout(SAVING_PATIENCE, in_force).await.context(limits::NOT_IN_FORCE)??;
         }
         let unconfirmed =
             limits::unconfirmed(&etcd).await?.get(name).map(|&(_, kinds)| kinds).unwrap_or_default();
+        if let Command::Get { json: true, .. } = command {
+            let restored = describe(retention, unconfirmed)
+                .into_iter()
+                .filter_map(|(name, _, is_among)| is_among.then_some(name));
+            let limits = serde_json::json!({
+                "age_seconds": retention.age_seconds,
+                "size_bytes": retention.bytes,
+                "backlog_bytes": retention.backlog_bytes,
+                "beyond_backlog": format!("{:?}", retention.backlog_policy).to_lowercase(),
+                "ttl_seconds": retention.ttl_seconds,
+                "unconfirmed": Vec::from_iter(restored),
+            });
+            println!("{limits:#}");
+            return Ok(());
+        }
         for (name, limit, is_unconfirmed) in describe(retention, unconfirmed) {
             let remark =
                 if is_unconfirmed { " (restored, and not in force until it is set again)" } else { "" };

@@ -7,6 +7,8 @@ use serde_json::Value;
 use transport::call::{self, Method, Request, header};
 use transport::credentials;
 
+use crate::waiting::Waiting;
+
 const PATIENCE: Duration = Duration::from_secs(120);
 const REDIRECTS_MAX: usize = 5;
 
@@ -49,10 +51,14 @@ impl Client {
                 if let Some(token) = credentials::client_token() {
                     request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
                 }
-                call::wait(call::send(request, body.clone(), PATIENCE, usize::MAX))
+                let sent = call::send(request, body.clone(), PATIENCE, usize::MAX);
+                call::wait(Waiting::during(&format!("{url} has not answered {method} {path} yet"), sent))
             };
             let mut response = match send(&uri) {
                 Err(call::Error::Refused) => continue,
+                Err(error) if let Some(cause) = error.likely_cause() => {
+                    bail!("cannot ask {url}: {error}. {cause}")
+                }
                 response => response.with_context(|| format!("cannot ask {url}"))?,
             };
             for _ in 0..REDIRECTS_MAX {
@@ -72,6 +78,10 @@ impl Client {
                 None => bail!("{url} answers {status}; is that a broker's HTTP port?"),
             }
         }
-        bail!("no broker answers at {}; name one with --url or --dir", self.urls.join(", "))
+        bail!(
+            "no broker answers at {}; name one with --url or --dir, {}",
+            self.urls.join(", "),
+            crate::context::OR_SAVE
+        )
     }
 }

@@ -7,14 +7,16 @@ pub mod subscriptions;
 pub mod tenants;
 pub mod topics;
 
+use std::env;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use records::TopicName;
 
 use self::client::Client;
 use self::output::Shown;
+use crate::context::{self, Context};
 use crate::manifest::{Manifest, Role};
 
 const STANDALONE: &str = "http://127.0.0.1:8080";
@@ -24,7 +26,7 @@ const STANDALONE: &str = "http://127.0.0.1:8080";
 pub struct Args<Verb: clap::Subcommand> {
     #[command(subcommand)]
     verb: Verb,
-    /// A broker's HTTP port [default: $LEDGERLINE_ADMIN_URL, or http://127.0.0.1:8080]
+    /// A broker's HTTP port [default: $LEDGERLINE_ADMIN_URL, the context's, or http://127.0.0.1:8080]
     ///
     /// With security, set LEDGERLINE_CREDENTIALS and LEDGERLINE_TOKEN too.
     #[arg(long, global = true)]
@@ -39,14 +41,28 @@ pub struct Args<Verb: clap::Subcommand> {
 
 impl<Verb: clap::Subcommand> Args<Verb> {
     pub fn run(self, carry_out: impl FnOnce(Verb, &Client) -> Result<Shown>) -> Result<()> {
-        let urls = match (self.url, &self.dir) {
-            (Some(_), Some(_)) => bail!("--url and --dir each name a cluster; give one of them"),
-            (Some(url), None) => vec![url],
-            (None, None) => vec![std::env::var("LEDGERLINE_ADMIN_URL").unwrap_or(STANDALONE.into())],
-            (None, Some(dir)) => {
-                let brokers = Manifest::read(dir)?.nodes.into_iter().filter(|node| node.role == Role::Broker);
+        ensure!(
+            self.url.is_none() || self.dir.is_none(),
+            "--url and --dir each name a cluster; give one of them"
+        );
+        let inherited =
+            env::var("LEDGERLINE_ADMIN_URL").ok().filter(|_| self.dir.is_none() && !context::is_chosen());
+        let flags = Context {
+            dir: self.dir,
+            admin_url: Vec::from_iter(self.url.or(inherited)),
+            ..Context::default()
+        };
+        let urls = match context::reach(flags)? {
+            Context { admin_url, .. } if !admin_url.is_empty() => admin_url,
+            Context { dir: Some(dir), .. } => {
+                let brokers =
+                    Manifest::read(&dir)?.nodes.into_iter().filter(|node| node.role == Role::Broker);
                 brokers.map(|node| node.ready_url.trim_end_matches("/ready").to_owned()).collect()
             }
+            other if other.names_a_cluster() => {
+                bail!("the context has no HTTP port; give it one with `context set --admin-url`")
+            }
+            _ => vec![STANDALONE.into()],
         };
         let urls = urls.iter().map(|url| transport::node_url(url)).collect::<Result<_, _>>()?;
         let Shown { json, text } = carry_out(self.verb, &Client::new(urls))?;

@@ -10,6 +10,8 @@ use pulsar_client::target::Target;
 use pulsar_client::{Client, Handle, Notice, Request, Settings};
 use records::TopicName;
 
+use crate::context::{self, Context};
+
 const TICK: Nanos = 5 * MILLISECOND;
 /// A longer wait is explained.
 const SHORT_WAIT: Nanos = 2 * SECOND;
@@ -27,6 +29,25 @@ struct Connection {
     settings: Settings,
 }
 
+/// Completes what the flags say of the cluster, and installs its credentials.
+pub fn aim(target: &mut Target) -> Result<()> {
+    let dir = target
+        .manifest
+        .as_ref()
+        .map(|path| if path.is_file() { path.with_file_name(".") } else { path.clone() });
+    let flags = Context { dir, url: target.url.clone(), ..Context::default() };
+    let (is_named, found) = (flags.names_a_cluster(), context::reach(flags)?);
+    if !is_named {
+        ensure!(
+            found.url.is_some() || found.dir.is_some(),
+            "name the cluster with --url or --dir, {}",
+            context::OR_SAVE
+        );
+        (target.url, target.manifest) = (found.url, found.dir);
+    }
+    Ok(())
+}
+
 /// A client with a single producer or consumer.
 struct Session {
     client: Client,
@@ -40,7 +61,9 @@ struct Session {
 impl Session {
     fn open(connection: &Connection, request: Request) -> Result<Self> {
         let clock = Clock::start();
-        let mut client = Client::new(&connection.target.resolve()?.service_url, connection.settings, clock)?;
+        let mut target = connection.target.clone();
+        aim(&mut target)?;
+        let mut client = Client::new(&target.resolve()?.service_url, connection.settings, clock)?;
         let pool = client.add_pool(1);
         let handle = client.add(pool, request);
         Ok(Self {
@@ -67,7 +90,9 @@ impl Session {
         let waited =
             if self.client.is_attached(self.handle) { 0 } else { self.clock.now() - self.last_attached };
         ensure!(waited <= self.patience, "cannot attach: {}", self.client.trouble());
-        if waited > SHORT_WAIT && !std::mem::replace(&mut self.has_explained, true) {
+        if (waited > SHORT_WAIT || (self.last_attached == 0 && self.client.has_failed_to_connect()))
+            && !std::mem::replace(&mut self.has_explained, true)
+        {
             eprintln!("waiting for a broker: {}", self.client.trouble());
         }
         Ok(notices)

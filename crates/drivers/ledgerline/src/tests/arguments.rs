@@ -5,7 +5,7 @@ use std::path::Path;
 
 use clap::{CommandFactory, Parser};
 
-use crate::Command;
+use crate::Line;
 
 const GUIDES: [&str; 6] = [
     "README.md",
@@ -36,7 +36,7 @@ fn every_command_in_the_guides_is_one_that_the_program_takes() {
             blocks.flat_map(str::lines).filter(|line| line.starts_with("ledgerline ")).collect();
         assert!(!commands.is_empty(), "{guide} shows no command");
         for line in commands {
-            if let Err(refusal) = Command::try_parse_from(words_of(line)) {
+            if let Err(refusal) = Line::try_parse_from(words_of(line)) {
                 panic!("{guide} says `{line}`: {refusal}");
             }
         }
@@ -46,7 +46,7 @@ fn every_command_in_the_guides_is_one_that_the_program_takes() {
 /// Any user of a machine can read a process's arguments.
 #[test]
 fn no_command_takes_a_secret_as_an_argument() {
-    let mut commands = vec![Command::command()];
+    let mut commands = vec![Line::command()];
     while let Some(command) = commands.pop() {
         for name in command.get_arguments().map(|argument| argument.get_id().as_str()) {
             let is_secret = ["token", "secret", "password", "private"].iter().any(|word| name.contains(word));

@@ -36,6 +36,7 @@ use crate::Clock;
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 static INSTALLED: OnceLock<Credentials> = OnceLock::new();
+static TOKEN_FILE: OnceLock<PathBuf> = OnceLock::new();
 
 pub struct Credentials {
     dir: PathBuf,
@@ -74,10 +75,21 @@ pub fn install(dir: &Path) -> Result<&'static Credentials, CredentialsError> {
     }))
 }
 
-/// A command-line client's token. It comes from the environment, since arguments are there for all to see.
+/// A command-line client's token. It comes from a file or from the environment, since arguments are there for all to see.
 pub fn client_token() -> Option<String> {
-    let token = installed().and_then(|_| std::env::var("LEDGERLINE_TOKEN").ok())?;
+    installed()?;
+    let token = match TOKEN_FILE.get() {
+        Some(file) => crate::text::read(file).ok()?,
+        None => std::env::var("LEDGERLINE_TOKEN").ok()?,
+    };
     Some(security::bare_token(&token).to_owned())
+}
+
+/// Makes [`client_token`] read this file each time.
+pub fn use_token_file(file: &Path) -> Result<(), CredentialsError> {
+    crate::text::read(file).map_err(|error| CredentialsError::new(file, error))?;
+    TOKEN_FILE.get_or_init(|| file.into());
+    Ok(())
 }
 
 /// `url`, with `https` for `http` in a process that has credentials.
