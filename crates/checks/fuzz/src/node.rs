@@ -113,7 +113,7 @@ impl Storage {
         confirmed_ends: Vec<(LedgerId, Extent)>,
     ) -> Vec<Reply> {
         let (Key { shard, generation, tenure }, tickets) = (key, Ticket(0)..Ticket(1));
-        let appends = vec![Append {
+        let append = Append {
             roll_call: Some(ledger::RollCallId::NONE),
             shard,
             epoch: Epoch(1),
@@ -122,8 +122,8 @@ impl Storage {
             tickets,
             entries,
             confirmed_ends,
-        }];
-        self.ask(Request::Append { incarnation: self.incarnation(), appends })
+        };
+        self.ask(Request::Append { incarnation: self.incarnation(), appends: append.into() })
     }
 
     pub fn read(&mut self, key: Key, ledger: LedgerId, first: u64) -> Vec<Payload> {
@@ -164,7 +164,7 @@ fn hello() -> Request {
 
 pub fn request(choices: &mut Choices, incarnation: Incarnation) -> Request {
     match choices.below(16) {
-        0..8 => Request::Append { incarnation, appends: choices.list(2, append) },
+        0..8 => Request::Append { incarnation, appends: choices.list(2, append).into_iter().collect() },
         8 => Request::FenceInParts(choices.list(2, tail_read)),
         9..11 => Request::CopyPart(
             choices.below(3) as u64,

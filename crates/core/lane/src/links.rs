@@ -7,16 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledger::owner::{Env, Node};
-use ledger::protocol::{Append, Class, Hello, Reply, Request, VERSION};
-use ledger::{ClusterId, Incarnation, NodeName, ShardId, StorageRecord, Time};
+use ledger::protocol::{Class, Hello, Reply, Request, VERSION};
+use ledger::{ClusterId, NodeName, ShardId, StorageRecord, Time};
 use rustc_hash::FxHashMap;
 
 use crate::port::{LinkId, Peers};
 
 /// Links that were opened together fall due together.
 const IDLE_PINGS_PER_TICK: usize = 4;
-/// A frame ends with the append that takes it past this size.
-const FRAME_BYTES: usize = 2 << 20;
 
 const CLASSES: [Class; 3] = [Class::Write, Class::Tail, Class::Backlog];
 
@@ -253,7 +251,9 @@ impl Links {
             for (part, copy) in outgoing.copies {
                 self.send(write, Request::CopyPart(part, copy), now, out);
             }
-            self.send_appends(write, incarnation, outgoing.appends, now, out);
+            for appends in outgoing.appends {
+                self.send(write, Request::Append { incarnation, appends }, now, out);
+            }
             for (class, reads) in
                 [(Class::Tail, outgoing.tail_reads), (Class::Backlog, outgoing.backlog_reads)]
             {
@@ -263,26 +263,6 @@ impl Links {
                 }
             }
         });
-    }
-
-    fn send_appends(
-        &mut self,
-        id: LinkId,
-        incarnation: Incarnation,
-        mut rest: Vec<Append>,
-        now: Time,
-        out: &mut impl Peers,
-    ) {
-        while !rest.is_empty() {
-            let mut bytes = 0;
-            let fills_frame = |append: &Append| {
-                bytes += append.entries.iter().map(|entry| entry.payload.bytes.len()).sum::<usize>();
-                bytes >= FRAME_BYTES
-            };
-            let later = rest.iter().position(fills_frame).map(|last| rest.split_off(last + 1));
-            let appends = std::mem::replace(&mut rest, later.unwrap_or_default());
-            self.send(id, Request::Append { incarnation, appends }, now, out);
-        }
     }
 
     fn open(

@@ -83,6 +83,41 @@ pub struct Entry {
     pub payload: Payload,
 }
 
+/// An [`Entry`] whose bytes lie elsewhere. The two are encoded alike.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `Entry` and `Payload`")]
+pub struct EntryRef<'a> {
+    pub ledger: LedgerId,
+    pub id: EntryId,
+    #[serde(with = "postcard::fixint::le")]
+    pub crc: u32,
+    pub time: AppendTime,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+impl Entry {
+    /// The same entry, without a copy.
+    #[inline]
+    pub fn to_ref(&self) -> EntryRef<'_> {
+        let Payload { crc, time, ref bytes } = self.payload;
+        EntryRef { ledger: self.ledger, id: self.id, crc, time, bytes }
+    }
+}
+
+impl EntryRef<'_> {
+    /// Copies the bytes.
+    pub fn to_entry(&self) -> Entry {
+        let Self { ledger, id, crc, time, bytes } = *self;
+        Entry { ledger, id, payload: Payload { crc, time, bytes: Bytes::copy_from_slice(bytes) } }
+    }
+
+    /// Checksums all the bytes again.
+    pub fn is_intact(&self) -> bool {
+        crc32c::crc32c(self.bytes) == self.crc
+    }
+}
+
 /// The size of the entries' payloads together.
 pub fn payload_bytes(entries: &[Entry]) -> u64 {
     entries.iter().map(|entry| entry.payload.bytes.len() as u64).sum()

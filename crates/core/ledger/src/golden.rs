@@ -3,7 +3,7 @@
 use formats::{METADATA, STORAGE_PROTOCOL};
 use golden::Golden;
 
-use crate::protocol::{self, FrameError, Message, Reply, Request, VERSION};
+use crate::protocol::{self, Append, Appends, FrameError, Message, Reply, Request, VERSION};
 use crate::{LedgerId, Replication, ShardId};
 
 #[test]
@@ -12,6 +12,11 @@ fn storage_protocol() {
     golden.heading("Requests");
     // The samples of a hello have made-up versions, which `decode` would refuse.
     golden.binary::<Request>(encode, |frame| STORAGE_PROTOCOL.decode(&frame[8..]).unwrap());
+    golden.heading("Each of a request's `appends`");
+    golden.binary::<Append>(
+        |append| postcard::to_stdvec(&Appends::from(append.clone())).unwrap(),
+        |bytes| STORAGE_PROTOCOL.decode::<Appends>(bytes).unwrap().to_vec().unwrap().remove(0),
+    );
     golden.heading("Replies");
     golden.binary::<Reply>(encode, decode);
     golden.check();

@@ -26,7 +26,7 @@ mod time;
 mod timeouts;
 pub mod witness;
 
-pub use entry::{AppendTime, Entry, Extent, Payload, Position, Ranges, payload_bytes};
+pub use entry::{AppendTime, Entry, EntryRef, Extent, Payload, Position, Ranges, payload_bytes};
 pub use id::{
     ClusterId, DiskId, EntryId, Epoch, GenerationId, Incarnation, LedgerId, NodeName, Revision, RollCallId,
     ShardId, SwapId,

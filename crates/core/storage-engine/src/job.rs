@@ -96,6 +96,12 @@ impl Job {
         }
     }
 
+    /// If it is a commit of the journal: how many appends with entries it covers, and in how many bytes.
+    pub fn commit_size(&self) -> Option<(usize, u64)> {
+        let Work::Commit(commit) = &self.work else { return None };
+        Some((commit.appends(), commit.bytes()))
+    }
+
     /// Whether another job holds a file's lock just now. A driver that overlaps jobs on one thread must ask first.
     pub fn may_wait_for_a_lock(&self) -> bool {
         self.archive.has_locked_file()

@@ -14,7 +14,7 @@ use ledger::protocol::{self, Class, Reply, Request};
 use storage_engine::{Done, Job};
 use transport::{ConnectionId, Event, Network};
 
-use crate::group_commit::GroupCommit;
+use crate::group_commit::is_worth_pacing;
 use crate::hub::{Hub, Mail, node_id};
 use crate::reads::Reads;
 
@@ -55,14 +55,13 @@ pub struct Port {
     accepts_appends: bool,
     deadline: Time,
     commit: Option<Job>,
-    group_commit: GroupCommit,
     reads: Reads,
 }
 
 /// A commit that is due.
 pub struct Commit {
     pub job: Job,
-    /// See [`GroupCommit::is_worth_pacing`].
+    /// See [`is_worth_pacing`].
     pub is_paced: bool,
 }
 
@@ -78,7 +77,6 @@ impl Port {
             accepts_appends: true,
             deadline: Time(0),
             commit: None,
-            group_commit: GroupCommit::default(),
             reads: Reads::default(),
         }
     }
@@ -118,10 +116,8 @@ impl Port {
 
     fn call_node(&mut self) -> Option<Commit> {
         for input in &self.inputs {
-            match input {
-                Input::Request(_, request) => self.group_commit.count(request),
-                Input::Closed(id) => self.reads.closed(*id),
-                Input::Pass(..) | Input::Done(_) => {}
+            if let Input::Closed(id) = input {
+                self.reads.closed(*id);
             }
         }
         let class = self.class;
@@ -155,7 +151,7 @@ impl Port {
         }
         self.mail = mail;
         let job = self.commit.take()?;
-        Some(Commit { job, is_paced: std::mem::take(&mut self.group_commit).is_worth_pacing() })
+        Some(Commit { is_paced: is_worth_pacing(&job), job })
     }
 
     fn read(&mut self, id: ConnectionId) {

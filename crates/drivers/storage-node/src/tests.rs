@@ -112,7 +112,7 @@ fn append(ticket: u64, ids: std::ops::Range<u64>) -> Request {
         entries: ids.map(|id| Entry { ledger: LedgerId(1), id, payload: payload(id) }).collect(),
         confirmed_ends: Vec::new(),
     };
-    Request::Append { incarnation: Incarnation(1), appends: vec![append] }
+    Request::Append { incarnation: Incarnation(1), appends: append.into() }
 }
 
 #[test]

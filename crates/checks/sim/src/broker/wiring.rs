@@ -237,6 +237,7 @@ impl Peers for Port<'_> {
         let host = self.wiring.address.host;
         match &request {
             Request::Append { appends, .. } => {
+                let appends = appends.to_vec().expect("a lane's appends decode");
                 appends.iter().for_each(|append| self.env.checker.on_append(self.wiring.incarnation, append));
                 if appends.iter().any(|append| !append.entries.is_empty()) {
                     self.env.pass(Moment::EntriesSent, host);
@@ -252,10 +253,10 @@ impl Peers for Port<'_> {
         let Some(&socket) = self.wiring.links.get(&link) else { return };
         match request {
             Request::Append { incarnation, appends } if self.wiring.has_small_frames => {
-                for append in appends {
+                for append in appends.to_vec().expect("a lane's appends decode") {
                     self.env.send(
                         socket,
-                        Packet::Request(Request::Append { incarnation, appends: vec![append] }),
+                        Packet::Request(Request::Append { incarnation, appends: append.into() }),
                     );
                 }
             }

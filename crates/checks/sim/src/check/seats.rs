@@ -24,9 +24,10 @@ impl Word {
     pub fn on_request(&mut self, socket: Socket, request: &Request) {
         match request {
             Request::Append { appends, .. } => {
+                let appends = appends.read().expect("a lane's appends decode");
                 for append in appends.iter().filter(|append| !append.entries.is_empty()) {
-                    let key =
-                        (socket, append.shard, append.generation, append.tickets.start, append.tickets.end);
+                    let tickets = &append.heading.tickets;
+                    let key = (socket, append.key.shard, append.key.generation, tickets.start, tickets.end);
                     // A repeat may hold fewer entries, and the reply does not say which of the two it answers.
                     let names =
                         append.entries.iter().map(|entry| (entry.ledger, entry.id)).collect::<Names>();

@@ -9,9 +9,14 @@ use indexmap::IndexMap;
 use probe::Bug;
 use rustc_hash::FxBuildHasher;
 
-use crate::protocol::{Append, Class, Copy, Read, Room, Status, TailRead, Welcome};
+use crate::protocol::{Appends, Class, Copy, Heading, Read, Room, Status, TailRead, Welcome};
 use crate::racks::{Rack, Racks};
-use crate::{NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts};
+use crate::{
+    EntryRef, Extent, Key, LedgerId, NodeName, Seat, ShardId, StorageRecord, StorageState, Time, Timeouts,
+};
+
+/// A frame ends with the append that takes it past this size.
+const FRAME_BYTES: usize = 2 << 20;
 
 /// How well a storage node can take new entries. Placement adds the numbers up to compare sets of seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +34,10 @@ pub enum Health {
 /// Requests that leave with the next frames.
 #[derive(Debug, Default)]
 pub struct Outgoing {
-    /// They are dropped if the connection closes first.
-    pub appends: Vec<Append>,
+    /// The appends of each frame. They are dropped if the connection closes first.
+    pub appends: Vec<Appends>,
+    /// The size of their entries.
+    appended_bytes: u64,
     /// From the takeovers that are recovering a generation with a seat here.
     pub fences: Vec<TailRead>,
     /// Recovered entries that need another copy, each lot with its number among the parts of that copy.
@@ -49,6 +56,8 @@ pub struct Node {
     /// Add to it only after `Nodes::address`, or the next flush will not send it.
     pub outgoing: Outgoing,
     is_addressed: bool,
+    /// The size of the last frame of appends. The next is likely to need as much.
+    frame_bytes: usize,
     /// How many of this thread's open seats are here.
     pub seats: u32,
     /// The disk and the run that answer on the write connection, while there is one.
@@ -83,11 +92,8 @@ pub struct Nodes {
 impl Outgoing {
     /// The size of the entries in it.
     pub fn payload_bytes(&self) -> u64 {
-        let appended = self.appends.iter().map(|append| &append.entries);
-        appended
-            .chain(self.copies.iter().map(|(_, copy)| &copy.entries))
-            .map(|it| crate::payload_bytes(it))
-            .sum()
+        self.appended_bytes
+            + self.copies.iter().map(|(_, copy)| crate::payload_bytes(&copy.entries)).sum::<u64>()
     }
 
     /// Whether there is nothing to send to the node.
@@ -136,6 +142,22 @@ impl Node {
             Some(_) if now < self.slow_until => Health::Poor,
             Some(_) => Health::Good,
         }
+    }
+
+    /// Adds an append to the next frame.
+    pub(super) fn append(
+        &mut self,
+        heading: &Heading,
+        key: Key,
+        entries: &[EntryRef],
+        confirmed_ends: &[(LedgerId, Extent)],
+    ) {
+        self.outgoing.appended_bytes += entries.iter().map(|entry| entry.bytes.len() as u64).sum::<u64>();
+        let frames = &mut self.outgoing.appends;
+        if frames.last().is_none_or(|last| last.bytes() >= FRAME_BYTES) {
+            frames.push(Appends::with_capacity(self.frame_bytes.next_power_of_two()));
+        }
+        frames.last_mut().expect("there is a frame").push(heading, key, entries, confirmed_ends);
     }
 
     pub(super) fn ask(&mut self, read: Read, class: Class, now: Time) {
@@ -225,6 +247,7 @@ impl Nodes {
             node.is_addressed = false;
             if !node.outgoing.is_empty() {
                 let outgoing = std::mem::take(&mut node.outgoing);
+                node.frame_bytes = outgoing.appends.first().map_or(node.frame_bytes, Appends::bytes);
                 send(&name, node, outgoing);
             }
         }
@@ -269,6 +292,7 @@ impl Nodes {
                     record,
                     outgoing: Outgoing::default(),
                     is_addressed: false,
+                    frame_bytes: 0,
                     seats: 0,
                     occupant: None,
                     connection: 0,
@@ -304,6 +328,7 @@ impl Nodes {
             node.occupant = None;
             // They were addressed to that incarnation, and must not reach the next one.
             node.outgoing.appends.clear();
+            node.outgoing.appended_bytes = 0;
             node.reads_out = Default::default();
             node.copies_out.clear();
         });

@@ -8,13 +8,14 @@ use std::ops::Range;
 
 use probe::Bug;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::{Env, Health, Node};
 use crate::log::{LogEvent, Ticket};
-use crate::protocol::{Append, Refusal};
+use crate::protocol::{Heading, Refusal};
 use crate::{
-    AppendTime, Entry, EntryId, Epoch, Extent, Key, LedgerId, OpenGeneration, Payload, Position, Replication,
-    RollCallId, Seat, SeatSet, ShardId, Time,
+    AppendTime, Entry, EntryId, EntryRef, Epoch, Extent, LedgerId, OpenGeneration, Payload, Position,
+    Replication, RollCallId, Seat, SeatSet, ShardId, Time,
 };
 
 /// What an entry of this size counts for among the unconfirmed bytes. Keeping any entry takes some hundreds of
@@ -165,8 +166,8 @@ impl Writer {
             }
             self.send_unsent(seat, node, env.tuning.append_bytes, env.now.time);
             if announce {
-                let heartbeat = self.empty_append(seat, Ticket::default()..Ticket::default());
-                node.outgoing.appends.push(Append { confirmed_ends: confirmed_ends.clone(), ..heartbeat });
+                let heading = self.heading(seat, Ticket::default()..Ticket::default());
+                node.append(&heading, self.generation.key(self.shard), &[], &confirmed_ends);
             }
         }
         self.never_sent = self.end();
@@ -183,12 +184,13 @@ impl Writer {
         }
         while self.progress[seat].unsent < end {
             let start = self.progress[seat].unsent;
-            let mut append = self.empty_append(seat, start..start);
+            let mut heading = self.heading(seat, start..start);
+            let mut entries = SmallVec::<[EntryRef; 4]>::new();
             let mut bytes = 0;
             let mut wanted = false;
             let first = self.index_of(start);
             for pending in self.pending.range_mut(first..) {
-                append.tickets.end.0 += 1;
+                heading.tickets.end.0 += 1;
                 if let Some(entry) = &mut pending.entry
                     && entry.payload.time == AppendTime::NONE
                 {
@@ -197,16 +199,16 @@ impl Writer {
                 if pending.write_set.without(pending.taken_by).contains(seat) {
                     wanted = true;
                     bytes += pending.entry.as_ref().map_or(0, |entry| entry.payload.bytes.len());
-                    append.entries.extend(pending.entry.clone());
+                    entries.extend(pending.entry.as_ref().map(Entry::to_ref));
                 }
                 if bytes >= bytes_max {
                     break;
                 }
             }
-            self.progress[seat].unsent = append.tickets.end;
+            self.progress[seat].unsent = heading.tickets.end;
             if wanted {
-                self.progress[seat].unanswered.push_back((append.tickets.clone(), now));
-                node.outgoing.appends.push(append);
+                self.progress[seat].unanswered.push_back((heading.tickets.clone(), now));
+                node.append(&heading, self.generation.key(self.shard), &entries, &[]);
             }
         }
     }
@@ -219,19 +221,9 @@ impl Writer {
         progress.unsent = progress.unsent.min(self.first_pending);
     }
 
-    fn empty_append(&self, seat: usize, tickets: Range<Ticket>) -> Append {
-        let Key { shard, generation, tenure } = self.generation.key(self.shard);
+    fn heading(&self, seat: usize, tickets: Range<Ticket>) -> Heading {
         let roll_call = (!self.progress[seat].has_begun).then_some(self.roll_call);
-        Append {
-            shard,
-            epoch: self.epoch,
-            generation,
-            tenure,
-            roll_call,
-            tickets,
-            entries: Vec::new(),
-            confirmed_ends: Vec::new(),
-        }
+        Heading { epoch: self.epoch, roll_call, tickets }
     }
 
     fn take_unannounced(&mut self) -> Vec<(LedgerId, Extent)> {

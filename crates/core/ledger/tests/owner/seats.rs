@@ -9,7 +9,7 @@ use ledger::owner::Health;
 use ledger::protocol::{Append, Appended, Refusal};
 use ledger::{Extent, GenerationId, LedgerId, Payload, Tenure};
 
-use crate::cluster::{Cluster, Name, TOPIC};
+use crate::cluster::{Cluster, Name, TOPIC, appends_in};
 
 const SEATS: [Name; 3] = ["a", "b", "c"];
 
@@ -21,7 +21,9 @@ fn append(cluster: &mut Cluster, text: &'static str) {
 fn flush(cluster: &mut Cluster) -> [Vec<Append>; 3] {
     let broker = cluster.broker("old");
     broker.flush();
-    SEATS.map(|seat| std::mem::take(&mut broker.env.nodes.get_mut(seat).unwrap().outgoing.appends))
+    SEATS.map(|seat| {
+        appends_in(&std::mem::take(&mut broker.env.nodes.get_mut(seat).unwrap().outgoing.appends))
+    })
 }
 
 fn answer(cluster: &mut Cluster, seat: Name, append: &Append, outcome: Result<(), Refusal>) {

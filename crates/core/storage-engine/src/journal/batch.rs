@@ -24,7 +24,8 @@ use crate::Key;
 const MAGIC: &[u8; 3] = b"LLJ";
 pub(super) const HEADER_BYTES: usize = 28;
 
-/// A batch holds a sequence of these, which makes every type in them part of [`JOURNAL`].
+/// A batch holds a sequence of these, which makes every type in them part of [`JOURNAL`]. An append arrives
+/// [laid out as one](ledger::protocol::AppendRef::record).
 pub(crate) type Record = (Key, Vec<Entry>, Vec<(LedgerId, Extent)>);
 
 /// Batches are numbered without gaps, so that replay can tell when one is missing.
@@ -49,6 +50,8 @@ pub(crate) struct Place {
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub number: BatchNumber,
+    /// How many of its records have entries.
+    pub appends: usize,
     bytes: Vec<u8>,
 }
 
@@ -72,12 +75,13 @@ impl Batch {
     pub fn new(number: BatchNumber, mut bytes: Vec<u8>) -> Self {
         bytes.clear();
         bytes.resize(HEADER_BYTES, 0);
-        Self { number, bytes }
+        Self { number, appends: 0, bytes }
     }
 
-    pub fn push(&mut self, key: Key, entries: &[Entry], confirmed_ends: &[(LedgerId, Extent)]) {
-        postcard::to_io(&(key, entries, confirmed_ends), &mut self.bytes)
-            .expect("writing to memory cannot fail");
+    /// Adds the bytes of one [`Record`].
+    pub fn push(&mut self, record: &[u8], has_entries: bool) {
+        self.bytes.extend_from_slice(record);
+        self.appends += usize::from(has_entries);
     }
 
     pub fn record_bytes(&self) -> u64 {
@@ -171,9 +175,9 @@ mod tests {
         let mut golden = golden::Golden::new(formats::JOURNAL, "batches");
         golden.heading("Batch 3, at offset 8,192 of segment 2 in cluster 1, padded to 16 bytes");
         let place = Place { segment: SegmentId(2), offset: 8192 };
-        let encode = |(key, entries, confirmed_ends): &Record| {
+        let encode = |record: &Record| {
             let mut batch = Batch::new(BatchNumber(3), Vec::new());
-            batch.push(*key, entries, confirmed_ends);
+            batch.push(&postcard::to_stdvec(record).unwrap(), true);
             batch.sealed(ClusterId(1), place, 16, <[u8]>::to_vec)
         };
         golden.binary(encode, |bytes| {

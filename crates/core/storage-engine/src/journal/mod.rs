@@ -13,7 +13,8 @@ mod version_2;
 
 use std::collections::VecDeque;
 
-use ledger::{ClusterId, Entry, Extent, LedgerId};
+use ledger::protocol::{self, AppendRef};
+use ledger::{ClusterId, EntryRef, Extent, LedgerId};
 
 use self::batch::{Batch, Place};
 pub(crate) use self::batch::{BatchNumber, Record};
@@ -39,6 +40,11 @@ impl Commit {
         let name = self.place.segment.name();
         let write = |bytes: &[u8]| disk.commit(&name, self.place.offset, bytes);
         self.batch.sealed(self.cluster, self.place, self.block_bytes, write).or_full(&name)
+    }
+
+    /// How many appends with entries it covers.
+    pub fn appends(&self) -> usize {
+        self.batch.appends
     }
 
     pub fn bytes(&self) -> u64 {
@@ -78,32 +84,51 @@ impl Journal {
         Self { cluster, settings, finished: finished.into(), newest_segment, ..Self::default() }
     }
 
-    /// Adds to the open batch. The entries are durable once the batch that [`Journal::wanted`] names after this
-    /// call is synced.
-    pub fn record(&mut self, key: Key, mut entries: &[Entry], confirmed_ends: &[(LedgerId, Extent)]) {
-        let batch_bytes = self.settings.segment_bytes / 8;
+    /// Adds an append as it came, unless it must be cut to fit. See [`Journal::record`].
+    pub fn record_append(&mut self, append: &AppendRef) {
+        if self.open.record_bytes() + append.record.len() as u64 <= self.batch_bytes() {
+            self.push(append.record, !append.entries.is_empty());
+        } else {
+            self.record(append.key, &append.entries, &append.confirmed_ends);
+        }
+    }
+
+    /// Adds to the open batch, and to as many more as it takes. The entries are durable once the batch that
+    /// [`Journal::wanted`] names after this call is synced.
+    pub fn record(&mut self, key: Key, mut entries: &[EntryRef], confirmed_ends: &[(LedgerId, Extent)]) {
+        let mut record = Vec::new();
         loop {
             let mut bytes = self.open.record_bytes();
             let fitting = entries.iter().take_while(|entry| {
-                let has_room = bytes < batch_bytes;
-                bytes += entry.payload.bytes.len() as u64;
+                let has_room = bytes < self.batch_bytes();
+                bytes += entry.bytes.len() as u64;
                 has_room
             });
             let (part, rest) = entries.split_at(fitting.count());
-            let before = self.open.record_bytes();
-            self.open.push(key, part, if rest.is_empty() { confirmed_ends } else { &[] });
-            self.backlog_bytes += self.open.record_bytes() - before;
-            if !part.is_empty() {
-                self.wanted = self.open.number;
-            }
-            if self.open.record_bytes() >= batch_bytes {
-                self.close_batch();
-            }
+            record.clear();
+            protocol::put(&(key, part, if rest.is_empty() { confirmed_ends } else { &[] }), &mut record);
+            self.push(&record, !part.is_empty());
             if rest.is_empty() {
                 return;
             }
             entries = rest;
         }
+    }
+
+    fn push(&mut self, record: &[u8], has_entries: bool) {
+        self.open.push(record, has_entries);
+        self.backlog_bytes += record.len() as u64;
+        if has_entries {
+            self.wanted = self.open.number;
+        }
+        if self.open.record_bytes() >= self.batch_bytes() {
+            self.close_batch();
+        }
+    }
+
+    /// A batch ends with the entry that takes it to this size.
+    fn batch_bytes(&self) -> u64 {
+        self.settings.segment_bytes / 8
     }
 
     pub fn wanted(&self) -> BatchNumber {

@@ -1,7 +1,7 @@
 //! The journal's own rules: how large a batch grows, when intake must stop, which segments are made and reused,
 //! and what replay takes for damage. `tests/node/` has what they add up to.
 
-use ledger::{GenerationId, Payload, ShardId, Tenure};
+use ledger::{Entry, GenerationId, Payload, ShardId, Tenure};
 
 use super::*;
 use crate::MemoryDisk;
@@ -39,7 +39,8 @@ impl Rig {
 
     fn record(&mut self, entries: u64, bytes: usize) {
         let entry = |id| Entry { ledger: LedgerId(1), id, payload: Payload::new(vec![7; bytes]) };
-        self.journal.record(KEY, &Vec::from_iter((0..entries).map(entry)), &[]);
+        let entries = Vec::from_iter((0..entries).map(entry));
+        self.journal.record(KEY, &Vec::from_iter(entries.iter().map(Entry::to_ref)), &[]);
     }
 
     /// Commits all that it can, and returns each batch's place.

@@ -4,6 +4,7 @@
 //! to an append, a copy or a fence, not a survey, and not even a flush. So whatever a generation's file holds was
 //! durable before it got there. If the journal has no room, a fence is answered without the entries that wait for it.
 
+mod appends;
 mod check_format;
 mod invariants;
 mod open;
@@ -299,6 +300,10 @@ impl Node {
     fn excuse_at(&self) -> Time {
         let has_no_excuse = self.accepts_appends() || self.is_hung(self.now) || self.space.is_exhausted();
         if has_no_excuse { Time::NEVER } else { self.in_touch_at + self.timeouts.slow() }
+    }
+
+    fn reply(&mut self, to: ConnectionId, reply: Reply) {
+        self.outputs.push_back(Output::Reply(to, reply));
     }
 
     fn start(&mut self, work: Work) {

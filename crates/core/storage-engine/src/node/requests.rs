@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use ledger::protocol::{
-    self, Append, Appended, Class, Copied, Copy, EntryKey, Hello, Read, ReadResult, Refusal, Reply, Request,
-    Room, TailRead, Welcome,
+    self, Appended, Class, Copied, Copy, EntryKey, Hello, Read, ReadResult, Refusal, Reply, Request,
+    TailRead, Welcome,
 };
-use ledger::{Entry, EntryId, Extent, Incarnation, LedgerId, Time};
+use ledger::{Entry, Time};
 use probe::Bug;
 
-use super::{AfterSave, Node};
+use super::Node;
+use super::appends::is_sound;
 use crate::job::Work;
 use crate::store::{Arena, Tail};
 use crate::{ConnectionId, Key, Output};
@@ -26,7 +27,7 @@ impl Node {
             (Request::Hello(hello), _) => self.greet(from, &hello),
             (Request::Read(reads), Some(class)) => self.read(from, class, reads),
             (Request::Ping, Some(_)) => self.reply(from, Reply::Status(self.status())),
-            (Request::Append { incarnation, appends }, WRITER) => self.append(from, incarnation, appends),
+            (Request::Append { incarnation, appends }, WRITER) => self.append(from, incarnation, &appends),
             (Request::FenceInParts(reads), WRITER) => {
                 for read in reads {
                     self.fence(from, read);
@@ -50,70 +51,6 @@ impl Node {
             Reply::Welcome(Welcome { seat: self.seat.clone(), status: self.status() })
         };
         self.reply(from, reply);
-    }
-
-    fn append(&mut self, from: ConnectionId, incarnation: Incarnation, appends: Vec<Append>) {
-        let mut at_once = Vec::new();
-        let mut once_synced = Vec::with_capacity(appends.len());
-        for Append { shard, epoch, generation, tenure, roll_call, tickets, entries, confirmed_ends } in
-            appends
-        {
-            let key = Key { shard, generation, tenure };
-            self.witness.heard(from, shard, epoch);
-            let admitted = self.replica.admit(incarnation, key, roll_call);
-            let outcome = admitted.and_then(|_| self.check(&entries));
-            let must_wait = outcome.is_ok() && !entries.is_empty() && !probe::planted(Bug::AckBeforeFsync);
-            if outcome.is_ok() {
-                self.stats.entries_appended += entries.len() as u64;
-                self.stats.bytes_appended += self.take(key, entries, &confirmed_ends);
-            } else {
-                self.stats.appends_refused += 1;
-            }
-            let answer = Appended { shard, generation, tenure, tickets, outcome };
-            match admitted {
-                _ if must_wait => once_synced.push(answer),
-                // A barrier leaves nothing in the journal, and yet clients are served on the strength of it.
-                Ok(changes)
-                    if !self.watermarks.covers(changes)
-                        && !answer.tickets.is_empty()
-                        && !probe::planted(Bug::BarrierBeforeWatermark) =>
-                {
-                    self.once_saved(changes, AfterSave::Reply(from, Reply::Appended(vec![answer])))
-                }
-                _ => at_once.push(answer),
-            }
-        }
-        if !at_once.is_empty() {
-            self.reply(from, Reply::Appended(at_once));
-        }
-        if !once_synced.is_empty() {
-            self.once_synced(Output::Reply(from, Reply::Appended(once_synced)));
-        }
-    }
-
-    fn check(&self, entries: &[Entry]) -> Result<(), Refusal> {
-        if !entries.is_empty() && self.status().room == Room::None {
-            probe::reached("store: append refused by a full node");
-            return Err(Refusal::Full);
-        }
-        entries.iter().all(is_sound).then_some(()).ok_or(Refusal::Damaged)
-    }
-
-    /// Puts entries and confirmed ends in the journal and in the buffer. Returns the payloads' size.
-    fn take(&mut self, key: Key, entries: Vec<Entry>, confirmed_ends: &[(LedgerId, Extent)]) -> u64 {
-        if entries.is_empty() && confirmed_ends.is_empty() {
-            return 0;
-        }
-        // On a full disk, what room the journal has left is kept for recoveries' copies.
-        if !entries.is_empty() || !self.space.is_exhausted() {
-            self.journal.record(key, &entries, confirmed_ends);
-        }
-        let batch = self.journal.wanted();
-        self.unsynced.extend(entries.iter().map(|entry| (batch, key, (entry.ledger, entry.id))));
-        let bytes = ledger::payload_bytes(&entries);
-        self.space.consume(entries.iter().map(Arena::cost).sum());
-        self.store.insert(key, entries, confirmed_ends, self.journal.pin(), batch);
-        bytes
     }
 
     fn fence(&mut self, from: ConnectionId, read: TailRead) {
@@ -166,6 +103,7 @@ impl Node {
     /// A copy that cannot be stored gets no reply, and the recovery turns to another node.
     fn copy(&mut self, from: ConnectionId, part: u64, Copy { fence, entries }: Copy) {
         self.witness.heard(from, fence.shard, fence.epoch);
+        let entries: Vec<_> = entries.iter().map(Entry::to_ref).collect();
         let has_room =
             !self.space.is_exhausted() || self.journal.has_room(entries.iter().map(Arena::cost).sum());
         if !has_room || !entries.iter().all(is_sound) {
@@ -174,7 +112,10 @@ impl Node {
         }
         self.replica.observe(fence.key());
         self.stats.entries_copied += entries.len() as u64;
-        self.take(fence.key(), entries, &[]);
+        if !entries.is_empty() {
+            self.journal.record(fence.key(), &entries, &[]);
+            self.keep(fence.key(), &entries, &[]);
+        }
         let reply = Reply::CopiedPart(part, Copied { fence });
         if probe::planted(Bug::CopyAckedEarly) {
             self.reply(from, reply);
@@ -202,13 +143,4 @@ impl Node {
             self.start(Work::Read { to: from, class, reads: reads.to_vec() });
         }
     }
-
-    fn reply(&mut self, to: ConnectionId, reply: Reply) {
-        self.outputs.push_back(Output::Reply(to, reply));
-    }
-}
-
-/// The highest ID is refused because no half-open range could contain it.
-fn is_sound(entry: &Entry) -> bool {
-    entry.id < EntryId::MAX && entry.payload.is_intact()
 }

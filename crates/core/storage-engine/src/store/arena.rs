@@ -5,10 +5,10 @@
 //! arena is small enough to search from end to end.
 
 use bytes::Bytes;
-use ledger::{AppendTime, Entry, EntryId, LedgerId, Payload};
+use ledger::{AppendTime, Entry, EntryId, EntryRef, LedgerId, Payload};
 
 const BLOCK_BYTES: usize = 8 << 10;
-/// A payload this large is not worth copying, and is a block by itself.
+/// A payload this large is a block by itself, which a read can share.
 const OWN_BLOCK_BYTES: usize = BLOCK_BYTES / 4;
 
 /// Where an entry lies in its arena.
@@ -35,24 +35,23 @@ pub(crate) struct Arena {
 
 impl Arena {
     /// About what an entry takes in an arena, or in a file.
-    pub fn cost(entry: &Entry) -> u64 {
-        (entry.payload.bytes.len() + size_of::<Slot>()) as u64
+    pub fn cost(entry: &EntryRef) -> u64 {
+        (entry.bytes.len() + size_of::<Slot>()) as u64
     }
 
-    pub fn push(&mut self, Entry { ledger, id, payload }: Entry) {
-        let length = payload.bytes.len();
+    pub fn push(&mut self, EntryRef { ledger, id, crc, time, bytes }: EntryRef) {
+        let length = bytes.len();
         let (block, start) = if length >= OWN_BLOCK_BYTES {
-            self.own_blocks.push(payload.bytes);
+            self.own_blocks.push(Bytes::copy_from_slice(bytes));
             (self.own_blocks.len() - 1, None)
         } else {
             if self.open_block.len() + length > BLOCK_BYTES {
                 let next = Vec::with_capacity(BLOCK_BYTES);
                 self.full_blocks.push(std::mem::replace(&mut self.open_block, next));
             }
-            self.open_block.extend_from_slice(&payload.bytes);
+            self.open_block.extend_from_slice(bytes);
             (self.full_blocks.len(), Some((self.open_block.len() - length) as u16))
         };
-        let (crc, time) = (payload.crc, payload.time);
         self.slots.push(Slot { ledger, id, crc, time, length: length as u32, block: block as u32, start });
     }
 
@@ -96,7 +95,7 @@ impl FromIterator<Entry> for Arena {
     fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
         let mut arena = Self::default();
         for entry in entries {
-            arena.push(entry);
+            arena.push(entry.to_ref());
         }
         arena
     }

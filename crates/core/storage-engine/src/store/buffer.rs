@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledger::protocol::{EntryKey, Span};
-use ledger::{Entry, EntryId, Extent, LedgerId, Payload};
+use ledger::{EntryId, EntryRef, Extent, LedgerId, Payload};
 
 use crate::journal::{BatchNumber, SegmentId};
 use crate::store::archive::{Chunk, SpanRead, Tail};
@@ -44,7 +44,7 @@ impl Buffer {
         Self { is_partial: has_file, ..Self::default() }
     }
 
-    pub fn insert(&mut self, entry: Entry) {
+    pub fn insert(&mut self, entry: EntryRef) {
         self.bytes += Arena::cost(&entry);
         self.pinned_bytes += Arena::cost(&entry);
         self.arena.push(entry);
@@ -86,7 +86,7 @@ impl Buffer {
         }
         if !is_written {
             for slot in chunk.arena.slots() {
-                self.insert(chunk.arena.entry(slot));
+                self.insert(chunk.arena.entry(slot).to_ref());
             }
             for (ledger, _) in &chunk.confirmed_ends {
                 self.ledgers.entry(*ledger).or_default().is_unwritten = true;

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use ledger::{Entry, Extent, LedgerId};
+use ledger::{EntryRef, Extent, LedgerId};
 use rustc_hash::FxHashMap;
 
 use crate::journal::SegmentId;
@@ -70,7 +70,7 @@ impl Buffers {
         &mut self,
         archive: &Archive,
         key: Key,
-        entries: Vec<Entry>,
+        entries: &[EntryRef],
         confirmed_ends: &[(LedgerId, Extent)],
         segment: SegmentId,
     ) -> &mut Buffer {
@@ -81,7 +81,7 @@ impl Buffers {
             self.pins.insert(Pin { segment, key });
         }
         let before = buffer.bytes;
-        for entry in entries {
+        for &entry in entries {
             buffer.insert(entry);
         }
         for &(ledger, end) in confirmed_ends {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledger::protocol::{EntryKey, Read};
-use ledger::{ClusterId, Entry, Extent, LedgerId, Payload};
+use ledger::{ClusterId, Entry, EntryRef, Extent, LedgerId, Payload};
 
 pub(crate) use self::archive::{Archive, RangeSets, Tail, check_format};
 pub(crate) use self::arena::Arena;
@@ -53,10 +53,12 @@ impl Store {
         for (&key, ids) in &mut filed {
             *ids = self.archive.intact_among(disk, key, ids)?;
         }
-        for (key, mut entries, confirmed_ends) in records {
-            entries
-                .retain(|entry| !filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id)));
-            self.insert(key, entries, &confirmed_ends, segment, BatchNumber::default());
+        for (key, entries, confirmed_ends) in records {
+            let is_filed =
+                |entry: &EntryRef| filed[&key].get(&entry.ledger).is_some_and(|ids| ids.contains(&entry.id));
+            let unfiled: Vec<_> =
+                entries.iter().map(Entry::to_ref).filter(|entry| !is_filed(entry)).collect();
+            self.insert(key, &unfiled, &confirmed_ends, segment, BatchNumber::default());
         }
         Ok(())
     }
@@ -78,14 +80,13 @@ impl Store {
     pub fn insert(
         &mut self,
         key: Key,
-        entries: Vec<Entry>,
+        entries: &[EntryRef],
         confirmed_ends: &[(LedgerId, Extent)],
         segment: SegmentId,
         batch: BatchNumber,
     ) {
-        let has_entries = !entries.is_empty();
         let buffer = self.buffers.insert(&self.archive, key, entries, confirmed_ends, segment);
-        if has_entries {
+        if !entries.is_empty() {
             buffer.last_batch = batch;
         }
     }

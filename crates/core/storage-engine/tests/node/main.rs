@@ -3,6 +3,7 @@
 mod crashes;
 mod damage;
 mod disk;
+mod frames;
 mod full;
 mod known_failures;
 mod maintenance;

@@ -125,7 +125,7 @@ impl Rig {
             entries,
             confirmed_ends,
         };
-        self.send(Request::Append { incarnation: self.incarnation, appends: vec![append] });
+        self.send(Request::Append { incarnation: self.incarnation, appends: append.into() });
     }
 
     pub fn run_job(&mut self, index: usize) -> Result<(), Fatal> {

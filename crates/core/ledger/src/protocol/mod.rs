@@ -6,16 +6,20 @@
 //! Three things are the same in every version, so that builds which differ can say so: the frame's header, the
 //! start of a hello up to its version, and [`Reply::Unwelcome`].
 
+mod appends;
+mod encoding;
+
 use std::ops::Range;
 
-use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::appends::{Append, AppendRef, Appends, Heading};
+pub use self::encoding::put;
 use crate::id::Ticket;
 use crate::{
     ClusterId, Entry, EntryId, Epoch, Extent, GenerationId, Incarnation, Key, LedgerId, NodeName, Payload,
-    RollCallId, Seat, ShardId, Tenure,
+    Seat, ShardId, Tenure,
 };
 
 /// The version that a [`Hello`] names.
@@ -62,8 +66,8 @@ pub enum Request {
     Append {
         /// The run of the node that the generations' seats name. Any other run refuses the appends.
         incarnation: Incarnation,
-        /// In the order in which each shard's owner made them.
-        appends: Vec<Append>,
+        /// A node that cannot decode them takes none, and closes the connection.
+        appends: Appends,
     },
     /// Each read gets a [`ReadResult`]; a reply may hold any of them.
     Read(Vec<Read>),
@@ -145,29 +149,6 @@ pub enum Room {
     /// More than the reserve is free, so it takes everything.
     #[default]
     Ample,
-}
-
-/// The entries that one seat gets from a run of a shard's tickets. With no entries it is a barrier or a heartbeat,
-/// and waits for the disk only if it is the node's first news of its generation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Append {
-    /// The shard that is written.
-    pub shard: ShardId,
-    /// The sender's claim. It is used only to tell which owner is alive: fencing goes by the generation.
-    pub epoch: Epoch,
-    /// The open generation's number.
-    pub generation: GenerationId,
-    /// The open generation's tenure.
-    pub tenure: Tenure,
-    /// The roll call under which the generation was opened. It is left out once the seat has taken an append.
-    pub roll_call: Option<RollCallId>,
-    /// Echoed in the reply; it means nothing to the node.
-    pub tickets: Range<Ticket>,
-    /// A seat may get an entry twice, and may miss some.
-    pub entries: Vec<Entry>,
-    /// How far each ledger is confirmed, for those that have advanced. They keep a fence reply small, so the node
-    /// journals them, but it need not sync them.
-    pub confirmed_ends: Vec<(LedgerId, Extent)>,
 }
 
 /// A node's answer to one [`Append`]. All but the outcome is copied from it.
@@ -367,6 +348,12 @@ pub enum FrameError {
     Undecodable(String),
 }
 
+impl From<postcard::Error> for FrameError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Undecodable(error.to_string())
+    }
+}
+
 /// The body's length and its CRC32C, both little-endian.
 const HEADER_BYTES: usize = 8;
 
@@ -374,7 +361,7 @@ const HEADER_BYTES: usize = 8;
 pub fn encode(message: &impl Message, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    postcard::to_io(message, &mut *buffer).expect("writing to memory cannot fail");
+    put(message, buffer);
     let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
     header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
@@ -394,40 +381,11 @@ pub fn decode<M: Message>(buffer: &[u8]) -> Result<Option<(M, usize)>, FrameErro
     if let Some(version) = M::announced_version(body).filter(|&version| version != VERSION) {
         return Err(FrameError::Version(version));
     }
-    let mut reader = postcard::Deserializer::from_flavor(CappedSizeHint(Slice::new(body)));
-    let message = M::deserialize(&mut reader).map_err(|error| FrameError::Undecodable(error.to_string()))?;
-    if reader.finalize() != Ok(&[]) {
+    let (message, rest) = encoding::take(body)?;
+    if !rest.is_empty() {
         return Err(FrameError::Undecodable("bytes are left over".into()));
     }
     Ok(Some((message, HEADER_BYTES + length)))
-}
-
-/// Keeps the decoder from allocating a list at the length that the frame claims, which may be a lie. Room is made
-/// as the items arrive.
-struct CappedSizeHint<'a>(Slice<'a>);
-
-impl<'a> Flavor<'a> for CappedSizeHint<'a> {
-    type Remainder = &'a [u8];
-    type Source = &'a [u8];
-
-    #[inline]
-    fn pop(&mut self) -> postcard::Result<u8> {
-        self.0.pop()
-    }
-
-    #[inline]
-    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
-        self.0.try_take_n(count)
-    }
-
-    #[inline]
-    fn size_hint(&self) -> Option<usize> {
-        self.0.size_hint().map(|bytes_left| bytes_left.min(512))
-    }
-
-    fn finalize(self) -> postcard::Result<&'a [u8]> {
-        self.0.finalize()
-    }
 }
 
 #[cfg(test)]
@@ -448,11 +406,5 @@ mod tests {
         let decode_header = |length: usize| decode::<Request>(&(length as u64).to_le_bytes());
         assert!(matches!(decode_header(FRAME_BYTES_MAX), Ok(None)));
         assert!(matches!(decode_header(FRAME_BYTES_MAX + 1), Err(FrameError::TooLarge(_))));
-    }
-
-    #[test]
-    fn room_is_made_in_advance_for_no_more_items_than_could_follow_and_never_for_many() {
-        let hint = |bytes: &[u8]| CappedSizeHint(Slice::new(bytes)).size_hint();
-        assert_eq!([hint(&[0; 3]), hint(&[0; 10_000])], [Some(3), Some(512)]);
     }
 }
