@@ -353,9 +353,7 @@ impl Lane {
         match reply {
             Reply::Appended(replies) => {
                 for reply in replies {
-                    shards.with_log(reply.shard, cluster, out, |log, _, events| {
-                        log.on_appended(&node, reply, events)
-                    });
+                    shards.on_appended(&node, reply, cluster, out);
                 }
             }
             Reply::Read(results) => {

@@ -38,6 +38,11 @@ impl ShardTable {
         self.by_id.iter_mut().flatten().map(|owned| &mut **owned)
     }
 
+    /// For changes that leave a flush nothing to do, since this touches nothing.
+    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut OwnedShard> {
+        self.by_id.get_mut(shard.0 as usize)?.as_deref_mut()
+    }
+
     /// The shard, with a flush promised.
     #[inline]
     pub fn touch(&mut self, shard: ShardId) -> Option<&mut OwnedShard> {

@@ -86,6 +86,7 @@ pub struct Nodes {
     addressed: Vec<NodeName>,
     racks: Racks,
     connected: usize,
+    welcomes: u64,
     changed: bool,
 }
 
@@ -277,6 +278,11 @@ impl Nodes {
         self.connected
     }
 
+    /// How many write connections have ever been welcomed. Until it rises, no seat needs anything sent again.
+    pub(super) fn welcomes(&self) -> u64 {
+        self.welcomes
+    }
+
     /// Whether anything has changed that a shard might act on, since the last call.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.changed)
@@ -315,6 +321,7 @@ impl Nodes {
 
     /// The node has accepted a new write connection.
     pub fn welcomed(&mut self, welcome: Welcome) {
+        self.welcomes += 1;
         self.change(&welcome.seat.node.clone(), |node| {
             node.connection += 1;
             node.status = welcome.status;

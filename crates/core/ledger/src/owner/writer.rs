@@ -44,8 +44,8 @@ struct SeatProgress {
     /// The node's connection on which everything before `unsent` went out.
     connection: u64,
     unsent: Ticket,
-    /// Each append that awaits its reply, and when it left.
-    unanswered: VecDeque<(Range<Ticket>, Time)>,
+    /// Each append that awaits its reply, and when it left. Inline, since each pointer here is a miss of the cache.
+    unanswered: SmallVec<[(Range<Ticket>, Time); 2]>,
     /// It may lack confirmed entries. Only closing the generation lets it fetch them.
     has_holes: bool,
     /// It refused entries, and gets no more before the next heartbeat.
@@ -64,7 +64,9 @@ pub(super) struct Writer {
     /// The one under which the generation was opened.
     roll_call: RollCallId,
     replication: Replication,
-    progress: Vec<SeatProgress>,
+    progress: SmallVec<[SeatProgress; 3]>,
+    /// [`Nodes::welcomes`](super::Nodes::welcomes) at the last flush.
+    welcomes: u64,
     /// Unconfirmed tickets, from `first_pending` on. The lane bounds their bytes.
     pending: VecDeque<Pending>,
     first_pending: Ticket,
@@ -154,6 +156,11 @@ impl Writer {
         self.time = self.time.max(AppendTime(env.now.wall.0));
         let announce =
             self.heartbeat_due || self.confirmed.bytes - self.announced_bytes >= env.tuning.announce_bytes;
+        let has_new_link = std::mem::replace(&mut self.welcomes, env.nodes.welcomes()) != self.welcomes;
+        // Most flushes follow an ack or a reply. A seat that is resting is woken by a heartbeat.
+        if !announce && !has_new_link && self.never_sent == self.end() {
+            return;
+        }
         let confirmed_ends = if announce { self.take_unannounced() } else { Vec::new() };
         for seat in 0..self.progress.len() {
             let Some(place) = &self.generation.seats[seat] else { continue };
@@ -207,7 +214,7 @@ impl Writer {
             }
             self.progress[seat].unsent = heading.tickets.end;
             if wanted {
-                self.progress[seat].unanswered.push_back((heading.tickets.clone(), now));
+                self.progress[seat].unanswered.push((heading.tickets.clone(), now));
                 node.append(&heading, self.generation.key(self.shard), &entries, &[]);
             }
         }
@@ -305,7 +312,7 @@ impl Writer {
         self.heartbeat_due = true;
         for seat in 0..self.progress.len() {
             self.progress[seat].resting = false;
-            let Some(&(_, sent)) = self.progress[seat].unanswered.front() else { continue };
+            let Some(&(_, sent)) = self.progress[seat].unanswered.first() else { continue };
             let Some(place) = &self.generation.seats[seat] else { continue };
             if env.now.time - sent >= env.timeouts.slow() && self.seat_health(seat, env) != Health::Down {
                 env.nodes.mark_slow(&place.node, env.now.time);
