@@ -49,6 +49,11 @@ impl Gathering {
         }
     }
 
+    /// Whether a timer is running, at whose end the output will be written.
+    pub fn is_waiting(&self) -> bool {
+        self.has_timer
+    }
+
     /// Notes the end of the timer that [`Gather::StartTimer`] asked for.
     pub fn timer_ended(&mut self) {
         self.has_timer = false;

@@ -273,8 +273,10 @@ impl<T> Network<T> {
         }
         connection.reading.ended |= event.is_read_closed() || event.is_error();
         connection.reading.arrived |= event.is_readable() || connection.reading.ended;
-        if event.is_writable() {
-            connection.output.blocked = false;
+        // Every event of a socket that has room says that it is writable, so each ack would end the gathering.
+        if event.is_writable()
+            && (mem::take(&mut connection.output.blocked) || !connection.output.gathering.is_waiting())
+        {
             self.queue_write(id);
         }
         self.queue_read(id);
