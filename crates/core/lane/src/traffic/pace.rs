@@ -44,7 +44,7 @@ pub struct Pacing {
 
 impl Default for Pacing {
     fn default() -> Self {
-        Self { turn_micros: 4000, delivery_micros: 11_000, busy_requests_per_second: 5000 }
+        Self { turn_micros: 4000, delivery_micros: 8000, busy_requests_per_second: 5000 }
     }
 }
 
