@@ -31,6 +31,8 @@ const POLL: Duration = Duration::from_millis(25);
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After an election, takeovers and rolls wait for about this long more.
 const VOUCH_EVERY: Duration = Duration::from_millis(50);
+/// While the term that is vouched for lasts, only readiness needs a read that goes to a quorum.
+const PROVE_QUORUM_EVERY: Duration = Duration::from_millis(500);
 /// A disk on which etcd has failed is tried again, unless it is to blame and the others have let it rejoin by then.
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
@@ -433,9 +435,13 @@ async fn monitor(
         state.facts().is_unbroken = is_begun;
     }
     tracing::info!(cluster = %settings.id, "serving on {}", config.listen);
+    // The term that was last found to be vouched for, and when to look again all the same.
+    let mut proven = None;
     loop {
+        let mut term = None;
         match local.call(|mut etcd| async move { etcd.status().await }).await {
             Ok(status) => {
+                term = (status.leader() != 0).then_some(status.raft_term());
                 let mut facts = state.facts();
                 facts.leader = status.header().is_some_and(|header| status.leader() == header.member_id());
                 facts.database_bytes = status.db_size() as u64;
@@ -446,7 +452,14 @@ async fn monitor(
             // A member that is silent may be frozen, and still lead when it wakes.
             Err(_) => {}
         }
+        if proven.is_some_and(|(vouched, until)| term == Some(vouched) && Instant::now() < until) {
+            sleep(VOUCH_EVERY).await;
+            continue;
+        }
         let vouched = roll_call::vouch(local, &config.name, config.members.len()).await;
+        proven = term
+            .filter(|_| matches!(vouched, Ok(true)))
+            .map(|term| (term, Instant::now() + PROVE_QUORUM_EVERY));
         state.facts().waiting_for = match vouched {
             Ok(true) => None,
             // etcd has a quorum, but no shard can change hands, and nothing else would raise an alert.
