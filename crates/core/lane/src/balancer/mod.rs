@@ -8,6 +8,7 @@ mod plan;
 mod rates;
 mod tolerance;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledger::meta::{MetaReply, MetaRequest, Move, ShardLoad};
@@ -30,6 +31,8 @@ const READ_DELAY_MILLIS: u64 = PERIOD_MILLIS / 5;
 const PLAN_INTERVAL: Duration = Duration::from_millis(2 * READ_DELAY_MILLIS);
 /// An imbalance must last through three measurements, because a burst or a draining queue is soon over.
 const PATIENCE: Duration = Duration::from_millis(2 * PERIOD_MILLIS).saturating_add(PLAN_INTERVAL);
+/// Brokers that start together have all joined once none has for this long.
+const JOINING: Duration = Duration::from_millis(500);
 /// A plan that has not been carried out in this time is replaced.
 const PLAN_LASTS: Duration = Duration::from_millis(3 * PERIOD_MILLIS);
 /// An overload that lasts for longer is the new state of things, and moves may be its cure.
@@ -49,6 +52,7 @@ pub struct Balancer {
     read_period: Option<u64>,
     /// `None` until the first answer: a broker that has just become the balancer must not go by the number of shards.
     rates: Option<Rates>,
+    planned_at: Time,
     next_plan: Time,
     plan_expires: Time,
     uneven_since: Option<Time>,
@@ -65,6 +69,7 @@ impl Balancer {
             published_any: false,
             read_period: None,
             rates: None,
+            planned_at: now.time,
             next_plan: now.time,
             plan_expires: now.time + PLAN_LASTS,
             uneven_since: None,
@@ -136,20 +141,34 @@ impl Balancer {
         self.uneven_since = None;
     }
 
+    /// Whether most brokers have no shard, and have only now finished joining. After a power cut the first to start has
+    /// taken everything, and may not be able to serve it.
+    fn has_crowd_joined(&self, directory: &Directory, now: Time) -> bool {
+        let settled_at = directory.available().map(|(_, member)| member.since + JOINING).max();
+        settled_at.is_some_and(|at| self.planned_at < at && at <= now) && {
+            let owners =
+                directory.shards().filter_map(|(_, known)| directory.member(&known.record.value.owner));
+            let owners: BTreeSet<_> = owners.map(|owner| &owner.name).collect();
+            2 * owners.len() < directory.available().count()
+        }
+    }
+
     fn plan(&mut self, directory: &Directory, env: &mut Env) {
         let now = env.now.time;
         let has_pending = directory.moves.iter().any(|step| directory.is_pending(step));
-        let is_due = now >= self.next_plan && (!has_pending || now >= self.plan_expires);
+        let is_urgent = self.has_crowd_joined(directory, now);
+        let is_due = is_urgent || (now >= self.next_plan && (!has_pending || now >= self.plan_expires));
         let Some(rates) = self.rates.as_ref().filter(|_| is_due) else { return };
-        self.next_plan = now + PLAN_INTERVAL;
+        (self.planned_at, self.next_plan) = (now, now + PLAN_INTERVAL);
         // The rates then show which shards the disks happened to serve, and a takeover would wait in their queues.
-        if env.nodes.behind(DISKS_REST, now) >= env.replication.ack_quorum() {
+        if env.nodes.behind(DISKS_REST, now) >= env.replication.ack_quorum() && !is_urgent {
             self.uneven_since = None;
             return;
         }
         let costs = costs(rates, directory, now);
         // A broker without any shard has just joined or come back, and that is no passing burst.
         let patience = if costs.values().any(Vec::is_empty) { PLAN_INTERVAL } else { PATIENCE };
+        let patience = if is_urgent { Duration::ZERO } else { patience };
         let slack = self.tolerance.slack(&costs, now, PATIENCE);
         // An imbalance that has been noticed is followed up by the same measure.
         let slack = if self.uneven_since.is_some() || has_pending { 0.0 } else { slack };
@@ -194,13 +213,13 @@ mod tests {
 
     use super::*;
 
-    /// The second at which shards are first moved to a broker that has none, if these nodes are behind for a minute.
-    fn first_move(behind: &[&str]) -> Option<u64> {
+    /// The second at which shards are first moved to the brokers that have none, if these nodes are behind for a minute.
+    fn first_move(empty: &[&str], behind: &[&str]) -> Option<u64> {
         let (now, incarnation) = (Now::default(), Incarnation(1));
         let mut env = Env::new(now, Default::default(), Default::default(), Default::default(), 0);
         let owner = Owner { name: "full".into(), incarnation };
         let mut directory = Directory::new(owner.clone(), 8, Duration::ZERO);
-        for name in ["empty", "full"] {
+        for &name in empty.iter().chain(&["full"]) {
             let (host, build) = (name.into(), "".into());
             let record = BrokerRecord {
                 incarnation,
@@ -249,9 +268,12 @@ mod tests {
 
     #[test]
     fn no_shard_is_moved_while_so_many_disks_are_behind_that_they_hold_up_publishes() {
-        assert_eq!(
-            [first_move(&[]), first_move(&["a"]), first_move(&["a", "b"])],
-            [Some(2), Some(2), Some(92)]
-        );
+        let first_moves = [&[][..], &["a"], &["a", "b"]].map(|behind| first_move(&["empty"], behind));
+        assert_eq!(first_moves, [Some(2), Some(2), Some(92)]);
+    }
+
+    #[test]
+    fn a_broker_that_started_before_most_of_the_others_is_relieved_at_once() {
+        assert_eq!([&[][..], &["a", "b"]].map(|behind| first_move(&["late", "later"], behind)), [Some(1); 2]);
     }
 }
