@@ -120,6 +120,27 @@ def second_zone(folder):
         return is_verified and stuck == 0, f"{stuck} shards are stuck; the load is verified: {is_verified}"
 
 
+def zone_after_zone(folder):
+    """A whole zone falls silent, with its etcd member, and is later started again. Then so does each of the others."""
+    with Stage(folder, SMALL_JOURNAL, brokers=6, storage=6, meta=3, racks=3, shards=256) as stage:
+        stage.up()
+        require(publish(stage, "first", 60) == TOPICS, "the first publishes failed")
+        for number in range(3):
+            lost = zone(stage, number)
+            others = [name for name in stage.names() if name not in lost]
+            stage.cut(lost, others)
+            stage.kill(*lost)
+            stage.url = stage.url_of(*(name for name in others if name.startswith("broker")))
+            if (served := publish(stage, number, 60)) != TOPICS:
+                return False, f"without zone {number}, only {len(served)} of 24 topics were served"
+            stage.heal()
+            stage.start(*lost)
+            require(wait_until(stage.ready, 90), f"zone {number} did not get ready")
+            time.sleep(ROLLED_WITHIN)
+        whole = [it for it in TOPICS if client(stage, "consume", it, "-n", 4, seconds=30)[1].split() == ["first", "0", "1", "2"]]
+        return whole == TOPICS and verifies(stage), f"{len(whole)} of 24 topics are whole; {operate(stage, 'cluster verify')[1]}"
+
+
 def lose_a_zone_of_full_disks(folder, racks, repair_after_seconds):
     """Disks are over two thirds full when a zone dies. Once repair has done all that it will, publishes must go on."""
     sizes = f"storage:capacity_bytes={120 * MIB}", f"storage:reserve_bytes={4 * MIB}", f"storage:journal_bytes={8 * MIB}"
@@ -228,6 +249,6 @@ def own_zone(folder):
 
 
 CASES = by_name(
-    after_restart, after_outage, striped, second_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
+    after_restart, after_outage, striped, second_zone, zone_after_zone, zone_full, zone_full_for_long, zone_full_of_four, labelled_late, last_of_its_rack,
     own_zone,
 )

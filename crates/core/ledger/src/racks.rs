@@ -64,9 +64,9 @@ impl Racks {
         self.sizes.len()
     }
 
-    /// How many nodes name no rack.
-    pub fn unlabelled(&self) -> usize {
-        self.unlabelled
+    /// Their names, each with how many nodes it has.
+    pub fn sizes(&self) -> &BTreeMap<SmolStr, usize> {
+        &self.sizes
     }
 
     /// How many seats of a write set one rack may have, if the cluster can be promised to outlive a rack.
@@ -182,6 +182,11 @@ impl Spread {
     }
 }
 
+/// The rack that a setting names. A blank one, as a template leaves it, names none, and stray spaces make no new one.
+pub fn named(setting: Option<&str>) -> Option<SmolStr> {
+    setting.map(str::trim).filter(|name| !name.is_empty()).map(Into::into)
+}
+
 /// Whether traffic between nodes in these racks is known to leave one, for which clouds charge.
 pub fn are_apart(one: Rack, other: Rack) -> bool {
     one.zip(other).is_some_and(|(one, other)| one != other)
@@ -199,4 +204,16 @@ pub(crate) fn distinct<'a>(nodes: impl IntoIterator<Item = Rack<'a>>, enough: us
         }
     }
     seen.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blanks_make_no_third_rack() {
+        let names = [Some("a"), Some("a\r"), Some(" b"), Some("b"), Some(""), None].map(named);
+        let racks: Racks = names.iter().map(Option::as_ref).collect();
+        assert_eq!((racks.count(), racks.limit(Replication::default())), (2, None));
+    }
 }

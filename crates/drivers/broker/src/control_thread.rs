@@ -113,7 +113,7 @@ async fn start(
         http_port,
         leaving: false,
         build: transport::build::commit().into(),
-        rack: config.rack.as_deref().map(Into::into),
+        rack: ledger::racks::named(config.rack.as_deref()),
     };
     let watched = Arc::clone(overview);
     let membership = client.join(config.name.clone(), record, move || !watched.has_hung_lane()).await?;

@@ -122,7 +122,7 @@ async fn serve(
         http_port,
         disk: seat.disk,
         incarnation: seat.incarnation,
-        rack: config.rack.as_deref().map(Into::into),
+        rack: ledger::racks::named(config.rack.as_deref()),
         state: StorageState::Active,
         standing: Standing::default(),
     };

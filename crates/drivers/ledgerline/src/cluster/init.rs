@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use ledger::Replication;
-use ledger::racks::{RACKS_MIN, Racks};
+use ledger::racks::{self, RACKS_MIN, Racks};
 use toml::{Table, Value};
 use transport::Host;
 
@@ -186,7 +186,7 @@ impl Args {
     fn check_racks(&self, layout: &Layout, configs: &[Table], exists: bool) -> Result<()> {
         let replication = Replication::new(self.seats, self.write_quorum, self.ack_quorum)?;
         let storage = layout.places.iter().zip(configs).filter(|(place, _)| place.role == Role::Storage);
-        let names: Vec<_> = storage.map(|(_, config)| Some(config.get("rack")?.as_str()?.into())).collect();
+        let names: Vec<_> = storage.map(|(_, config)| racks::named(config.get("rack")?.as_str())).collect();
         let racks: Racks = names.iter().map(Option::as_ref).collect();
         let seats = replication.seats();
         let problem = match racks.shortfall(replication) {

@@ -52,13 +52,13 @@ impl<'a> Layout<'a> {
     }
 
     fn describe(&self) {
+        if self.racks.count() > 0 {
+            let sizes = self.racks.sizes().iter().map(|(rack, size)| format!("{size} in {rack}"));
+            println!("Active storage nodes: {}.", listed(sizes));
+        }
         if let Some(shortfall) = self.racks.shortfall(self.replication) {
             return println!("{shortfall}.");
         }
-        println!(
-            "The storage nodes are in {} racks, so the cluster can outlive any one.",
-            self.racks.count()
-        );
         let active = self.nodes.iter().filter(|(_, node)| node.state == StorageState::Active);
         let unlabelled = listed(active.filter(|(_, node)| node.rack.is_none()).map(|(name, _)| name));
         if !unlabelled.is_empty() {
