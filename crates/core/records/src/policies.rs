@@ -32,6 +32,9 @@ pub fn bytes_of(notes: &Notes) -> usize {
 /// A namespace's settings, other than its retention. One without a record has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policies {
+    // It drops what a restarted application sends again, which resends' bytes cannot show; its cost was not measured.
+    // It is off by default because it also drops a new message whose ID does not rise. Turn it on where producers have
+    // names and choose rising IDs. See journal/deduplication.md.
     /// Whether Pulsar's rule by sequence number applies. Resends are recognised by their bytes in any case.
     pub deduplication: Option<bool>,
     /// `None` if nobody has set it; see [`Self::auto_creation`].
@@ -40,6 +43,8 @@ pub struct Policies {
     pub compatibility: Option<Compatibility>,
     /// The quorums that an administrator asked for. The cluster's own are at least as large.
     pub persistence: Option<Replication>,
+    // It keeps a forgetful producer's plain text off the disks. It is off by default because it refuses every producer
+    // that has no keys, and all of Go's. Turn it on where all producers encrypt. See journal/refusals.md.
     /// Whether producers must encrypt their messages, so that no plain text is stored.
     pub encryption_required: bool,
 }

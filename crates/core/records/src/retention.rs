@@ -14,14 +14,21 @@ pub const LIMITS_LEASE_AT_MOST: Duration = LIMITS_LEASE.saturating_add(LIMITS_LE
 /// How long a namespace's or a topic's messages are kept. The default keeps everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
+    // These two give space back: within 10 s of being set, in one trial. They are off by default because what they
+    // delete cannot be replayed. Set one in every namespace whose disks would otherwise fill. See
+    // journal/retention.md.
     /// Messages that every subscription has acked may go at this age...
     pub age_seconds: Option<u64>,
     /// ...or when their topic holds more than this.
     pub bytes: Option<u64>,
+    // It bounds what a stuck subscription can leave unacked. It is off by default because it drops unacked messages,
+    // or stops producers. Set it where that is better than full disks. See journal/one-backlog.md.
     /// How far a subscription may lag.
     pub backlog_bytes: Option<u64>,
     /// What happens to a subscription that lags by more.
     pub backlog_policy: BacklogPolicy,
+    // It spares consumers stale messages. It is off by default because it drops unacked ones. Set it where a late
+    // message is worthless, as a position is. See journal/append-time.md.
     /// Messages count as acked by every subscription at this age.
     pub ttl_seconds: Option<u64>,
     /// In a topic's own record, what replaces its namespace's [`Policies::deduplication`](crate::Policies).

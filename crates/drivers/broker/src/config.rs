@@ -32,12 +32,16 @@ pub struct Config {
     pub advertise: transport::Host,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
+    // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
+    // own name at a node. Add a name when a request is refused for it. See journal/web-pages.md.
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
     /// The client URLs of the etcd members.
     #[schemars(with = "Vec<String>")]
     pub etcd: metadata::Location,
+    // It keeps reads within a zone, and puts successors in other zones. It is unset by default because only the
+    // operator knows which machines fail together. Set it wherever the storage nodes have racks. See journal/racks.md.
     /// The `rack` of the storage nodes with which it may fail. It reads from those, and brokers in other racks are the
     /// first to take over from it.
     pub rack: Option<String>,

@@ -29,6 +29,8 @@ pub struct Config {
     pub advertise: Option<Host>,
     /// The address on which it serves `/ready` and `/metrics`, and answers the other members' supervisors.
     pub http: SocketAddr,
+    // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
+    // own name at a node. Add a name when a request is refused for it. See journal/web-pages.md.
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
@@ -39,12 +41,20 @@ pub struct Config {
     pub members: BTreeMap<String, String>,
     /// The etcd program to run. By default `etcd` and `etcd-3.N` are searched for, and a new cluster takes the newest.
     pub etcd_binary: Option<PathBuf>,
+    // It brings a quorum back when members are gone for good. It is off by default because it loses metadata if this
+    // disk is old: 100 of 200 acknowledged keys in a trial. Give it only when `/ready` suggests it and the other disks
+    // cannot return. See journal/etcd-members.md.
     /// When members are gone for good, the value that a waiting member's `/ready` suggests. It is good for one start.
     #[schemars(with = "Option<String>")]
     pub recover: Option<Recover>,
+    // It lets a copy be read without its passing for the member. It is off by default because the directory can never
+    // be a member's again. Turn it on to import shards, or to rehearse a restore. See journal/power-cuts.md.
     /// Whether the directory is a copy of a member's. It is then served as a store of its own, which reaches no member.
     #[serde(default)]
     pub copy: bool,
+    // Raising it lets shards open after a power cut although several nodes stay down; the time saved was not measured.
+    // It is off by default because those nodes may be the only ones that could show a restore. Raise it in a cluster
+    // so large that two nodes are often down. See journal/roll-call.md.
     /// How many storage nodes may be down at the roll call that follows a cold start of etcd. Any number below the ack
     /// quorum means one less than it. With more, topics may lack acknowledged messages after a restore of etcd.
     #[serde(default)]

@@ -20,6 +20,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the lines of an etcd that has ended may take to arrive.
 const LOG_TIMEOUT: Duration = Duration::from_secs(1);
 
+// Set to `true`, it lets scripts reach etcd by plain HTTP. It is off by default because any web page could then
+// rewrite the metadata. Turn it on only to debug, on a machine without a browser. See journal/web-pages.md.
 const GATEWAY: &str = "ETCD_ENABLE_GRPC_GATEWAY";
 /// The only variables of etcd's that are passed on. Without the second, 3.4 does not run on ARM.
 const PASSED_ON: [&str; 2] = [GATEWAY, "ETCD_UNSUPPORTED_ARCH"];

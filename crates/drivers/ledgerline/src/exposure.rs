@@ -18,8 +18,14 @@ const ADDRESS_KEYS: [&str; 3] = ["listen", "http", "peer_listen"];
 
 #[derive(Deserialize, JsonSchema)]
 pub struct Exposure {
+    // It keeps strangers out. It is off by default because only the operator can make the certificates, and without
+    // them a node stays on loopback. Turn it on for any node that others can reach. In the first version it cost 21 to
+    // 32% more CPU for each message. See journal/security.md.
     /// This host's folder from `ledgerline security init`. It turns on TLS and authentication on every port.
     credentials: Option<PathBuf>,
+    // It spares the making of certificates. It is off by default because anyone who reaches the node can then read or
+    // fence its ledgers. Turn it on only on a trusted network, or in a container for tests. See
+    // journal/off-by-default.md.
     /// Whether the node may listen beyond loopback without credentials.
     #[serde(default)]
     insecure: bool,

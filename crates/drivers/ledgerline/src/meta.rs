@@ -34,6 +34,8 @@ pub struct Args {
     #[arg(long)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     copy: bool,
+    // It lets this build open an earlier one's data. Turn it on once, when a member refuses its directory and names
+    // this flag.
     /// Convert what an earlier build has stored, move to the newest etcd that is installed, and serve as usual.
     ///
     /// Stop every node first, and give it to each member.

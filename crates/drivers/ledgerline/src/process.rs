@@ -24,6 +24,8 @@ fn log_to_stderr() {
     }
 }
 
+// JSON gives a collector fields to index; its cost was not measured. It is off by default because a first log is read
+// in a terminal. Turn it on where logs are collected. See journal/off-by-default.md.
 fn logs_as_json() -> bool {
     std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|format| format == "json")
 }

@@ -36,6 +36,8 @@ pub struct Args {
     /// Where to serve HTTP.
     #[arg(long, value_name = "PORT", default_value_t = 8080, value_parser = clap::value_parser!(u16).range(1..))]
     http_port: u16,
+    // It makes the ports reachable from outside. It is off by default because they then take anyone. Turn it on in a
+    // container. See journal/off-by-default.md.
     /// Serve every address of this machine, as a container must, and let anyone in. By default only loopback is served.
     #[arg(long)]
     insecure: bool,

@@ -29,6 +29,8 @@ pub struct Config {
     pub advertise: transport::Host,
     /// The address on which it serves `/ready`, `/caught-up` and `/metrics`.
     pub http: SocketAddr,
+    // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
+    // own name at a node. Add a name when a request is refused for it. See journal/web-pages.md.
     /// Further host names by which the HTTP port is reached.
     #[serde(default)]
     pub allowed_hosts: Vec<String>,
@@ -37,6 +39,8 @@ pub struct Config {
     pub etcd: metadata::Location,
     /// The directory in which the node keeps all its data. It is created if need be, and locked while the node runs.
     pub data_dir: PathBuf,
+    // It lets the cluster outlive a whole zone. It is unset by default because only the operator knows which machines
+    // fail together. Set it on every node if there are three zones or more. See journal/racks.md.
     /// Give nodes that may fail together, such as those of one zone, the same rack. With three or more, the cluster
     /// outlives any one, and a node that names none gets no seats.
     pub rack: Option<String>,
@@ -45,6 +49,8 @@ pub struct Config {
     /// caches indexes. The rest is left for connections, reads and repair, which are not counted against it.
     #[serde_inline_default(MEMORY_BYTES_DEFAULT)]
     memory_bytes: u64,
+    // It leaves room for other programs; nothing was measured. It is unset by default because a node should have a
+    // file system to itself. Set it where one must be shared. See journal/off-by-default.md.
     /// The most that the node may store, its journal included. By default the file system is the limit.
     capacity_bytes: Option<u64>,
     /// With less free space than this, the node takes no new messages. It keeps that space for acks and recovery.
