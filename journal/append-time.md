@@ -1,7 +1,7 @@
 # The broker's time in each entry
 
 **Verdict: the ledger's writer dates each entry as it first leaves for the seats, and storage keeps that time. A receipt under a time to live waits for nothing, unless it is late. This stands.**
-`cargo test -p pulsar clocks::` shows it. [The timeline](stored-time.md) still answers every question about times without a read.
+`cargo test -p pulsar clocks::` and the cases of `expiry` show it. [The timeline](stored-time.md) still answers every question about times without a read.
 
 ## The problem
 

@@ -31,7 +31,8 @@ A trickle never lets the open ledger expire whole, and never reaches the 1 MiB t
 Rolling for less would cost each of 1,024 quiet shards a record in etcd every 30 s.
 
 A topic's *start* now moves to the offset that its timeline calls expired, as far as every subscription has acked. That is one record of a few bytes, at most once for each span of the timeline.
-With a message every 5 s under that limit, none stays for over 75 s (`trims.rs` in `pulsar`'s tests). The bytes still go at the next roll, so this does not shorten their time on the disks.
+With a message every 5 s under that limit, none stays for over 75 s (`trims.rs` in `pulsar`'s tests). On real processes, under a limit of 10 s, the oldest message was 11 s old after 45 s; at `dafac1f` all were still there (`expiry/quiet-topic-keeps-its-retention`, one run each).
+The bytes still go at the next roll, so this does not shorten their time on the disks.
 
 - The ledger keeps its base, so IDs do not change, and a resend of a hidden entry still gets its ID.
 - Only messages that cross ledgers have their beginnings recorded. So while any early chunk is left, the start moves only to the end of the last whole message.

@@ -6,4 +6,4 @@
 
 **Fix.** The crossing of a topic's last message holds until the topic's start has passed that message, or another follows it. To hold every crossing would never free a topic whose every ledger ends in mid-message.
 
-**Test.** `retention_leaves_all_of_a_topics_last_message_or_none`.
+**Test.** `retention_leaves_all_of_a_topics_last_message_or_none`, and the case `expiry/last-message-crosses-a-roll`.

@@ -1,0 +1,115 @@
+"""Cases about when messages go: a time to live across an outage, and retention inside a ledger."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pulsar
+import servers
+import wire
+from harness import CONTROL, require
+from subscribers import TOPIC, Cluster, drain, on_a_site
+
+SECONDS = 180
+CASES = {}
+case = on_a_site(CASES)
+TTL, TTL_SECONDS = "namespaces/public/default/messageTTL", 6
+
+
+def subscribe(cluster):
+    return cluster.python_client().subscribe(TOPIC, "billing", initial_position=pulsar.InitialPosition.Earliest)
+
+
+def received(cluster):
+    consumer, texts = subscribe(cluster), []
+    with contextlib.suppress(pulsar.Timeout):
+        while True:
+            texts.append(consumer.receive(3000).data().decode())
+    return texts
+
+
+def outage(cluster, owner):
+    """The owner dies, and no other broker runs until the time to live has passed."""
+    others = [name for name in cluster.named("broker") if name != owner]
+    cluster.tell(others, signal.SIGSTOP)
+    cluster.end(owner)
+    cluster.tell(cluster.named("storage"), signal.SIGCONT)
+    time.sleep(TTL_SECONDS + 2)
+    cluster.tell(others, signal.SIGCONT)
+
+
+@case
+def limit_is_set_after_a_crash(site):
+    """A broker dies just after a receipt, and a time to live is first set afterwards. Control: it dies a second later."""
+    cluster = Cluster(site)
+    subscribe(cluster).close()
+    owner = cluster.owner()
+    cluster.publish(["scan"])
+    time.sleep(CONTROL)
+    outage(cluster, owner)
+    # A broker refuses what may have waited for it while it stood still.
+    is_set = lambda: cluster.http("POST", f"/admin/v2/{TTL}", TTL_SECONDS)[0] == 204
+    servers.wait_until(is_set, 30, "the time to live to be set")
+    texts = received(cluster)
+    return not texts, f"of a message that had outlived the limit, the subscription got {texts}"
+
+
+@case
+def first_receipt_after_a_long_outage(site):
+    """A message is on the disks, but is first acknowledged after an outage longer than its time to live. Control: it is not sent before."""
+    cluster = Cluster(site)
+    cluster.admin("POST", TTL, TTL_SECONDS)
+    subscribe(cluster).close()
+    owner, send = cluster.owner(), wire.message("truck", 0, b"scan")
+    connection, _ = cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC, "truck"))
+    cluster.tell(cluster.named("storage"), signal.SIGSTOP)
+    if not CONTROL:
+        connection.write(send)
+    time.sleep(0.3)
+    outage(cluster, owner)
+    connection, _ = cluster.attach(TOPIC, lambda connection: connection.attach(TOPIC, "truck", 1))
+    stored = cluster.python_client().create_reader(TOPIC, pulsar.MessageId.earliest).has_message_available()
+    require(CONTROL or stored, "the message was not recovered")
+    connection.write(send)
+    require(connection.read().kind == wire.SEND_RECEIPT, "the resend got no receipt")
+    texts = received(cluster)
+    return texts == ["scan"], f"of a message that had just been acknowledged, the subscription got {texts}"
+
+
+@case
+def quiet_topic_keeps_its_retention(site):
+    """A message comes each second, under an age limit of 10 s. Control: under none, all stay."""
+    cluster = Cluster(site)
+    if not CONTROL:
+        servers.ledgerline("retention", "set", "--dir", site.folder / "cluster", "public/default", "--age", "10s")
+    client = cluster.python_client()
+    producer, sent = client.create_producer(TOPIC), []
+    for number in range(45):
+        sent.append(time.monotonic())
+        producer.send(str(number).encode())
+        time.sleep(1)
+    opened = time.monotonic()
+    reader = client.create_reader(TOPIC, pulsar.MessageId.earliest)
+    answered = time.monotonic()
+    numbers = [int(text) for text in drain(reader, 2)]
+    require(numbers and numbers == list(range(numbers[0], 45)), f"it read {numbers}")
+    keeps_the_young = numbers[0] == 0 or answered - sent[numbers[0] - 1] >= 10
+    age = opened - sent[numbers[0]]
+    return keeps_the_young and (age > 20) == CONTROL, f"the oldest message was {age:.0f} s old"
+
+
+@case
+def last_message_crosses_a_roll(site):
+    """A topic's only message crosses a roll, under a size limit that is smaller than it. Control: under none."""
+    cluster = Cluster(site, "--set", f"broker:roll_bytes={16 << 20}")
+    if not CONTROL:
+        cluster.admin("POST", "namespaces/public/default/retention", {"retentionTimeInMinutes": -1, "retentionSizeInMB": 4})
+    client, payload = cluster.python_client(), os.urandom(40 << 20)
+    client.create_producer(TOPIC, batching_enabled=False, chunking_enabled=True).send(payload)
+    time.sleep(12)  # Retention has looked at the topic twice.
+    reader = client.create_reader(TOPIC, pulsar.MessageId.earliest)
+    is_available, is_read = reader.has_message_available(), False
+    with contextlib.suppress(pulsar.Timeout):
+        is_read = reader.read_next(20_000).data() == payload
+    return is_available and is_read, f"has_message_available was {is_available}, and the message was read: {is_read}"
