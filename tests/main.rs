@@ -17,6 +17,7 @@ mod scenarios {
     mod deduplication;
     mod deletion;
     mod disk_faults;
+    mod door;
     mod example;
     mod formats;
     mod hostile;

@@ -96,8 +96,9 @@ impl Cluster {
     /// A broker is ready with links to an ack quorum. A generation that it opened then would lack a seat, and soon roll.
     fn await_links(&self, storage_nodes: usize) {
         for broker in self.nodes("broker") {
-            // Each lane has a port, and one more is for HTTP.
-            let links = storage_nodes * (broker.ports.len() - 1);
+            // The lanes' ports follow each other. After them come the door's, if there is one, and that for HTTP.
+            let ports = broker.ports[..broker.ports.len() - 1].iter().zip(broker.ports[0]..);
+            let links = storage_nodes * ports.filter(|(port, next)| *port == next).count();
             eventually(&format!("{} is linked to every storage node", broker.name), || {
                 self.metric(&broker.name, "ledgerline_broker_storage_links") >= links as f64
             });

@@ -98,6 +98,13 @@ def java_sorts_slowly_at_a_crash(site):
 
 
 @case
+def java_sorts_slowly_at_a_crash_behind_doors(site):
+    """The client cannot be sent on to the new owner, which alone knows that its lookup must wait."""
+    cluster = Cluster(site, "--doors")
+    return java(cluster, "sorts-slowly", move=lambda: cluster.end(cluster.owner()))
+
+
+@case
 def java_sorts_slowly_at_an_unload(site):
     cluster = Cluster(site)
     return java(cluster, "sorts-slowly", move=cluster.unload)

@@ -6,4 +6,5 @@
 #![warn(missing_docs)]
 
 pub mod aside;
+pub mod deserted;
 pub mod lease;

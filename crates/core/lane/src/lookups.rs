@@ -8,6 +8,7 @@
 //! that does not serve, it searches down the order of succession, which all brokers agree on. The last one holds it.
 
 mod after_a_crash;
+mod through_a_door;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,8 @@ use ledger::{NodeName, ShardId, Time};
 use records::TopicName;
 use topics::ClientId;
 
-use self::after_a_crash::{Caution, caution};
+pub use self::after_a_crash::{Caution, caution};
+pub use self::through_a_door::Doors;
 use crate::cluster::Cluster;
 use crate::directory::Member;
 use crate::port::{Destination, Protocol, Referral, Response};
@@ -46,6 +48,7 @@ pub struct Lookups {
     waiting: Vec<(Lookup, TopicName, ShardId, Charge)>,
     /// The client that was last told to attach at each broker, and when.
     referred: BTreeMap<NodeName, (ClientId, Time)>,
+    pub doors: Doors,
 }
 
 impl Lookups {
@@ -58,7 +61,7 @@ impl Lookups {
         out: &mut impl Protocol,
     ) {
         let shard = cluster.shard_of(topic);
-        if let Some(found) = destination(lookup, topic, shard, shards, cluster) {
+        if let Some(found) = destination(lookup, topic, shard, &mut self.doors, shards, cluster) {
             self.refer(lookup, shard, found, cluster, out);
             return;
         }
@@ -71,7 +74,7 @@ impl Lookups {
     pub fn retry(&mut self, shards: &Shards, cluster: &Cluster, out: &mut impl Protocol) {
         self.referred.retain(|_, (_, at)| cluster.env.now.time - *at < REFERRAL_LASTS);
         for (lookup, topic, shard, charge) in std::mem::take(&mut self.waiting) {
-            match destination(lookup, &topic, shard, shards, cluster) {
+            match destination(lookup, &topic, shard, &mut self.doors, shards, cluster) {
                 Some(found) => self.refer(lookup, shard, found, cluster, out),
                 None if lookup.until <= cluster.env.now.time => {
                     lookup.answer(Err("the topic has no owner yet; try again".into()), out);
@@ -79,6 +82,7 @@ impl Lookups {
                 None => self.waiting.push((lookup, topic, shard, charge)),
             }
         }
+        self.doors.forget_old_answers(cluster.env.now.time);
     }
 
     /// The brokers to which clients have just been sent. A caller that has hung up only wanted to know.
@@ -98,7 +102,12 @@ impl Lookups {
         if referral == Referral::Final {
             self.referred.insert(broker.name.clone(), (lookup.client, cluster.env.now.time));
         }
-        lookup.answer(Ok(Destination { address: broker.record.address_for(shard), referral }), out);
+        let is_through_door = self.doors.has(lookup.client);
+        let referral = if is_through_door { Referral::Final } else { referral };
+        lookup.answer(
+            Ok(Destination { address: broker.record.address_for(shard), referral, is_through_door }),
+            out,
+        );
     }
 }
 
@@ -112,6 +121,7 @@ fn destination<'a>(
     lookup: Lookup,
     topic: &TopicName,
     shard: ShardId,
+    doors: &mut Doors,
     shards: &Shards,
     cluster: &'a Cluster,
 ) -> Option<(&'a Member, Referral)> {
@@ -132,9 +142,13 @@ fn destination<'a>(
         .connections
         .client(lookup.client)
         .host_that_sorts()
-        .filter(|_| referral == Referral::Final);
+        .filter(|_| referral == Referral::Final || doors.has(lookup.client));
     match host.map_or(Caution::None, |host| caution(topic, host, shard, shards, cluster)) {
         Caution::None => Some((broker?, referral)),
+        Caution::AskOwner if doors.has(lookup.client) => {
+            let broker = broker?;
+            doors.is_let_go(topic, host?, known?.epoch_since).then_some((broker, referral))
+        }
         Caution::AskOwner => Some((broker?, Referral::Recorded)),
         Caution::Hold => None,
     }

@@ -1,5 +1,6 @@
 //! A lane's boundary: what comes in from the cluster, and what goes out to the cluster and to clients.
 
+use ledger::Incarnation;
 use ledger::meta::{MetaId, MetaReply, MetaRequest};
 use ledger::protocol::{Reply, Request};
 use records::Change;
@@ -32,6 +33,8 @@ pub enum Input {
     Relayed(admin::RequestId, admin::Outcome),
     /// The broker doubts that clients can reach it. Those that have a producer or a consumer are to show that they can.
     Doubted,
+    /// This broker has failed, so the connections that its door has relayed here are dead.
+    DoorLost(Incarnation),
 }
 
 /// The way to the rest of the cluster.
@@ -104,6 +107,8 @@ pub struct Destination {
     pub address: String,
     /// What the client is to do there.
     pub referral: Referral,
+    /// Whether it must go there through the door that it has called.
+    pub is_through_door: bool,
 }
 
 /// Whether a [`Destination`] serves the topic, or is only a better place to ask, because the answering lane's view is stale.

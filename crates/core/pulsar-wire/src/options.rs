@@ -17,7 +17,9 @@ pub const PROPERTY_BYTES_MAX: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]
 pub enum UnsupportedOption {
-    #[error("proxy_to_broker_url is set, but this is a broker, not a proxy")]
+    #[error(
+        "proxy_to_broker_url is set, but this port is not a door; give the broker a `door`, and connect to that"
+    )]
     Proxy,
     #[error(
         "original_principal and original_auth_data are not supported; connect with the client's own token"

@@ -198,6 +198,11 @@ impl<C: Clients + Peers> Protocol for Wire<'_, C> {
     }
 }
 
+/// The last reply to a client that has broken the protocol.
+pub fn not_allowed(reason: &str) -> Command {
+    Command::error(NO_REQUEST, ServerError::NotAllowed, reason)
+}
+
 /// The URL of the lane at a `host:port`.
 pub fn url(address: &str) -> String {
     format!("pulsar://{address}")
@@ -219,8 +224,18 @@ fn lookup_response(request_id: u64, found: &Destination, must_ask_again: bool, u
         Referral::Recorded => (LookupOutcome::Redirect.into(), false),
         Referral::Search => (LookupOutcome::Redirect.into(), true),
     };
-    LookupResponse { request_id, outcome, broker_url, broker_url_tls, authoritative, ..Default::default() }
-        .into()
+    // Only Go's client is ever made to ask again, and that one follows a redirect through the door.
+    let proxy_through_service_url = found.is_through_door;
+    LookupResponse {
+        request_id,
+        outcome,
+        broker_url,
+        broker_url_tls,
+        authoritative,
+        proxy_through_service_url,
+        ..Default::default()
+    }
+    .into()
 }
 
 fn catalogue_response(request_id: u64, question: &Question, answer: Option<Answer>) -> Command {

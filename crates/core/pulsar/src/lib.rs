@@ -4,10 +4,13 @@
 //! parsed once into a typed request for the lane (`requests.rs`). Everything that the lane and its topics have to say
 //! becomes a command in one place (`events.rs`). Error codes, URLs and which client library has which fault (`quirks/`)
 //! are known only here, and nothing here knows how messages are stored. Another protocol would be a sibling of this crate.
+//!
+//! A [`Door`] lets a client reach all lanes through one address.
 
 #![warn(missing_docs)]
 
 mod authorisation;
+mod door;
 mod events;
 mod expected;
 mod port;
@@ -20,7 +23,8 @@ mod tests;
 mod urgency;
 
 pub use self::authorisation::{Authorisation, Judgement};
-pub use self::events::url;
+pub use self::door::{Door, Origin, TurnedAway, Way};
+pub use self::events::{not_allowed, url};
 pub use self::port::{Clients, Input};
 pub use self::server::Pulsar;
 pub use self::sessions::KeySource;

@@ -31,9 +31,9 @@ pub trait Clients {
         false
     }
 
-    /// Counts a connection as the subject's, whose token it has shown. The error says why the subject may have no
-    /// more connections.
-    fn admit(&mut self, _client: ClientId, _subject: &str) -> Result<(), String> {
+    /// Counts a connection as a holder's: the subject of its token, or else the address that a door has named. The
+    /// error says why the holder may have no more connections.
+    fn admit(&mut self, _client: ClientId, _holder: &str) -> Result<(), String> {
         Ok(())
     }
 

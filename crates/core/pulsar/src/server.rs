@@ -6,9 +6,9 @@ use budget::LogRate;
 use lane::traffic::Work;
 use lane::{
     ClientId, ClientTable, Decoded, Dismissal, Lane, LaneConfig, Lent, Peers, Protocol, Server, Sessions,
-    Speaks, Tuning,
+    Speaks,
 };
-use ledger::{Now, Time};
+use ledger::{ClusterId, Now, Time};
 use pulsar_wire::{
     CloseConsumer, Command, Connect, Connected, DEFAULT_MAX_FRAME, DEFAULT_MAX_MESSAGE_SIZE, FeatureFlags,
     Frame, NO_REQUEST, PROTOCOL_VERSION, ServerError, Success,
@@ -16,6 +16,7 @@ use pulsar_wire::{
 use topics::{Event, Events, RefusalKind, Request};
 
 use crate::authorisation::{Judgement, farewell};
+use crate::door::Mark;
 use crate::events::Wire;
 use crate::port::Clients;
 use crate::quirks::{self, LateCloses, Quirks, Reaction, Rounds};
@@ -31,6 +32,7 @@ pub struct Pulsar {
     late_closes: LateCloses,
     quirk_rounds: Rounds,
     message_bytes_max: usize,
+    cluster: ClusterId,
     /// Limits the log lines that clients can cause.
     log_rate: LogRate,
 }
@@ -97,8 +99,8 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
         }
         session.heard_at = now.time;
         if !session.is_connected {
-            match &frame.command {
-                Command::Connect(connect) => self.connect(client, connect, &frame.command, out),
+            match frame.command {
+                Command::Connect(connect) => self.connect(client, connect, out),
                 _ => self.log_and_hang_up(client, "the first command must be Connect", now.time, out),
             }
             return;
@@ -199,7 +201,8 @@ impl<D: Clients + Peers> Speaks<D> for Pulsar {
 
 impl Pulsar {
     /// No connections yet. With `token_keys`, it serves only clients that show a token which one of them signed.
-    pub fn new(tuning: &Tuning, token_keys: Option<KeySource>) -> Self {
+    pub fn new(config: &LaneConfig, token_keys: Option<KeySource>) -> Self {
+        let LaneConfig { tuning, settings, .. } = config;
         Self {
             sessions: ClientTable::default(),
             tokens: token_keys.map(Tokens::new),
@@ -207,13 +210,14 @@ impl Pulsar {
             late_closes: LateCloses::default(),
             quirk_rounds: Rounds::default(),
             message_bytes_max: tuning.message_bytes_max.min(DEFAULT_MAX_MESSAGE_SIZE),
+            cluster: settings.id,
             log_rate: LogRate::default(),
         }
     }
 
     /// A new lane that speaks only Pulsar's protocol.
     pub fn alone(config: LaneConfig, token_keys: Option<KeySource>, now: Now) -> Server<Self> {
-        let pulsar = Self::new(&config.tuning, token_keys);
+        let pulsar = Self::new(&config, token_keys);
         Server::new(Lane::new(config, now), pulsar)
     }
 
@@ -238,20 +242,25 @@ impl Pulsar {
     fn connect<D: Clients + Peers>(
         &mut self,
         client: ClientId,
-        connect: &Connect,
-        command: &Command,
+        mut connect: Box<Connect>,
         out: &mut Lent<impl Speaks<D>, D>,
     ) {
         let session = self.sessions.get_mut(client).expect("it has just sent a command");
-        if let Some(Err(reason)) = session.subject().map(|subject| out.driver.admit(client, subject)) {
+        let mark = Mark::take(&mut connect, self.cluster);
+        let holder = session.subject().or(mark.as_ref().map(|mark| mark.origin.holder.as_str()));
+        if let Some(Err(reason)) = holder.map(|holder| out.driver.admit(client, holder)) {
             self.dismiss(client, Dismissal::TooMany, &reason, out);
             return;
         }
-        if let Some(refusal) = command.refuse_options() {
+        if let Some(refusal) = Command::Connect(connect.clone()).refuse_options() {
             out.driver.send(client, &refusal, None);
             self.close(client, out);
             return;
         }
+        if let Some(Mark { door, origin }) = mark {
+            out.lane.client_came_through(client, door, origin.address);
+        }
+        let connect = &*connect;
         session.is_connected = true;
         // A backlog may hold larger messages than this broker takes, and its consumers must be able to read them.
         let outgrown = out.lane.outgrown_size().map(|size| size.max(DEFAULT_MAX_MESSAGE_SIZE));

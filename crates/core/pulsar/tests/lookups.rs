@@ -16,6 +16,7 @@ use pulsar::{Clients, Input, Pulsar};
 use pulsar_wire::{Command, Connect, Lookup, LookupOutcome, Producer};
 use records::Change;
 use records::catalogue::Question;
+use topics::admin::{Outcome, Request as Asked, Verb};
 
 const BROKERS: [&str; 4] = ["a", "b", "c", "d"];
 const CLIENT: ClientId = ClientId(1);
@@ -249,4 +250,41 @@ fn java_must_ask_the_owner_itself_just_after_a_takeover() {
     assert_eq!(outcome_for(&mut broker, CLIENT), LookupOutcome::Connect);
     broker.wait(4);
     assert_eq!(outcome_for(&mut broker, java), LookupOutcome::Connect);
+}
+
+#[test]
+fn the_lane_asks_the_owner_for_a_java_client_that_came_through_a_door() {
+    let mut broker = Broker::new("a", "b");
+    broker.hear(Change::Following(true));
+    let java = ClientId(2);
+    let connect =
+        Connect { client_version: "Pulsar-Java-v4.2.4".into(), protocol_version: 21, ..Connect::default() };
+    broker.feed(Input::ClientOpened(java));
+    broker.feed(Input::Client(java, connect.into()));
+    broker.server.lane.client_came_through(java, RUN, [1; 16]);
+    broker.port.sent.clear();
+    let answered = |broker: &mut Broker| -> Vec<u64> {
+        let lookups = broker.port.sent.drain(..).filter_map(|command| match command {
+            Command::LookupResponse(it) => Some(it),
+            _ => None,
+        });
+        let sound = lookups
+            .inspect(|it| assert!(it.outcome() == LookupOutcome::Connect && it.proxy_through_service_url));
+        sound.map(|it| it.request_id).collect()
+    };
+
+    let outcomes = [Outcome::Done, Outcome::ClientsAwaited, Outcome::Interrupted];
+    for (request_id, outcome) in (0..).zip(outcomes) {
+        let lookup = Lookup { topic: format!("t{request_id}"), request_id, ..Default::default() };
+        broker.feed(Input::Client(java, lookup.into()));
+        assert!(answered(&mut broker).is_empty());
+        let asked: Vec<_> = broker.server.lane.relays().collect();
+        let [(id, Asked { verb: Verb::HoldsLookup(_), .. })] = asked[..] else { panic!("{asked:?}") };
+        broker.feed(Input::Cluster(lane::Input::Relayed(id, outcome)));
+        assert_eq!(answered(&mut broker), if request_id == 0 { vec![0] } else { Vec::new() });
+    }
+    broker.wait(3);
+    assert!(answered(&mut broker).is_empty() && broker.server.lane.relays().next().is_none());
+    broker.wait(2);
+    assert_eq!(answered(&mut broker), [1, 2]);
 }

@@ -120,11 +120,14 @@ impl Authority {
     pub fn certify(
         &self,
         host: &str,
+        aliases: &[&str],
         validity: Validity,
         kept: Option<&str>,
     ) -> Result<KeyPair, rcgen::Error> {
         // Nodes and tools on the host itself reach its ports by loopback.
-        let mut params = CertificateParams::new([host, "localhost", "127.0.0.1"].map(String::from))?;
+        let mut params = CertificateParams::new(Vec::from_iter(
+            [host, "localhost", "127.0.0.1"].iter().chain(aliases).map(|&name| name.into()),
+        ))?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =

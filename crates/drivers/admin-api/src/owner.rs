@@ -206,6 +206,7 @@ fn is_harmless_twice(verb: &Verb) -> bool {
         verb,
         Verb::Inspect { .. }
             | Verb::Mark
+            | Verb::HoldsLookup(_)
             | Verb::CheckUnused(_)
             | Verb::Bookmark { .. }
             | Verb::Relay { request: Relayed::LastId | Relayed::Queued(_), .. }

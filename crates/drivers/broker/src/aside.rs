@@ -16,7 +16,8 @@ use crate::status::{Overview, VANTAGE_PATH};
 const DIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 pub async fn look_for_ever(config: &Config, overview: &Overview, membership: &Membership) -> Infallible {
-    let (clock, address) = (Clock::start(), format!("{}:{}", config.advertise, config.listen.port()));
+    let (clock, address) =
+        (Clock::start(), format!("{}:{}", config.advertise.host, config.advertised_port()));
     let mut reason = None;
     loop {
         let survey = overview.with_aside(|aside, own| aside.survey(own)).expect("the broker has started");

@@ -15,6 +15,7 @@ use schemars::JsonSchema;
 use serde::Deserialize;
 use serde_inline_default::serde_inline_default;
 
+use crate::advertised::Advertised;
 use crate::memory;
 
 /// The keys of a broker's TOML file. Their comments become `docs/reference/settings.md`.
@@ -27,9 +28,15 @@ pub struct Config {
     pub name: NodeName,
     /// The address on which it serves clients. Each further thread listens on the next port.
     pub listen: SocketAddr,
-    /// The host name by which clients reach this broker.
+    /// The host name by which clients and other brokers reach this broker. With `HOST:PORT`, they reach its first
+    /// thread at that port, and each further thread at the next.
     #[schemars(with = "String")]
-    pub advertise: transport::Host,
+    pub advertise: Advertised,
+    /// One more address, through which a client reaches the whole cluster. Set it to put a load balancer or a forwarded
+    /// port before the broker. It may be the same as `listen`.
+    // A door frees default clients from a silent broker in seconds, and not in a minute. There is none by default because
+    // no port is known to be free, and on `listen` it would make every client pay for a relay (`journal/door.md`).
+    pub door: Option<SocketAddr>,
     /// The address on which it serves the console, the admin API, `/ready` and `/metrics`.
     pub http: SocketAddr,
     // It lets tools use a name that the node does not know. It is empty by default because a web page can point its
@@ -122,6 +129,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// The port at which others reach the first lane.
+    pub fn advertised_port(&self) -> u16 {
+        self.advertise.port.map_or(self.listen.port(), NonZeroU16::get)
+    }
+
     /// The number of lanes. The default stops at a number whose ports are easy to set aside.
     pub(crate) fn threads(&self) -> u16 {
         let cores = || thread::available_parallelism().map_or(1, |cores| cores.get().min(8) as u16);

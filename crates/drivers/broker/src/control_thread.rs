@@ -7,12 +7,14 @@ use std::thread;
 use std::time::Duration;
 
 use budget::Budget;
+use control::deserted::Lanes;
 use control::lease::Seats;
 use lane::traffic::Traffic;
 use lane::{Input, LaneConfig};
 use ledger::{BrokerRecord, ClusterSettings, Incarnation, Owner};
 use metadata::catalogue::Service;
 use metadata::{Client, Location, Membership};
+use pulsar::Door;
 use tokio::sync::mpsc;
 use transport::browser::Hosts;
 use transport::{Clock, Network};
@@ -26,7 +28,7 @@ use crate::relays::Relays;
 use crate::seat_polls::SeatPolls;
 use crate::shutdown::{self, Signals};
 use crate::status::Overview;
-use crate::{Config, Error, aside, memory, protocols, threads, watchdog};
+use crate::{Config, Error, aside, door, memory, protocols, threads, watchdog};
 
 /// Runs a broker until it is told to stop. Its lanes end with the process.
 pub fn run(config: Config) -> Result<(), Error> {
@@ -40,7 +42,7 @@ pub fn run(config: Config) -> Result<(), Error> {
 
 async fn serve(config: &Config) -> Result<(), Error> {
     let mut signals = Signals::new()?;
-    let overview = Arc::new(Overview::default());
+    let overview = Arc::new(Overview::new(config.lane().0.timeouts.silence()));
     let http = bind("http", config.http)?;
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone(), config));
@@ -52,7 +54,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let admin = threads::serve_on(admin_thread, admin);
     let routes = overview.router().merge(admin);
     let hosts =
-        Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.as_str()]));
+        Hosts::new(config.allowed_hosts.iter().map(String::as_str).chain([config.advertise.host.as_str()]));
     tokio::spawn(transport::status::serve(http, routes.merge(console.router()), hosts));
 
     let (failures, mut failure) = mpsc::channel(1);
@@ -101,14 +103,15 @@ async fn start(
     crate::grants::follow(client.clone()).await;
     // The ports open only now, so that a broker without etcd refuses clients instead of holding them.
     let lanes = (0..config.threads()).map(|index| IdleLane::open(config, index, &console));
-    let lanes = lanes.collect::<Result<Vec<_>, _>>()?;
+    let mut lanes = lanes.collect::<Result<Vec<_>, _>>()?;
+    let listener = config.door.map(|address| bind("door", address)).transpose()?;
     let handles: Vec<_> = lanes.iter().map(|lane| lane.handle.clone()).collect();
 
     let me = Owner { name: config.name.clone(), incarnation: Incarnation(rand::random()) };
     let record = BrokerRecord {
         incarnation: me.incarnation,
-        host: config.advertise.as_str().into(),
-        port: config.listen.port(),
+        host: config.advertise.host.as_str().into(),
+        port: config.advertised_port(),
         lanes: config.threads(),
         http_port,
         leaving: false,
@@ -121,6 +124,22 @@ async fn start(
     let connections_max = config.connections_max.min(transport::Descriptors::of_process().clients);
     let connections = Arc::new(Mutex::new(Budget::new(connections_max)));
     let polls = Arc::new(SeatPolls::new(Seats::new(me.clone(), client.settings().replication.ack_quorum())));
+    let timeouts = config.lane().0.timeouts;
+    let mut doors = Vec::new();
+    if let Some(listener) = listener {
+        let handovers: Vec<_> = lanes.iter_mut().map(|lane| lane.network.handover()).collect();
+        // A relay costs less than a lane spends on the same messages, so as many threads keep up with as many lanes.
+        for _ in 0..config.threads() {
+            let door = Door::new(client.settings().id, me.incarnation, timeouts);
+            doors.push(door::spawn(
+                door,
+                listener.try_clone()?,
+                handovers.clone(),
+                connections.clone(),
+                failures.clone(),
+            )?);
+        }
+    }
     for lane in lanes {
         let metadata = Metadata {
             membership: membership.clone(),
@@ -143,9 +162,15 @@ async fn start(
 
     let overview = Arc::clone(overview);
     let desk = Arc::clone(desk);
+    let (mut all_lanes, clock) = (Lanes::new(timeouts), Clock::start());
     client.watch(move |changes| {
+        // The doors hear first, so that they know every lane that a lookup names.
+        doors.iter().for_each(|door| door.tell(changes.clone()));
+        let failed = changes.iter().filter_map(|change| all_lanes.observe(change, clock.time())?.broker);
+        let failed: Vec<_> = failed.filter(|&broker| broker != me.incarnation).collect();
         for handle in &handles {
-            handle.send(changes.iter().cloned().map(Input::Change).collect());
+            let lost_doors = failed.iter().copied().map(Input::DoorLost);
+            handle.send(changes.iter().cloned().map(Input::Change).chain(lost_doors).collect());
         }
         desk.observe(&changes);
         {
@@ -186,12 +211,16 @@ struct IdleLane {
 
 impl IdleLane {
     fn open(config: &Config, index: u16, console: &Console) -> Result<Self, Error> {
-        let first = config.listen.port();
-        let port = first.checked_add(index).filter(|_| first != 0);
-        let port = port.ok_or(Error::Ports { port: first, threads: config.threads() })?;
+        let port_from = |first: u16| {
+            let port = first.checked_add(index).filter(|_| first != 0);
+            port.ok_or(Error::Ports { port: first, threads: config.threads() })
+        };
+        port_from(config.advertised_port())?;
+        let address = SocketAddr::new(config.listen.ip(), port_from(config.listen.port())?);
         let mut network = Network::new()?;
-        network
-            .listen(bind("listen", SocketAddr::new(config.listen.ip(), port))?, transport::Callers::Anyone)?;
+        if config.door != Some(address) {
+            network.listen(bind("listen", address)?, transport::Callers::Anyone)?;
+        }
         let (handle, inbox) = LaneHandle::new(network.waker(), console.timelines.clone());
         Ok(Self { index, network, handle, inbox })
     }

@@ -7,7 +7,9 @@ use std::net::SocketAddr;
 pub enum Error {
     #[error("cannot listen on {address}: {error}; free the port, or change `{key}`")]
     Listen { key: &'static str, address: SocketAddr, error: io::Error },
-    #[error("{threads} threads need a port each from {port} up; give `listen` a port that leaves room")]
+    #[error(
+        "{threads} threads need a port each from {port} up; give `listen` and `advertise` a port that leaves room"
+    )]
     Ports { port: u16, threads: u16 },
     #[error(
         "`memory_bytes` leaves each thread {lane_bytes} bytes, and a thread needs {lane_bytes_min}; \

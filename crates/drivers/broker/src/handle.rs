@@ -13,7 +13,7 @@ use transport::Waker;
 use web_console::Timelines;
 
 /// A lane that lets this much pile up is beyond recovery, and the process ends.
-const INBOX_BATCHES: usize = 1 << 16;
+pub const INBOX_BATCHES: usize = 1 << 16;
 
 const ASKERS_MAX: usize = 4096;
 
@@ -100,6 +100,11 @@ impl LaneHandle {
     }
 
     pub fn is_hung(&self) -> bool {
-        self.0.report.lock().expect("a panic ends the process").0.elapsed() > HUNG_AFTER
+        self.still_for() > HUNG_AFTER
+    }
+
+    /// The time since its last report.
+    pub fn still_for(&self) -> Duration {
+        self.0.report.lock().expect("a panic ends the process").0.elapsed()
     }
 }

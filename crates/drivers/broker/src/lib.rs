@@ -4,10 +4,12 @@
 //! crosses no thread. One more thread, the control thread, speaks to etcd and serves HTTP. What clients ask
 //! of the catalogue and of the admin API runs on two threads of its own.
 
+mod advertised;
 mod aside;
 mod backlog_metrics;
 mod config;
 mod control_thread;
+mod door;
 mod error;
 mod event_loop;
 mod grants;

@@ -86,7 +86,7 @@ impl admin_api::Broker for Desk {
     }
 
     fn is_me(&self, record: &BrokerRecord) -> bool {
-        record.host == self.config.advertise.as_str() && record.port == self.config.listen.port()
+        record.host == self.config.advertise.host.as_str() && record.port == self.config.advertised_port()
     }
 
     fn patience(&self) -> Duration {

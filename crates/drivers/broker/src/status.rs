@@ -1,6 +1,7 @@
 //! The broker as the control thread sees it: the lanes' reports, and its own place in the metadata.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use control::aside::{Aside, Own};
 use lane::LaneStats;
@@ -10,12 +11,13 @@ use transport::status::axum::http::StatusCode;
 use transport::status::axum::routing::get;
 use transport::status::{Metrics, Router, Status};
 
-use crate::handle::{LaneHandle, Report};
+use crate::handle::{LaneHandle, REPORT_INTERVAL, Report};
 
 pub const VANTAGE_PATH: &str = "/vantage";
 
-#[derive(Default)]
 pub struct Overview {
+    /// A lane that stands still for this long loses its shards. A load balancer should then send its clients elsewhere.
+    silence: Duration,
     state: Mutex<State>,
 }
 
@@ -29,6 +31,10 @@ struct State {
 }
 
 impl Overview {
+    pub fn new(silence: Duration) -> Self {
+        Self { silence, state: Mutex::default() }
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
     }
@@ -111,7 +117,7 @@ impl Status for Overview {
         if self.state().leaving {
             return Err("stopping".into());
         }
-        if self.has_hung_lane() {
+        if self.state().lanes.iter().any(|lane| lane.still_for() > self.silence + REPORT_INTERVAL) {
             return Err("a lane hangs".into());
         }
         let obstacle = self.with_aside(|aside, own| aside.obstacle(&own.lanes));

@@ -15,6 +15,9 @@ pub struct Args {
     /// Where to serve clients. Thread i listens on this port plus i.
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// One more address, through which a client reaches the whole cluster.
+    #[arg(long, value_name = "IP:PORT")]
+    door: Option<SocketAddr>,
     /// The client URLs of the etcd members.
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Option<Vec<String>>,

@@ -6,6 +6,7 @@
 //! DIR/client/       the authority's certificate, by which clients check the brokers
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -18,6 +19,8 @@ use security::{Authority, Description, Grant, KeyPair, Validity};
 use transport::credentials::{AUTHORITY, CERTIFICATE, PRIVATE_KEY, TOKEN_KEYS};
 use transport::{Clock, Host};
 
+/// The file of the names that all the hosts' certificates have, one on each line.
+const ALIASES: &str = "aliases";
 const AUTHORITY_LIFETIME: Duration = Duration::from_secs(20 * 365 * 86_400);
 /// A certificate begins this long ago, for the hosts whose clocks are behind.
 const CLOCK_SLACK_MILLIS: u64 = 300_000;
@@ -31,6 +34,9 @@ pub enum Command {
         /// The names or addresses by which nodes are reached.
         #[arg(long, value_name = "HOST,...", value_delimiter = ',', default_value = "127.0.0.1")]
         hosts: Vec<Host>,
+        /// Further names that every host's certificate is good for from now on, such as that of a load balancer before the doors.
+        #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+        aliases: Vec<Host>,
         #[command(flatten)]
         lifetime: Lifetime,
     },
@@ -102,8 +108,9 @@ pub fn run(command: Command) -> Result<()> {
 
 fn carry_out(command: Command) -> Result<()> {
     match command {
-        Command::Init { vault, hosts, lifetime } => {
+        Command::Init { vault, hosts, aliases, lifetime } => {
             vault.init(&hosts, lifetime.valid_for)?;
+            vault.add_aliases(&aliases, lifetime.valid_for)?;
             let dir = vault.dir.display();
             println!(
                 "Copy {dir}/hosts/HOST to each host, and give its nodes --credentials with that folder."
@@ -161,11 +168,12 @@ impl Vault {
             self.add_token_key()?;
             write(&self.authority_key(), &authority.private, PRIVATE)?;
         }
-        let authority = self.authority()?;
+        let (authority, aliases) = (self.authority()?, self.aliases()?);
+        let aliases = Vec::from_iter(aliases.iter().map(Host::bare));
         for host in hosts {
             let dir = host_dir(&self.dir, host);
             if !dir.join(CERTIFICATE).exists() {
-                let node = authority.certify(host.bare(), validity(lifetime)?, None)?;
+                let node = authority.certify(host.bare(), &aliases, validity(lifetime)?, None)?;
                 write(&dir.join(AUTHORITY), &read(&authority_pem)?, PUBLIC)?;
                 write(&dir.join(PRIVATE_KEY), &node.private, PRIVATE)?;
                 write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
@@ -176,7 +184,8 @@ impl Vault {
 
     /// The key stays, so that one file is all that changes.
     fn renew(&self, lifetime: Duration) -> Result<()> {
-        let authority = self.authority()?;
+        let (authority, aliases) = (self.authority()?, self.aliases()?);
+        let aliases = Vec::from_iter(aliases.iter().map(Host::bare));
         for dir in self.host_dirs()? {
             if Description::of_pem(&read(&dir.join(CERTIFICATE))?).is_some_and(|it| !it.is_of_a_cluster) {
                 println!(
@@ -186,11 +195,33 @@ impl Vault {
                 continue;
             }
             let host: Host = dir.file_name().unwrap_or_default().to_string_lossy().parse()?;
-            let node =
-                authority.certify(host.bare(), validity(lifetime)?, Some(&read(&dir.join(PRIVATE_KEY))?))?;
+            let node = authority.certify(
+                host.bare(),
+                &aliases,
+                validity(lifetime)?,
+                Some(&read(&dir.join(PRIVATE_KEY))?),
+            )?;
             write(&dir.join(CERTIFICATE), &node.public, PUBLIC)?;
         }
         Ok(())
+    }
+
+    fn aliases(&self) -> Result<BTreeSet<Host>> {
+        let path = self.dir.join(ALIASES);
+        let text = if path.exists() { read(&path)? } else { String::new() };
+        text.split_whitespace().map(|name| name.parse().with_context(|| path.display().to_string())).collect()
+    }
+
+    /// The certificates come last, so that a run which is cut short is completed by the next.
+    fn add_aliases(&self, added: &[Host], lifetime: Duration) -> Result<()> {
+        if added.is_empty() {
+            return Ok(());
+        }
+        let mut aliases = self.aliases()?;
+        aliases.extend(added.iter().cloned());
+        let lines: String = aliases.iter().map(|alias| format!("{alias}\n")).collect();
+        write(&self.dir.join(ALIASES), &lines, PUBLIC)?;
+        self.renew(lifetime)
     }
 
     fn authority_key(&self) -> PathBuf {

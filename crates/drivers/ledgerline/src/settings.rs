@@ -29,7 +29,7 @@ pub struct Sources {
     /// The node's name, unique in its cluster.
     #[arg(long)]
     name: Option<String>,
-    /// The host name by which others reach this node.
+    /// The host name by which others reach this node. A broker also takes HOST:PORT.
     #[arg(long, value_name = "HOST")]
     advertise: Option<String>,
     /// Where to serve /ready and /metrics, and on a broker the console and the admin API.

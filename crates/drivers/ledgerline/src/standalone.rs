@@ -41,9 +41,10 @@ pub struct Args {
     /// Serve every address of this machine, as a container must, and let anyone in. By default only loopback is served.
     #[arg(long)]
     insecure: bool,
-    /// The host name by which clients reach this process.
-    #[arg(long, value_name = "HOST", default_value = LOOPBACK)]
-    advertise: transport::Host,
+    /// Where clients reach this process. Without it they keep to the address that they have called, even a forwarded one,
+    /// but those with an http:// service URL are sent to loopback.
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
     /// Further host names by which the HTTP port is reached. Other names are refused, to keep web pages out.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     allowed_hosts: Vec<String>,
@@ -84,8 +85,8 @@ pub fn run(args: &Args) -> Result<()> {
     let greeting = format!(
         "Ready for clients at pulsar://{}:{}, with the console at http://{}\n\
          Standalone keeps a single copy of its data, in {}. If that disk is lost, so are the messages.",
-        broker.advertise,
-        broker.listen.port(),
+        broker.advertise.host,
+        broker.advertised_port(),
         broker.http,
         args.dir.display()
     );
@@ -106,11 +107,11 @@ pub fn run(args: &Args) -> Result<()> {
 
 impl Args {
     fn broker(&self) -> Result<broker::Config> {
-        let (insecure, advertise) = (self.insecure, self.advertise.as_str());
+        let (insecure, advertise) = (self.insecure, self.advertise.as_deref().unwrap_or(LOOPBACK));
         let interface = if insecure { "0.0.0.0" } else { LOOPBACK };
         let [listen, http] = [self.port, self.http_port].map(|port| format!("{interface}:{port}"));
         let allowed_hosts = self.allowed_hosts.clone();
-        self.config(
+        let mut broker: broker::Config = self.config(
             Role::Broker,
             toml! {
                 listen = listen
@@ -120,7 +121,11 @@ impl Args {
                 insecure = insecure
                 threads = 1
             },
-        )
+        )?;
+        if self.advertise.is_none() {
+            broker.door.get_or_insert(broker.listen);
+        }
+        Ok(broker)
     }
 
     fn storage(&self) -> Result<storage_node::Config> {

@@ -11,7 +11,7 @@ use transport::ConnectionId;
 use crate::attachment::Stage;
 use crate::clock::{MILLISECOND, Nanos};
 use crate::hosts::address;
-use crate::links::{Arrival, Cause, Pool};
+use crate::links::{Arrival, Cause, Pool, Route};
 use crate::{Client, Handle, Notice};
 
 /// How many may be looking up or attaching at once. The others wait their turn.
@@ -47,7 +47,7 @@ impl Client {
         while self.next_retry().is_some_and(|at| at <= now) {
             let Reverse((_, handle)) = self.waiting.pop().expect("one is due");
             match self.attachments[handle].hint.take() {
-                Some(url) => self.attach(handle, &url, notices),
+                Some(route) => self.attach(handle, route, notices),
                 None => {
                     let host = self.hosts.next(now).to_owned();
                     self.look_up(handle, &host, false, 0);
@@ -67,8 +67,8 @@ impl Client {
             Arrival::Hopeless(why) => notices.push(Notice::Fatal(why)),
             Arrival::Ended { id, link, cause } => {
                 if let Cause::Failed(why) = cause {
-                    self.hosts.avoid(&link.address, self.clock.now());
-                    self.trouble = format!("{}: {why}", link.address);
+                    self.hosts.avoid(&link.route.address, self.clock.now());
+                    self.trouble = format!("{}: {why}", link.route.address);
                     self.has_failed_to_connect |= link.is_in_handshake();
                 }
                 for handle in link.users {
@@ -114,7 +114,7 @@ impl Client {
     }
 
     fn look_up(&mut self, handle: Handle, host: &str, authoritative: bool, redirects: u8) {
-        let (link, request_id) = self.begin_request(handle, self.lookups, host);
+        let (link, request_id) = self.begin_request(handle, self.lookups, Route::direct(host.to_owned()));
         let attachment = &mut self.attachments[handle];
         attachment.stage = Stage::LookingUp { link, redirects };
         self.links.request(
@@ -126,9 +126,16 @@ impl Client {
 
     fn on_lookup(&mut self, response: &LookupResponse, notices: &mut Vec<Notice>) {
         let Some(handle) = self.asker(response.request_id) else { return };
-        let Stage::LookingUp { redirects, .. } = self.attachments[handle].stage else { return };
+        let Stage::LookingUp { link, redirects } = self.attachments[handle].stage else { return };
         match response.outcome() {
-            LookupOutcome::Connect => self.attach(handle, response.broker_url(), notices),
+            LookupOutcome::Connect => {
+                let lane = address(response.broker_url());
+                self.attach(
+                    handle,
+                    self.links.route_to(lane, link, response.proxy_through_service_url),
+                    notices,
+                );
+            }
             LookupOutcome::Redirect if redirects < MAX_REDIRECTS => {
                 self.look_up(handle, &address(response.broker_url()), response.authoritative, redirects + 1);
             }
@@ -141,9 +148,8 @@ impl Client {
         }
     }
 
-    fn attach(&mut self, handle: Handle, broker_url: &str, notices: &mut Vec<Notice>) {
-        let (link, request_id) =
-            self.begin_request(handle, self.attachments[handle].pool, &address(broker_url));
+    fn attach(&mut self, handle: Handle, route: Route, notices: &mut Vec<Notice>) {
+        let (link, request_id) = self.begin_request(handle, self.attachments[handle].pool, route);
         let attachment = &mut self.attachments[handle];
         attachment.stage = Stage::Attaching(link);
         self.links.request(link, attachment.attach_command(handle as u64, request_id));
@@ -173,6 +179,7 @@ impl Client {
     fn on_closed(&mut self, link: ConnectionId, id: u64, hint: Option<String>, notices: &mut Vec<Notice>) {
         let stage = self.attachments.get(id as Handle).map(|attachment| attachment.stage);
         if stage == Some(Stage::Attached(link)) || stage == Some(Stage::Attaching(link)) {
+            let hint = hint.map(|url| self.links.route_to(address(&url), link, false));
             self.start_over(id as Handle, hint, notices);
         }
     }
@@ -187,7 +194,7 @@ impl Client {
         self.start_over(handle, None, notices);
     }
 
-    fn start_over(&mut self, handle: Handle, hint: Option<String>, notices: &mut Vec<Notice>) {
+    fn start_over(&mut self, handle: Handle, hint: Option<Route>, notices: &mut Vec<Notice>) {
         self.leave_link(handle);
         let attachment = &mut self.attachments[handle];
         if attachment.attached_link().is_some() {
@@ -209,14 +216,14 @@ impl Client {
         }
     }
 
-    fn begin_request(&mut self, handle: Handle, pool: Pool, address: &str) -> (ConnectionId, u64) {
+    fn begin_request(&mut self, handle: Handle, pool: Pool, route: Route) -> (ConnectionId, u64) {
         self.leave_link(handle);
         let attachment = &mut self.attachments[handle];
         attachment.requests += 1;
         let request_id = u64::from(attachment.requests) << 32 | handle as u64;
         let deadline = self.clock.now() + self.settings.operation_timeout_ms * MILLISECOND;
         self.deadlines.push_back((deadline, request_id));
-        (self.links.join(pool, address, handle), request_id)
+        (self.links.join(pool, route, handle), request_id)
     }
 
     /// Who is still waiting for the answer to this request.

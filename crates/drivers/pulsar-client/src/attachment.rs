@@ -3,7 +3,7 @@
 use pulsar_wire::{CloseConsumer, CloseProducer, Command, Producer, Subscribe};
 use transport::ConnectionId;
 
-use crate::links::Pool;
+use crate::links::{Pool, Route};
 
 /// How to attach. The client fills in the ids.
 pub enum Request {
@@ -19,7 +19,7 @@ pub struct Attachment {
     /// Since it was last attached.
     pub failures: u32,
     /// The broker that the last one named in closing it, to be tried once.
-    pub hint: Option<String>,
+    pub hint: Option<Route>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

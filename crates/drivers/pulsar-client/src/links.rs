@@ -40,8 +40,23 @@ pub enum Cause {
     Dropped,
 }
 
-pub struct Link {
+/// How to reach a lane.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Route {
+    /// The `host:port` to call.
     pub address: String,
+    /// If that is a door, the `host:port` of the lane to ask it for.
+    pub lane: Option<String>,
+}
+
+impl Route {
+    pub fn direct(address: String) -> Self {
+        Self { address, lane: None }
+    }
+}
+
+pub struct Link {
+    pub route: Route,
     pub users: FxHashSet<Handle>,
     pool: Pool,
     /// What waits for the end of the handshake. `None` after it.
@@ -55,7 +70,7 @@ struct Sockets {
     budget: usize,
     open: usize,
     /// The one at the front is shared next.
-    by_address: FxHashMap<String, VecDeque<ConnectionId>>,
+    by_route: FxHashMap<Route, VecDeque<ConnectionId>>,
     paused: bool,
 }
 
@@ -89,15 +104,23 @@ impl Links {
         Pool(self.pools.len() - 1)
     }
 
-    /// Opens a socket while the budget lasts, or if there is none to this address; else shares one.
-    pub fn join(&mut self, pool: Pool, address: &str, user: Handle) -> ConnectionId {
+    /// The route to a lane that was named on the link `from`. It leads through a door if that link does, or is told to.
+    pub fn route_to(&self, lane: String, from: ConnectionId, is_through_door: bool) -> Route {
+        match self.links.get(&from).filter(|link| is_through_door || link.route.lane.is_some()) {
+            Some(link) => Route { address: link.route.address.clone(), lane: Some(lane) },
+            None => Route::direct(lane),
+        }
+    }
+
+    /// Opens a socket while the budget lasts, or if there is none by this route; else shares one.
+    pub fn join(&mut self, pool: Pool, route: Route, user: Handle) -> ConnectionId {
         let sockets = &mut self.pools[pool.0];
-        let id = match sockets.by_address.get_mut(address) {
+        let id = match sockets.by_route.get_mut(&route) {
             Some(ids) if !ids.is_empty() && sockets.open >= sockets.budget => {
                 ids.rotate_left(1);
                 ids[0]
             }
-            _ => self.open(pool, address),
+            _ => self.open(pool, route),
         };
         self.links.get_mut(&id).expect("pools list only open links").users.insert(user);
         id
@@ -109,8 +132,8 @@ impl Links {
         }
     }
 
-    fn open(&mut self, pool: Pool, address: &str) -> ConnectionId {
-        let id = self.network.connect(address, ());
+    fn open(&mut self, pool: Pool, route: Route) -> ConnectionId {
+        let id = self.network.connect(&route.address, ());
         let client_version = concat!("ledgerline-", env!("CARGO_PKG_VERSION")).to_owned();
         let auth_data = transport::credentials::client_token().map(Into::into);
         let auth_method_name = auth_data.as_ref().map(|_| "token".to_owned());
@@ -119,14 +142,15 @@ impl Links {
             protocol_version: PROTOCOL_VERSION,
             auth_data,
             auth_method_name,
+            proxy_to_broker_url: route.lane.clone(),
             ..Connect::default()
         };
         self.send(id, &connect.into(), None);
         let sockets = &mut self.pools[pool.0];
         sockets.open += 1;
-        sockets.by_address.entry(address.to_owned()).or_default().push_back(id);
+        sockets.by_route.entry(route.clone()).or_default().push_back(id);
         let (users, held) = (FxHashSet::default(), Some(Vec::new()));
-        self.links.insert(id, Link { address: address.to_owned(), users, pool, held, silent: true });
+        self.links.insert(id, Link { route, users, pool, held, silent: true });
         self.pings.push_back((self.clock.now() + self.keep_alive, id));
         id
     }
@@ -156,7 +180,7 @@ impl Links {
                 Event::Closed { id, error, .. } => {
                     let link = self.links.get(&id).filter(|link| link.is_in_handshake());
                     if let Some((link, cause)) = link.zip(transport::call::likely_cause_in_tls(&error)) {
-                        arrivals.push(Arrival::Hopeless(format!("{}: {error}. {cause}", link.address)));
+                        arrivals.push(Arrival::Hopeless(format!("{}: {error}. {cause}", link.route.address)));
                     }
                     self.fail(id, error);
                 }
@@ -188,11 +212,11 @@ impl Links {
                             _ if !link.is_in_handshake() => error.to_string(),
                             [TLS_ALERT, ..] => format!(
                                 "{} speaks TLS; use a pulsar+ssl:// URL, with credentials",
-                                link.address
+                                link.route.address
                             ),
                             _ => format!(
                                 "{} does not speak Pulsar's protocol; is it a broker's port for clients?",
-                                link.address
+                                link.route.address
                             ),
                         });
                         return bytes.len();
@@ -242,14 +266,14 @@ impl Links {
         self.network.close(id);
         let sockets = &mut self.pools[link.pool.0];
         sockets.open -= 1;
-        sockets.by_address.get_mut(&link.address)?.retain(|&other| other != id);
+        sockets.by_route.get_mut(&link.route)?.retain(|&other| other != id);
         Some(link)
     }
 
     pub fn set_paused(&mut self, pool: Pool, paused: bool) {
         let sockets = &mut self.pools[pool.0];
         sockets.paused = paused;
-        for &id in sockets.by_address.values().flatten() {
+        for &id in sockets.by_route.values().flatten() {
             if paused { self.network.pause(id) } else { self.network.resume(id) }
         }
     }

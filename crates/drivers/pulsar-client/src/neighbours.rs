@@ -11,7 +11,7 @@ use records::TopicName;
 
 use crate::clock::{Clock, SECOND};
 use crate::hosts::{Hosts, address};
-use crate::links::{Arrival, Links};
+use crate::links::{Arrival, Links, Route};
 
 /// A machine that serves any topics at all is hit long before this.
 const TRIES_MAX: usize = 10_000;
@@ -33,7 +33,7 @@ pub fn move_near(
 
     let mut links = Links::new(30 * SECOND, clock)?;
     let pool = links.add_pool(1);
-    let link = links.join(pool, hosts.next(0), 0);
+    let link = links.join(pool, Route::direct(hosts.next(0).to_owned()), 0);
     let mut far = Vec::from_iter(0..names.len());
     for suffix in 0..TRIES_MAX {
         let tried = |name: &TopicName| format!("{name}-{suffix}");

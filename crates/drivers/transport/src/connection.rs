@@ -19,11 +19,13 @@ pub struct Socket {
     tls: Option<Box<Tls>>,
     /// Its place among the callers that have yet to authenticate, until it is adopted.
     pub(crate) place: Option<Charge>,
+    /// What another thread has read from it and left, until it is adopted.
+    pub(crate) unread: Vec<u8>,
 }
 
 impl Socket {
     pub(crate) fn new(stream: TcpStream, tls: Option<Box<Tls>>) -> Self {
-        Self { stream, tls, place: None }
+        Self { stream, tls, place: None, unread: Vec::new() }
     }
 
     pub(crate) fn peer_is_node(&self) -> bool {

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -62,6 +63,9 @@ pub struct Network<T = ()> {
     pub(crate) spares: Spares,
     pub(crate) resolver: Resolver,
     pub(crate) strangers: Strangers,
+    pub(crate) handed_over: Option<Receiver<Socket>>,
+    /// Whether callers are strangers even without TLS.
+    distrusts_all: bool,
     /// The kernel's events. They are taken out of `self` while they are handled.
     readiness: Option<Events>,
     listener: Option<Listener>,
@@ -86,6 +90,8 @@ impl<T> Network<T> {
             spares: Spares::default(),
             resolver: Resolver::new(),
             strangers: Strangers::new(),
+            handed_over: None,
+            distrusts_all: false,
             readiness: None,
             listener: None,
         })
@@ -104,13 +110,25 @@ impl<T> Network<T> {
         Ok(())
     }
 
+    /// Bounds callers in number, memory and time until they are [trusted](Self::trust), even without TLS.
+    pub fn distrust_all(&mut self) {
+        self.distrusts_all = true;
+    }
+
     pub fn adopt(&mut self, mut socket: Socket, state: T) -> ConnectionId {
         let id = self.connections.insert(Connection::new(state));
         match socket.register(self.poll.registry(), id) {
             Ok(()) => {
                 let connection = self.connections.get_mut(id).expect("just inserted");
                 connection.stranger = socket.place.take().map(|place| self.strangers.arrive(id, place));
+                connection.unread = mem::take(&mut socket.unread);
                 connection.socket = Some(socket);
+                if !connection.unread.is_empty() {
+                    connection.reading.interrupted = true;
+                    // Decrypted bytes may be waiting, of which the kernel knows nothing.
+                    connection.reading.arrived = true;
+                    self.queue_read(id);
+                }
             }
             Err(error) => self.fail(id, error),
         }
@@ -118,16 +136,9 @@ impl<T> Network<T> {
     }
 
     /// Adopts a socket that another thread has [released](Self::release) with `unread` already received.
-    pub fn adopt_with(&mut self, socket: Socket, state: T, unread: Vec<u8>) -> ConnectionId {
-        let id = self.adopt(socket, state);
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.unread = unread;
-            connection.reading.interrupted = true;
-            // Decrypted bytes may be waiting, of which the kernel knows nothing.
-            connection.reading.arrived = true;
-            self.queue_read(id);
-        }
-        id
+    pub fn adopt_with(&mut self, mut socket: Socket, state: T, unread: Vec<u8>) -> ConnectionId {
+        socket.unread = unread;
+        self.adopt(socket, state)
     }
 
     /// Gives up a connection that has nothing queued, without closing it.
@@ -188,7 +199,11 @@ impl<T> Network<T> {
         }
         for event in &readiness {
             match (event.token(), &mut self.listener) {
-                (WAKER, _) => self.dial_resolved(),
+                (WAKER, _) => {
+                    self.dial_resolved();
+                    self.events
+                        .extend(self.handed_over.iter().flat_map(Receiver::try_iter).map(Event::Incoming));
+                }
                 (LISTENER, Some(listener)) => listener.due = listener.due.or(Some(Instant::now())),
                 (Token(id), _) => self.note(ConnectionId(id as u64), event),
             }
@@ -292,7 +307,7 @@ impl<T> Network<T> {
         }
         for _ in 0..ACCEPTS_PER_TURN {
             let Some((stream, peer)) = self.listener.as_mut().and_then(Listener::accept) else { break };
-            if credentials::installed().is_some() {
+            if self.distrusts_all || credentials::installed().is_some() {
                 self.strangers.entrance.arrive(peer, stream);
                 self.admit_strangers();
             } else {

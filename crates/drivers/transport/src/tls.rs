@@ -155,7 +155,7 @@ mod tests {
         let authority = Authority::create(always).unwrap();
         let node = Authority::from_private_key(&authority.private)
             .unwrap()
-            .certify("localhost", always, None)
+            .certify("localhost", &[], always, None)
             .unwrap();
         let certificate = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
         let mut roots = RootCertStore::empty();

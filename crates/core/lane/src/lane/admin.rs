@@ -5,7 +5,7 @@ use topics::Events;
 use topics::admin::{Location, Outcome, Request, RequestId, Verb};
 
 use crate::cluster::Cluster;
-use crate::lookups::broker_for;
+use crate::lookups::{Caution, broker_for, caution};
 use crate::shards::Shards;
 
 pub fn administer(
@@ -16,6 +16,13 @@ pub fn administer(
     out: &mut impl Events,
 ) {
     let shard = cluster.shard_of(&request.topic);
+    if let (Verb::HoldsLookup(host), true) = (&request.verb, shards.table.is_ready(shard)) {
+        let is_held = caution(&request.topic, *host, shard, shards, cluster) == Caution::Hold;
+        return shards
+            .shared
+            .outcomes
+            .push((id, if is_held { Outcome::ClientsAwaited } else { Outcome::Done }));
+    }
     if shards.table.is_ready(shard) && request.verb != Verb::Locate {
         shards.with_topics(shard, cluster.env.now, out, |topics, cx| topics.administer(id, request, cx));
         return;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledger::Time;
+use ledger::{Incarnation, Time};
 use records::TopicName;
 use records::catalogue::{Question, Selection};
 use topics::{Address, Attach, ClientId, Events, Habits, Request};
@@ -20,6 +20,12 @@ impl Lane {
     /// Notes the IP address that a connection comes from. Those of which nothing is said count as one host.
     pub fn client_located(&mut self, client: ClientId, address: [u8; 16]) {
         self.shards.shared.connections.on_located(client, &address);
+    }
+
+    /// Notes that a connection came through the door of this broker, and from which IP address. It can reach no lane directly.
+    pub fn client_came_through(&mut self, client: ClientId, door: Incarnation, address: [u8; 16]) {
+        self.lookups.doors.add(client, door);
+        self.client_located(client, address);
     }
 
     /// Notes who a client is: what it calls itself, how it behaves, and the subject of its token if it has one.

@@ -30,7 +30,7 @@ use crate::config::{LaneConfig, Tuning};
 use crate::failover::{Failover, Reason};
 use crate::lease_renewal::LimitsCheck;
 use crate::links::Links;
-use crate::lookups::Lookups;
+use crate::lookups::{Doors, Lookups};
 use crate::port::{Input, Peers, Protocol};
 use crate::relayed_requests;
 use crate::shards::{Heartbeats, Shards, UnreadableShards, isolation, seats};
@@ -135,6 +135,11 @@ impl Lane {
             Input::Relayed(id, outcome) if RelayedRequests::is_own(id) => {
                 self.shards.shared.relayed_requests.finish(id, outcome, out)
             }
+            Input::Relayed(id, outcome) if Doors::has_asked(id) => {
+                self.lookups.doors.on_answer(id, &outcome);
+                self.cluster.has_news = true;
+            }
+            Input::DoorLost(door) => self.shards.shared.hang_up.extend(self.lookups.doors.clients_of(door)),
             Input::Relayed(id, outcome) => self.attaching(out).on_bookmarks(id, &outcome),
             Input::Doubted => {
                 self.shards.routes.attached_clients().into_iter().for_each(|client| self.ping(client, out))
@@ -210,7 +215,10 @@ impl Lane {
     /// What is to be asked of other brokers, on behalf of this lane's clients. The driver asks each topic's owner, as
     /// it would for an operator, and answers with [`Input::Relayed`].
     pub fn relays(&mut self) -> impl Iterator<Item = (RequestId, Request)> {
-        self.relays.drain(..).chain(self.catalogue.bookmarks.unsent.drain(..))
+        self.relays
+            .drain(..)
+            .chain(self.catalogue.bookmarks.unsent.drain(..))
+            .chain(self.lookups.doors.unsent.drain(..))
     }
 
     /// The part of a flush that delivers what has been confirmed. A flush must still follow.
@@ -255,6 +263,7 @@ impl Lane {
                 .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.client_closed(client, cx));
         }
         self.catalogue.client_closed(client);
+        self.lookups.doors.remove(client);
         self.shards.shared.relayed_requests.forget_client(client);
         self.shards.shared.connections.on_closed(client);
     }

@@ -136,6 +136,8 @@ impl Traffic {
     /// Counts a connection against `account`, which is the holder's share of the broker's connections. The error is
     /// what to tell the client before closing it.
     pub fn open(&mut self, client: ClientId, holder: &str, account: &Account) -> Result<(), String> {
+        // A connection that came through a door is opened again once its holder is known, and must not count twice.
+        self.close(client);
         let Some(charge) = account.try_charge(1) else {
             self.buffers.limits_hit.count(Limit::Connections);
             return Err(format!(

@@ -157,6 +157,9 @@ pub enum Verb {
         /// All the partitions that are asked. The first one's broker passes the request on to each.
         partitions: Range<u32>,
     },
+    /// Whether the owner would hold back a lookup from this host. It answers [`Outcome::ClientsAwaited`] if so, and else
+    /// [`Outcome::Done`].
+    HoldsLookup(crate::stored::Host),
 }
 
 /// What can be asked on a consumer's behalf.

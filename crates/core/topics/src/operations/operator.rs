@@ -49,7 +49,7 @@ fn apply_verb(
 ) -> Result<Option<Outcome>, Outcome> {
     let ledger = shard.table.find(topic).ok_or(Outcome::UnusedTopic);
     match verb {
-        Verb::Inspect { .. } | Verb::Locate => {
+        Verb::Inspect { .. } | Verb::Locate | Verb::HoldsLookup(_) => {
             return Ok(Some(Outcome::Report(report::report(shard, ledger?, cx.shared).into())));
         }
         Verb::Mark => return Ok(Some(Outcome::Mark(conditions::mark(shard, topic, cx.log)))),

@@ -45,6 +45,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_BROKER_THREADS)))]
     threads: u16,
+    /// Gives each broker a door, through which a client reaches the whole cluster. The service URL then names the doors.
+    #[arg(long)]
+    doors: bool,
     /// How many shards the topics are hashed into. Fixed for the life of the cluster.
     #[arg(long, value_name = "N", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     shards: u32,
@@ -86,6 +89,10 @@ fn write(args: &Args) -> Result<Manifest> {
     let dir = std::path::absolute(&args.dir)?;
     let layout = args.layout()?;
     args.check_quorums(&layout)?;
+    ensure!(
+        !args.doors || args.threads < MOST_BROKER_THREADS,
+        "--doors takes the port of a thread; lower --threads"
+    );
     let configs: Vec<_> = layout.places.iter().map(|place| args.config(&dir, &layout, place)).collect();
     for (place, config) in layout.places.iter().zip(&configs) {
         check_keys(place.role, config.clone())
@@ -104,7 +111,7 @@ fn write(args: &Args) -> Result<Manifest> {
         fs::write(config_file(&dir, place), config.to_string())?;
         nodes.push(node);
     }
-    let service_url = args.secured(layout.service_url());
+    let service_url = args.secured(layout.service_url(args.doors));
     let manifest = Manifest { system: "ledgerline".into(), service_url, nodes };
     manifest.write(&dir)?;
     Ok(manifest)
@@ -248,6 +255,9 @@ impl Args {
             Role::Broker => {
                 put("etcd", layout.etcd_endpoints().into());
                 put("threads", u32::from(self.threads).into());
+                if self.doors {
+                    put("door", address(place.door_port()));
+                }
             }
         }
         self.set.iter().for_each(|set| set.apply(place.role, &mut config));
@@ -271,7 +281,7 @@ impl Args {
             host: self.hosts.as_ref().map(|_| place.host.to_string()),
             command: vec![program, place.role.name().into(), "--config".into(), config],
             data_dir: data_dir(dir, place),
-            ports: place.ports(self.threads),
+            ports: place.ports(self.threads, self.doors),
             ready_url: format!("{http}/ready"),
             metrics_url: format!("{http}/metrics"),
         })

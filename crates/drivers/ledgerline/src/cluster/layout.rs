@@ -31,16 +31,24 @@ impl Place {
         }
     }
 
+    /// A broker's door, if it has one, takes the port of its last possible thread.
+    pub fn door_port(&self) -> u16 {
+        self.http_port() - 1
+    }
+
     /// Where the etcd members talk to each other.
     pub fn peer_port(&self) -> u16 {
         self.port + 2
     }
 
-    pub fn ports(&self, broker_threads: u16) -> Vec<u16> {
+    pub fn ports(&self, broker_threads: u16, has_door: bool) -> Vec<u16> {
         match self.role {
             Role::Meta => vec![self.port, self.http_port(), self.peer_port()],
             Role::Storage => vec![self.port, self.http_port()],
-            Role::Broker => (self.port..self.port + broker_threads).chain([self.http_port()]).collect(),
+            Role::Broker => {
+                let door = has_door.then(|| self.door_port());
+                (self.port..self.port + broker_threads).chain(door).chain([self.http_port()]).collect()
+            }
         }
     }
 
@@ -82,8 +90,9 @@ impl Layout {
         self.of(Role::Meta).map(|meta| (meta.name(), meta.http_url(meta.http_port()))).collect()
     }
 
-    pub fn service_url(&self) -> String {
-        let brokers = self.of(Role::Broker).map(|broker| format!("{}:{}", broker.host, broker.port));
+    pub fn service_url(&self, has_doors: bool) -> String {
+        let port = |broker: &Place| if has_doors { broker.door_port() } else { broker.port };
+        let brokers = self.of(Role::Broker).map(|broker| format!("{}:{}", broker.host, port(broker)));
         format!("pulsar://{}", brokers.collect::<Vec<_>>().join(","))
     }
 }

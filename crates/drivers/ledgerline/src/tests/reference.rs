@@ -23,7 +23,7 @@ Retention, quotas and other policies belong to a namespace, and are set through 
 ";
 
 /// The keys that say who and where a node is. They are listed apart from those that change how it behaves.
-const IDENTITY: &str = "name listen peer_listen advertise http allowed_hosts etcd members data_dir rack \
+const IDENTITY: &str = "name listen peer_listen advertise door http allowed_hosts etcd members data_dir rack \
                         etcd_binary recover copy credentials insecure";
 
 struct Key {

@@ -1,0 +1,187 @@
+//! One of the door's threads. It reads each caller's first command, and does with the socket what [`Door`] decides.
+//!
+//! Relays run here and not on the lanes, so clients that reach the lanes directly pay nothing for them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::thread;
+
+use budget::{Charge, LogRate};
+use pulsar::{Door, Origin, TurnedAway, Way};
+use pulsar_wire::DEFAULT_MAX_FRAME;
+use records::Change;
+use transport::{Callers, Clock, ConnectionId, Event, Handover, Network, Waker};
+
+use crate::Error;
+use crate::handle::INBOX_BATCHES;
+use crate::ports::Connections;
+
+/// One of a relay's two sockets.
+struct End {
+    partner: ConnectionId,
+    /// The lane's address, and what the client's holder pays for the relay.
+    relay: Arc<(String, Charge)>,
+}
+
+struct DoorLoop {
+    door: Door,
+    network: Network,
+    lanes: Vec<Handover>,
+    connections: Connections,
+    ends: BTreeMap<ConnectionId, End>,
+    changes: Receiver<Vec<Change>>,
+    clock: Clock,
+    log_rate: LogRate,
+}
+
+/// The way to one of those threads.
+pub struct DoorHandle(SyncSender<Vec<Change>>, Arc<Waker>);
+
+impl DoorHandle {
+    /// Passes on what the watch on the metadata store has seen.
+    pub fn tell(&self, changes: Vec<Change>) {
+        assert!(!matches!(self.0.try_send(changes), Err(TrySendError::Full(_))), "the door has stopped");
+        self.1.wake().expect("a waker stays usable");
+    }
+}
+
+/// The threads share the listener, and whichever is idle takes the next caller.
+pub fn spawn(
+    door: Door,
+    listener: TcpListener,
+    lanes: Vec<Handover>,
+    connections: Connections,
+    failures: tokio::sync::mpsc::Sender<Error>,
+) -> io::Result<DoorHandle> {
+    let mut network = Network::new()?;
+    network.listen(listener, Callers::Anyone)?;
+    network.distrust_all();
+    let ((inbox, changes), waker) = (mpsc::sync_channel(INBOX_BATCHES), network.waker());
+    let (ends, log_rate) = Default::default();
+    let door = DoorLoop { door, network, lanes, connections, ends, changes, clock: Clock::start(), log_rate };
+    thread::Builder::new().name("door".into()).spawn(move || {
+        let Err(error) = door.run();
+        failures.try_send(error.into()).ok();
+    })?;
+    Ok(DoorHandle(inbox, waker))
+}
+
+pub fn origin_of(peer: SocketAddr) -> Origin {
+    let address = match peer.ip() {
+        IpAddr::V4(address) => address.to_ipv6_mapped(),
+        IpAddr::V6(address) => address,
+    };
+    Origin { address: address.octets(), holder: format!("the address {}", transport::source_of(peer)) }
+}
+
+impl DoorLoop {
+    fn run(mut self) -> io::Result<Infallible> {
+        loop {
+            self.network.wait(None)?;
+            while let Ok(changes) = self.changes.try_recv() {
+                changes.iter().for_each(|change| self.observe(change));
+            }
+            while let Some(event) = self.network.next_event() {
+                match event {
+                    Event::Incoming(socket) => drop(self.network.adopt(socket, ())),
+                    Event::Readable(id) => match self.ends.get(&id) {
+                        Some(end) => self.pass_on(id, end.partner),
+                        None => self.greet(id),
+                    },
+                    Event::Drained(id) => {
+                        self.ends.get(&id).into_iter().for_each(|end| self.network.resume(end.partner))
+                    }
+                    Event::Closed { id, .. } => self.close(id),
+                }
+            }
+            self.network.flush();
+        }
+    }
+
+    fn observe(&mut self, change: &Change) {
+        for lane in self.door.observe(change, self.clock.time()) {
+            let ends: Vec<_> =
+                self.ends.iter().filter(|(_, end)| end.relay.0 == lane).map(|(&id, _)| id).collect();
+            if !ends.is_empty() {
+                tracing::info!(%lane, clients = ends.len() / 2, "closing the relays to a lane that serves nothing now");
+            }
+            ends.into_iter().for_each(|id| self.close(id));
+        }
+    }
+
+    /// Reads a caller's first command, once it is whole, and sends the caller on its way.
+    fn greet(&mut self, id: ConnectionId) {
+        let mut greeting = None;
+        self.network.read(id, |network, bytes| {
+            match pulsar_wire::decode_request(bytes, DEFAULT_MAX_FRAME) {
+                Ok(None) => return 0,
+                Ok(Some((frame, length))) => greeting = Some((frame.command, bytes[length..].to_vec())),
+                Err(error) => {
+                    let refusal = pulsar::not_allowed(&error.to_string());
+                    network.write(id, |output| pulsar_wire::encode(&refusal, None, output));
+                    network.close(id);
+                }
+            }
+            bytes.len()
+        });
+        let Some(((mut first, rest), peer)) = greeting.zip(self.network.peer(id)) else { return };
+        let keys = transport::credentials::installed().map(|credentials| credentials.token_keys());
+        let share_of =
+            |holder: &str| self.connections.lock().expect("a panic ends the process").account(holder);
+        let now = self.clock.now();
+        let way = self.door.admit(&mut first, origin_of(peer), keys.as_deref(), share_of, now);
+        let mut bytes = Vec::new();
+        if way.is_ok() {
+            pulsar_wire::encode(&first, None, &mut bytes);
+            bytes.extend(rest);
+        }
+        match way {
+            Ok(Way::HandOver(lane)) => self.network.hand_over(id, bytes, &self.lanes[usize::from(lane)]),
+            Ok(Way::Relay(lane, charge)) => {
+                self.network.trust(id);
+                let (onward, relay) = (self.network.connect(&lane, ()), Arc::new((lane, charge)));
+                self.ends.insert(id, End { partner: onward, relay: Arc::clone(&relay) });
+                self.ends.insert(onward, End { partner: id, relay });
+                send(&mut self.network, id, onward, &bytes);
+            }
+            Err(TurnedAway::With(refusal)) => {
+                self.network.write(id, |output| pulsar_wire::encode(&refusal, None, output));
+                self.close(id);
+            }
+            Err(TurnedAway::NoSuchLane(lane)) => {
+                if self.log_rate.allows(now.time) {
+                    tracing::info!(%peer, ?lane, "a client has asked for a lane that is gone, or is no member's");
+                }
+                self.close(id);
+            }
+        }
+    }
+
+    fn pass_on(&mut self, from: ConnectionId, to: ConnectionId) {
+        self.network.read_share(from, Door::read_bytes_max(self.ends.len()), |network, bytes| {
+            send(network, from, to, bytes);
+            bytes.len()
+        });
+    }
+
+    /// Closes a connection, and its partner if it has one.
+    fn close(&mut self, id: ConnectionId) {
+        self.network.close(id);
+        if let Some(end) = self.ends.remove(&id) {
+            self.close(end.partner);
+        }
+    }
+}
+
+/// If the kernel does not take it all, `from` is left unread until it has, so that TCP pushes back on the sender.
+fn send(network: &mut Network, from: ConnectionId, to: ConnectionId, bytes: &[u8]) {
+    network.write(to, |output| output.extend_from_slice(bytes));
+    network.flush_one(to);
+    if network.is_congested(to, 0) {
+        network.pause(from);
+    }
+}

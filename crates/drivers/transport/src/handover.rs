@@ -1,0 +1,34 @@
+//! Moving a caller's socket to another thread, which meets it as if it had called that thread's own port.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+
+use mio::Waker;
+
+use crate::{ConnectionId, Descriptors, Network, Socket};
+
+/// The way into one thread's [`Network`].
+#[derive(Clone)]
+pub struct Handover {
+    sockets: SyncSender<Socket>,
+    waker: Arc<Waker>,
+}
+
+impl<T> Network<T> {
+    /// Lets another thread cause [`Event::Incoming`](crate::Event::Incoming) here, in place of any earlier one.
+    pub fn handover(&mut self) -> Handover {
+        let (sockets, handed_over) = mpsc::sync_channel(Descriptors::of_process().waiting_callers);
+        self.handed_over = Some(handed_over);
+        Handover { sockets, waker: self.waker() }
+    }
+
+    /// Moves a connection that has nothing queued. Its new reader is offered `unread` first. If too many wait for
+    /// that thread, the connection is closed.
+    pub fn hand_over(&mut self, id: ConnectionId, unread: Vec<u8>, to: &Handover) {
+        let Some(mut socket) = self.release(id) else { return };
+        socket.unread = unread;
+        if to.sockets.try_send(socket).is_ok() {
+            to.waker.wake().expect("a waker stays usable");
+        }
+    }
+}
