@@ -42,6 +42,11 @@ Three rules were wrong, and were replaced:
 - `stall-any-client` blamed the cluster for producers whose sends time out, or whose topic is unloaded, in less time than one slow sync takes.
 - With spaced IDs, a cumulative ack of a number between two entries acks nothing new, so its receipt needs no sync.
 
+A second reader found the excuse for Go's closed partitions too wide: any close by the client would do. It now needs a partition that the consumer never got.
+
+**A find.** `cluster verify` twice took over 60 s, both times under TLS, and overload had been blamed. It made a new connection, with both certificates, for each copy of each generation, and those runs had some 3,600 generations.
+With connections kept (`transport::pool`), 145 generations took 2.1 s and 0.2 s of CPU, against 9.1 s and 1.5 s. Without TLS they took 1.6 s before and after. Each is two runs on a loaded machine.
+
 **What still fails it.** While every sync takes 1.2 s, a Go producer with a short operation timeout can wait for over 30 s. That is a known issue of the server's, and has no excuse. `make long` reports it as slow.
 
 ## The loosenings between `e6206ed` and `dafac1f`
@@ -51,7 +56,7 @@ They were reviewed by somebody who made none of them.
 | Loosening | Verdict |
 |---|---|
 | A handover may take 5.5 s in the simulator (`31c3001c`, `c8ffd3ca`) | Justified. Only a shard with an ordered Java consumer is spared, and only while its owner goes on writing a hold. |
-| No balancer in six files (`6e67b69f`) | **Tightened**, as above. |
+| No balancer in six files (`6e67b69f`) | **Undone in part**, as above: tests with an attached client still meet no move. |
 | The Java load repeats a lookup | Justified. It is the harness's own search for owners, and only after `ConnectException`. |
 | It repeats a send (`b6197403`) | Justified. It matches one frame of the client's stack, before anything is queued, and a second copy would still fail the history. |
 | Sync tests keep the disk's mark still (`5bc64bfd`) | Justified, since they count calls. But nothing then failed the mark's own write or sync. **A test does now.** |

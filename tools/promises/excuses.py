@@ -220,8 +220,13 @@ def rust_got_its_queue_again(r: Record, got: Event) -> Excuse | None:
 def go_closed_its_partitions(r: Record, event: Event) -> Excuse | None:
     """If Go's client cannot subscribe to a new partition, it closes its consumers of the old ones too."""
     actor = r.actors[event["a"]]
-    closes = [close for close in r.on_wire(event, "close-consumer") if not close["down"] and close["t"] < event["t"]]
-    return FIRST_SUBSCRIBE if actor["language"] == "go" and actor.get("partitioned") and closes else None
+    closes = [close["t"] for close in r.on_wire(event, "close-consumer") if not close["down"] and close["t"] < event["t"]]
+    if actor["language"] != "go" or not actor.get("partitioned") or not closes:
+        return None
+    was_asked_to = any(call["t"] < min(closes) for call in session_until(r, event, "close"))
+    had = {attach.cursor[0] for attach in attaches_of(r, event) if attach.request["answer"]["t"] < min(closes) and attach.of("flow")}
+    partitions = max((call["body"] for call in r.admin if call["e"] == "grow" and call["began"] < min(closes)), default=0)
+    return FIRST_SUBSCRIBE if len(had) < partitions and not was_asked_to else None
 
 
 def pattern_gave_up(r: Record, name: str, topic: str) -> Excuse | None:

@@ -192,6 +192,16 @@ def keep_a_topic_from_a_pattern(r: Record, has_cause: bool) -> None:
         r.wire[:] = [event for event in r.wire if (event.get("topic"), event.get("subscription")) != (topic, name)]
 
 
+@both_ways(excuses.FIRST_SUBSCRIBE, "no-fatal-error")
+def let_go_close_its_partitions(r: Record, has_cause: bool) -> None:
+    """Without its cause, it had all the partitions that there were."""
+    got, attach = on_a_sound_attach(r, "got", "go", lambda event: r.actors[event["a"]].get("partitioned"))
+    close = {"e": "close-consumer", "t": got["t"], "c": attach.request["c"], "who": attach.request["who"], "down": 0}
+    r.wire.insert(attach.request["answer"]["i"] + 1, close)
+    add(r, got, "ack-failed", got["t"] + 1, error="consumer is closed")
+    r.admin[:] = [call for call in r.admin if call["e"] != "grow"] + [{"e": "grow", "began": 0, "body": 9 if has_cause else 1}]
+
+
 @both_ways(excuses.BEGUN_BATCH, "recovers")
 def stall_a_key(r: Record, has_cause: bool) -> None:
     def is_meant(actor: Event) -> bool:

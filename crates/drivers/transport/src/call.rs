@@ -141,6 +141,13 @@ pub async fn send(
     let address = address_of(&url)?;
     let head = head.uri(url.path_and_query().map_or("/", |path| path.as_str()));
     let exchange = async { Connection::open(&address).await?.send(head, body, bytes_max).await };
+    within(patience, exchange).await
+}
+
+pub(crate) async fn within<T>(
+    patience: Duration,
+    exchange: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
     tokio::time::timeout(patience, exchange)
         .await
         .map_err(|_| other(format!("no answer came in {patience:?}")))?

@@ -49,6 +49,7 @@ pub mod logins;
 mod network;
 mod output;
 mod outside;
+pub mod pool;
 mod resolver;
 pub mod status;
 mod strangers;

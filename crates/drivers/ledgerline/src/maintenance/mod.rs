@@ -20,6 +20,7 @@ use anyhow::{Context as _, Result, bail};
 use ledger::StorageRecord;
 use metadata::Client;
 use transport::call;
+use transport::pool::Pool;
 
 pub use self::embedded::{METADATA_FILE, is_in as is_standalone};
 use crate::context::{self, Context};
@@ -107,7 +108,8 @@ async fn storage_node(etcd: &Client, name: &str) -> Result<StorageRecord> {
 
 /// Asks whether a storage node's process runs. One that is not ready yet, or that refuses us, does.
 async fn check_liveness(node: &StorageRecord) -> Liveness {
-    match fetch(node, "/ready", LIVENESS_PATIENCE).await {
+    // Only a new connection can be refused, which is what tells a dead node from a silent one.
+    match call::get(&format!("http://{}/ready", http_address(node)), LIVENESS_PATIENCE).await {
         Ok(_) | Err(call::Error::Status(_)) => Liveness::Answers,
         Err(call::Error::Refused) => Liveness::Stopped,
         Err(call::Error::TooLong | call::Error::Other(_)) => Liveness::Silent,
@@ -130,9 +132,13 @@ fn listed(names: impl IntoIterator<Item = impl std::fmt::Display>) -> String {
 
 /// Fetches a page from a storage node's HTTP port.
 async fn fetch(node: &StorageRecord, path: &str, patience: Duration) -> Result<Vec<u8>, call::Error> {
+    static POOL: Pool = Pool::new();
+    Ok(POOL.get(&http_address(node), path, patience).await?.into())
+}
+
+fn http_address(node: &StorageRecord) -> String {
     let host = node.address.rsplit_once(':').map_or("", |(host, _)| host);
-    let url = format!("http://{host}:{}{path}", node.http_port);
-    Ok(call::get(&url, patience).await?.into())
+    format!("{host}:{}", node.http_port)
 }
 
 /// While a shard is stopped for a history that etcd has lost, etcd cannot say what a node holds.
