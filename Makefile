@@ -1,8 +1,8 @@
 # Needs Debian and Rust. Each target fetches whatever else it needs, and says so first. `make help` lists them.
 
-.PHONY: build check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
+.PHONY: build dist chart check test long lint test-programs scenarios crate-tests ci-cases cases known-issues
 .PHONY: drills promises promises-self-test soak fingerprint replay model fuzz
-.PHONY: fuzz-guided mutants golden settings fixture demo bench audit client-suites pulsar peers yardstick plots advisories help tools
+.PHONY: fuzz-guided mutants golden settings fixture demo example bench audit client-suites pulsar peers yardstick plots advisories help tools
 
 # A command whose output is filtered must still be able to fail.
 SHELL := bash
@@ -11,6 +11,14 @@ SHELL := bash
 ## Build target/release/ledgerline.
 build: tools
 	cargo build --release --locked -p ledgerline
+
+## Write a stripped binary and a Debian package, with its units and etcd, into target/dist.
+dist: build
+	scripts/dist target/release/ledgerline target/dist
+
+## Try the Helm chart without containers. It needs helm, kubectl and kube-apiserver, which conda-forge has.
+chart: build
+	scripts/check-chart target/release/ledgerline
 
 ## Test the core, and simulate 300 seeds. It takes a minute, so run it while you work.
 check: tools

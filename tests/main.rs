@@ -30,6 +30,7 @@ mod scenarios {
     mod operations;
     mod other_clients;
     mod overload;
+    mod package;
     mod placement;
     mod repair;
     mod retention;

@@ -1,0 +1,45 @@
+# Build it with deploy/Dockerfile, and push it where your cluster can pull it.
+image: ""
+
+# Three values of the nodes' label topology.kubernetes.io/zone. Each zone is a rack, with one etcd member.
+zones: []
+
+credentials:
+  # The Secret with the nodes' certificate. `helm install` prints the commands that make it.
+  secret: ledgerline-credentials
+  # The Secret's keys that are public token keys.
+  tokenKeys: [1.pem]
+  # Names by which clients outside Kubernetes call the service.
+  aliases: []
+
+# It spares the making of certificates. It is off by default because any pod can then read or fence any ledger.
+# Turn it on only for a trial. See journal/off-by-default.md.
+insecure: false
+
+service:
+  type: ClusterIP
+  annotations: {}
+
+# Empty for the default class. It must bind a volume in its pod's zone (WaitForFirstConsumer).
+storageClass: ""
+
+# Each role's `settings` are keys of docs/reference/settings.md.
+meta:
+  disk: 20Gi
+  resources:
+    requests: {cpu: 500m, memory: 1Gi}
+  settings: {}
+
+storage:
+  perZone: 2
+  disk: 500Gi
+  resources:
+    requests: {cpu: "1", memory: 1Gi}
+  settings: {}
+
+broker:
+  perZone: 1
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+  settings:
+    threads: 2
