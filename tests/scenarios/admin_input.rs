@@ -141,7 +141,6 @@ fn read(cluster: &Cluster, path: &str) -> Value {
 fn a_policy_that_is_true_anyway_reads_back_and_one_that_is_not_is_refused() {
     let cluster = Cluster::up(SHAPE);
     succeeds(&cluster, "PUT N", r#"{"bundles":{"boundaries":["0x00000000","0x80000000","0xffffffff"]}}"#);
-    let publishing = |rate| json!({ "publishThrottlingRateInMsg": -1, "publishThrottlingRateInByte": rate });
     let dispatch = |rate| json!({ "dispatchThrottlingRateInMsg": rate, "ratePeriodInSecond": 1 });
     let subscribing = |rate| json!({ "subscribeThrottlingRatePerConsumer": rate, "ratePeriodInSecond": 30 });
     let inactive = |deletes| json!({ "deleteWhileInactive": deletes, "maxInactiveDurationSeconds": 60 });
@@ -152,15 +151,11 @@ fn a_policy_that_is_true_anyway_reads_back_and_one_that_is_not_is_refused() {
         })
     };
     for (policy, true_anyway, untrue) in [
-        ("publishRate", publishing(-1), publishing(9)),
-        ("dispatchRate", dispatch(-1), dispatch(9)),
-        ("subscriptionDispatchRate", dispatch(0), dispatch(9)),
         ("replicatorDispatchRate", dispatch(-1), dispatch(9)),
         ("subscribeRate", subscribing(-1), subscribing(9)),
         ("inactiveTopicPolicies", inactive(false), inactive(true)),
         ("delayedDelivery", delays(0), delays(9)),
         ("delayedDelivery", delays(0), json!({ "active": false })),
-        ("maxSubscriptionsPerTopic", json!(0), json!(9)),
         (
             "subscriptionTypesEnabled",
             json!(["Shared", "Failover", "Key_Shared", "Exclusive"]),
@@ -178,8 +173,64 @@ fn a_policy_that_is_true_anyway_reads_back_and_one_that_is_not_is_refused() {
     assert_eq!(read(&cluster, "N/properties"), json!({ "team": "billing", "pager": "7" }));
     succeeds(&cluster, "PUT N-copy", &read(&cluster, "N").to_string());
     assert_eq!(read(&cluster, "N-copy"), read(&cluster, "N"));
-    succeeds(&cluster, "DELETE N/publishRate", "");
-    assert_eq!(read(&cluster, "N/publishRate"), Value::Null);
+    succeeds(&cluster, "DELETE N/subscribeRate", "");
+    assert_eq!(read(&cluster, "N/subscribeRate"), Value::Null);
+}
+
+#[test]
+fn a_cap_reads_back_and_a_topics_own_replaces_its_namespaces() {
+    let cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", "{}");
+    succeeds(&cluster, "PUT T/partitions", "2");
+    let publishing = |rate| json!({ "publishThrottlingRateInMsg": -1, "publishThrottlingRateInByte": rate });
+    let dispatch = |rate, is_relative| {
+        json!({
+            "dispatchThrottlingRateInMsg": rate, "dispatchThrottlingRateInByte": 0,
+            "ratePeriodInSecond": 3, "relativeToPublishRate": is_relative,
+        })
+    };
+    for (of_namespace, of_topic, inherited, own, bad) in [
+        ("maxProducersPerTopic", "maxProducers", json!(9), json!(0), json!(-1)),
+        ("maxConsumersPerTopic", "maxConsumers", json!(0), json!(9), json!(1_u64 << 40)),
+        ("maxSubscriptionsPerTopic", "maxSubscriptionsPerTopic", json!(9), json!(8), json!("many")),
+        (
+            "publishRate",
+            "publishRate",
+            publishing(9),
+            publishing(-1),
+            json!({ "publishThrottlingRateInMsgs": 9 }),
+        ),
+        ("dispatchRate", "dispatchRate", dispatch(-1, false), dispatch(9, false), dispatch(9, true)),
+    ] {
+        let (of_namespace, of_topic) = (format!("N/{of_namespace}"), format!("T/{of_topic}"));
+        let all = || {
+            [&of_namespace, &of_topic, &format!("{of_topic}?applied=true")].map(|path| read(&cluster, path))
+        };
+        succeeds(&cluster, &format!("POST {of_namespace}"), &inherited.to_string());
+        assert_eq!(all(), [inherited.clone(), Value::Null, inherited.clone()]);
+        succeeds(&cluster, &format!("POST {of_topic}"), &own.to_string());
+        is_refused(&cluster, &format!("POST {of_topic}"), &bad.to_string(), "");
+        is_refused(&cluster, &format!("POST {of_namespace}"), &bad.to_string(), "");
+        assert_eq!(all(), [inherited.clone(), own.clone(), own]);
+        succeeds(&cluster, &format!("DELETE {of_topic}"), "");
+        assert_eq!(all(), [inherited.clone(), Value::Null, inherited]);
+    }
+    succeeds(&cluster, "PUT N-copy", &read(&cluster, "N").to_string());
+    assert_eq!(read(&cluster, "N-copy"), read(&cluster, "N"));
+}
+
+#[test]
+fn a_topics_properties_can_be_changed_and_cost_nothing_once_it_is_deleted() {
+    let cluster = Cluster::up(SHAPE);
+    succeeds(&cluster, "PUT N", "{}");
+    let unused = read(&cluster, "quotas/public/east");
+    succeeds(&cluster, "PUT T", r#"{"team":"billing"}"#);
+    succeeds(&cluster, "PUT T/properties", r#"{"pager":"7","floor":"2"}"#);
+    succeeds(&cluster, "DELETE T/properties?key=team", "");
+    assert_eq!(read(&cluster, "T/properties"), json!({ "pager": "7", "floor": "2" }));
+    succeeds(&cluster, "DELETE T", "");
+    is_refused(&cluster, "PUT T/properties", r#"{"pager":"7"}"#, "does not exist");
+    assert_eq!(read(&cluster, "quotas/public/east"), unused);
 }
 
 #[test]
@@ -249,7 +300,10 @@ fn values_that_would_not_be_acted_on_are_refused_by_name() {
         (r#"{"is_allow_auto_update_schema":false}"#, "is_allow_auto_update_schema"),
         (r#"{"max_topics_per_namespace":5}"#, "max_topics_per_namespace"),
         (r#"{"entryFilters":{"entryFilterNames":"jms"}}"#, "entryFilters"),
-        (r#"{"topicDispatchRate":{"west":{"dispatchThrottlingRateInByte":9}}}"#, "topicDispatchRate"),
+        (
+            r#"{"replicatorDispatchRate":{"west":{"dispatchThrottlingRateInByte":9}}}"#,
+            "replicatorDispatchRate",
+        ),
         (
             r#"{"backlog_quota_map":{"message_age":{"limitTime":60,"policy":"producer_exception"}}}"#,
             "limitTime",

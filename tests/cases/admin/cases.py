@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import socket
 import subprocess
@@ -516,6 +517,41 @@ def odd_names(folder):
         return not kept, f"an operator cannot see, delete and create {', '.join(kept)}" if kept else "every name is served"
 
 
+def whole_namespace(folder):
+    """Each call reaches every topic, whichever broker owns it. TOPICS=50000 measures them."""
+    topics = int(os.environ.get("TOPICS", 1_500))
+    with small_cluster(folder, brokers=3, shards=32) as cluster:
+        cluster.up()
+        make_namespace(cluster)
+        flags = ["--topics", topics, "--producers", topics, "--topic-prefix", full("t"), "--keep-alive-ms", 30_000]
+        subscriptions = [word for name in ("a", "b", "c") for word in ("--subscription", f"{name}:shared")]
+        cluster.load(*flags, *subscriptions, "--rate", topics // 2, "--duration", 4).wait()
+        sample = [f"{NS}/t-{index}" for index in range(0, topics, topics // 60)]
+        for topic in sample:
+            for name in "ab":
+                cluster.must("POST", f"{topic}/subscription/{name}/resetcursor", {"ledgerId": -1, "entryId": -1})
+
+        def backlogs():
+            of_topics = [cluster.must("GET", f"{topic}/stats")["subscriptions"] for topic in sample]
+            names = {name for of_topic in of_topics for name in of_topic}
+            return {name: any(it[name]["msgBacklog"] for it in of_topics if name in it) for name in names}
+
+        require(backlogs() == {"a": True, "b": True, "c": False}, f"the backlogs are {backlogs()}")
+        seconds = {}
+        for method, call, expected in [
+            ("POST", "clearBacklog/a", {"a": False, "b": True, "c": False}),
+            ("POST", "clearBacklog", {"a": False, "b": False, "c": False}),
+            ("POST", "unsubscribe/c", {"a": False, "b": False}),
+            ("PUT", "unload", {"a": False, "b": False}),
+        ]:
+            began = time.monotonic()
+            cluster.must(method, f"namespaces/t/n/{call}", timeout=120)
+            seconds[call] = round(time.monotonic() - began, 1)
+            if backlogs() != expected:
+                return False, f"after {call} the backlogs are {backlogs()}"
+        return True, f"{topics:,} topics took {seconds} s"
+
+
 CASES = by_name(
     late_namespace_deletion,
     late_deletion,
@@ -537,4 +573,5 @@ CASES = by_name(
     reset_to_foreign_id,
     python_outlives_a_terminated_topic,
     odd_names,
+    whole_namespace,
 )

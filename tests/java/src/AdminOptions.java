@@ -91,6 +91,27 @@ final class AdminOptions extends Administered {
         allUnset.run();
     }
 
+    void everyPolicyOfATopicCanBeRead() throws Exception {
+        String topic = freshNamespace() + "/freight";
+        admin.topics().createPartitionedTopic(topic, 2);
+        var policies = admin.topicPolicies();
+        for (var read : org.apache.pulsar.client.admin.TopicPolicies.class.getMethods()) {
+            if (!read.getName().startsWith("get") || read.getName().endsWith("Async")) continue;
+            var parameters = List.of(read.getParameterTypes());
+            try {
+                if (parameters.equals(List.of(String.class))) read.invoke(policies, topic);
+                if (parameters.equals(List.of(String.class, boolean.class))) read.invoke(policies, topic, true);
+            } catch (java.lang.reflect.InvocationTargetException failure) {
+                Check.that(false, read.getName() + ": " + failure.getCause());
+            }
+        }
+        Check.that(policies.getMaxProducers(topic) == null, "a limit is set");
+        policies.setPublishRate(topic, new PublishRate(500, 1 << 20));
+        Check.equal(new PublishRate(500, 1 << 20), policies.getPublishRate(topic));
+        // This is how `pulsar-admin clusters list` finds the current one.
+        Check.equal(admin.clusters().getClusters(), List.of(admin.brokers().getRuntimeConfigurations().get("clusterName")));
+    }
+
     void aNamespacesPoliciesCanBeCopiedToANewOne() throws Exception {
         String original = freshNamespace(), copy = original + "-copy";
         admin.namespaces().setRetention(original, new RetentionPolicies(5, 7));
@@ -102,11 +123,11 @@ final class AdminOptions extends Administered {
     void whatIsNotEnforcedIsRefusedByName() throws Exception {
         String namespace = freshNamespace(), topic = namespace + "/freight", unborn = namespace + "-2";
         var limited = new Policies();
-        limited.max_producers_per_topic = 1;
-        refusedByName("max_producers_per_topic", () -> admin.namespaces().createNamespace(unborn, limited));
+        limited.max_topics_per_namespace = 1;
+        refusedByName("max_topics_per_namespace", () -> admin.namespaces().createNamespace(unborn, limited));
         refusedByName("replication_clusters", () -> admin.namespaces().createNamespace(unborn, Set.of("east", "west")));
         Check.that(!admin.namespaces().getNamespaces("public").contains(unborn), "it was created all the same");
-        refusedByName("schema_validation_enforced", () -> admin.namespaces().setSchemaValidationEnforced(namespace, true));
+        refusedByName("is_allow_auto_update_schema", () -> admin.namespaces().setIsAllowAutoUpdateSchema(namespace, false));
         refusedByName("properties", () -> admin.topics().createSubscription(topic, "billing", MessageId.latest, false, Map.of("owner", "x".repeat(2000))));
         Check.equal(List.of(), admin.topics().getList(namespace));
     }

@@ -68,7 +68,10 @@ impl<P: Protocol> Attaching<'_, P> {
             let open = self.shards.table.get(shard).and_then(OwnedShard::open);
             let is_known = open.is_some_and(|open| open.topics.has(&attach.topic));
             let is_held = open.is_some_and(|open| open.topics.is_held(&attach.topic));
-            if is_known && !is_held && attach.schema.is_none() && !self.may_lack_its_rule(attach) {
+            let requires_schema = matches!(attach.role, Role::Producer(_))
+                && self.shards.shared.policies.caps_of(&attach.topic).requires_schema == Some(true);
+            let needs_no_check = attach.schema.is_none() && !requires_schema;
+            if is_known && !is_held && needs_no_check && !self.may_lack_its_rule(attach) {
                 self.pass(shard, waiting, None);
             } else if let Err(refusal) = topics::validate(attach, &self.shards.shared) {
                 self.shards.withdraw(shard, attach.address, self.now, self.out);
@@ -85,6 +88,7 @@ impl<P: Protocol> Attaching<'_, P> {
                     is_new: !is_known && waiting.wait != Wait::HeadStart,
                     may_create: attach.may_create_topic,
                     schema: attach.schema.clone().map(|schema| (schema, usage)),
+                    requires_schema,
                 };
                 let asked = self.catalogue.ask_admission(shard, admission);
                 self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Catalogue(id.0)));

@@ -125,6 +125,11 @@ impl<A: Sessions, B: Sessions> Server<A, B> {
             self.handle(now, closed, driver);
         }
         driver.write();
+        for client in self.lane.take_rested() {
+            if driver.traffic().end_rest(client) {
+                driver.resume(client);
+            }
+        }
         if self.lane.accepts_publishes() {
             let resumed = driver.traffic().resume_publishers().to_vec();
             for client in resumed {
@@ -161,6 +166,10 @@ fn take<S: Speaks<D>, D: Driver>(
     lent: &mut Lent<impl Speaks<D>, D>,
 ) -> Step {
     let client = slice.client();
+    if lent.lane.is_resting(client) && matches!(work, Work::Publish | Work::CompressedPublish) {
+        lent.driver.traffic().begin_rest(client);
+        return Step::Throttled;
+    }
     match lent.driver.traffic().admit(slice, work, lent.lane.accepts_publishes()) {
         Verdict::Take => {}
         Verdict::TakeAndHurry => lent.driver.hurry(client),

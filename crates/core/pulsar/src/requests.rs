@@ -110,6 +110,7 @@ fn parse_rare(client: ClientId, command: Command) -> Result<Parsed, Box<Command>
                 is_new: false,
                 may_create: false,
                 schema: schema(it.schema).map(|schema| (schema, SchemaUse::Write)),
+                requires_schema: false,
             };
             Parsed::Question(it.request_id, Question::Admit(admission).into())
         }

@@ -96,6 +96,8 @@ pub struct Admission {
     pub may_create: bool,
     /// The client's schema, and what it uses that for.
     pub schema: Option<(Schema, SchemaUse)>,
+    /// Whether a client without a schema is refused if the topic has one.
+    pub requires_schema: bool,
 }
 
 /// Whether a client produces or consumes with its schema.

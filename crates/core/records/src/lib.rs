@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 pub mod avro;
+mod caps;
 pub mod catalogue;
 mod change;
 pub mod compatibility;
@@ -27,6 +28,7 @@ pub mod usage;
 pub mod versions;
 pub mod watchers;
 
+pub use caps::{Caps, RateCap};
 pub use change::Change;
 pub use grants::{Action, Grants, Roles};
 pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};

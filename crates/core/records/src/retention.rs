@@ -5,6 +5,8 @@ use std::time::Duration;
 use ledger::Revision;
 use serde::{Deserialize, Serialize};
 
+use crate::caps::Caps;
+
 /// A broker drops messages only for this long after it has asked the store whether its limits are current. So whoever
 /// changes a limit knows, this much later, that the old one drops nothing more.
 pub const LIMITS_LEASE: Duration = Duration::from_secs(3);
@@ -33,6 +35,8 @@ pub struct Retention {
     pub ttl_seconds: Option<u64>,
     /// In a topic's own record, what replaces its namespace's [`Policies::deduplication`](crate::Policies).
     pub deduplication: Option<bool>,
+    /// They share this record because every lane watches it, for topics and namespaces alike.
+    pub caps: Caps,
 }
 
 impl Retention {
@@ -48,6 +52,7 @@ impl Retention {
         backlog_policy: BacklogPolicy::Skip,
         ttl_seconds: Self::LIFTED,
         deduplication: None,
+        caps: Caps::UNSET,
     };
 
     /// What is in force for a topic that has this record. No limit of the result is [`Self::LIFTED`].
@@ -60,6 +65,7 @@ impl Retention {
             backlog_bytes: limit(None, namespace.backlog_bytes),
             backlog_policy: namespace.backlog_policy,
             deduplication: self.deduplication,
+            caps: self.caps.over(namespace.caps),
         }
     }
 

@@ -64,8 +64,8 @@ pub use self::quirks::SORTING_MAX;
 pub use self::settings::{BudgetTuning, TopicTuning};
 pub use self::shared::{
     BudgetStats, Budgets, BusyTopic, Censuses, Context, DropCounts, HotProducer, Laggard, Latencies,
-    Policies, RelayedRequest, RelayedRequests, Service, Shared, TopTen, TopicStats, Wait, WaitingAttach,
-    Waitlist,
+    Policies, RelayedRequest, RelayedRequests, Rests, Service, Shared, TopTen, TopicStats, Wait,
+    WaitingAttach, Waitlist,
 };
 pub use self::subscription::Properties;
 pub use self::topics::Topics;

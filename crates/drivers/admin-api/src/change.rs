@@ -8,12 +8,11 @@ use ::topics::admin::{Condition, Outcome, Verb};
 use metadata::catalogue::{self, deletions};
 use records::TopicName;
 use records::catalogue::Refusal;
-use smol_str::SmolStr;
 use tokio::time::{Instant, sleep};
 
-use crate::api::{Api, DONE, Done};
+use crate::api::Api;
 use crate::failure::Failure;
-use crate::owner::{RETRY, for_each};
+use crate::owner::RETRY;
 
 impl Api {
     /// `is_wanted` fails if the change must not be made, and says false if it must wait. The outcomes are in the order
@@ -28,13 +27,19 @@ impl Api {
         let mut left: Vec<usize> = (0..topics.len()).collect();
         let mut wait = self.wait();
         loop {
-            let marks = for_each(left.clone(), |index| self.ask(&topics[index], Verb::Mark)).await?;
+            let marks = left.iter().map(|&index| (topics[index].clone(), Verb::Mark)).collect::<Vec<_>>();
+            let marks = self.ask_each(marks).await?;
             if is_wanted().await? {
-                let answers = for_each(left.clone().into_iter().zip(marks), |(index, mark)| async move {
-                    let Outcome::Mark(mark) = mark else { return Ok(Outcome::Changed) };
-                    self.ask(&topics[index], Verb::If(Condition::Unchanged(mark), verb.clone().into())).await
-                });
-                for (answer, &index) in answers.await?.into_iter().zip(&left) {
+                let (mut places, mut changes) = (Vec::new(), Vec::new());
+                for (&index, mark) in left.iter().zip(marks) {
+                    let Outcome::Mark(mark) = mark else { continue };
+                    places.push(index);
+                    changes.push((
+                        topics[index].clone(),
+                        Verb::If(Condition::Unchanged(mark), verb.clone().into()),
+                    ));
+                }
+                for (answer, index) in self.ask_each(changes).await?.into_iter().zip(places) {
                     outcomes[index] = answer;
                 }
             }
@@ -81,25 +86,6 @@ impl Api {
                 return Ok(outcomes);
             }
         }
-    }
-
-    /// Goes topic by topic, so that only a few topics' subscriptions are in memory at a time.
-    pub(crate) async fn change_every_subscription(
-        &self,
-        topics: &[TopicName],
-        verb: impl Fn(SmolStr) -> Verb,
-    ) -> Done {
-        let verb = &verb;
-        for_each(topics, |topic| async move {
-            let subscriptions = self.inspect(topic, true).await?.subscriptions;
-            let durable: Vec<_> =
-                subscriptions.into_iter().filter(|each| each.durable).map(|each| each.name).collect();
-            let change =
-                |name| async move { self.change_all(std::slice::from_ref(topic), &verb(name)).await };
-            for_each(durable, change).await.map(drop)
-        })
-        .await
-        .and(DONE)
     }
 
     /// Repeats a request to the catalogue for as long as a deletion is in its way.

@@ -14,17 +14,22 @@ use crate::api::{Answer, Api, DONE, Done};
 use crate::failure::Failure;
 use crate::input::{self, Body, Query};
 use crate::namespaces::remove_with_topics;
-use crate::path::{CLUSTER, Names};
+use crate::path::{Names, cluster_name};
 use crate::policies::grants::await_brokers;
 use crate::route::{Routes, get, lookup};
 use crate::topics::Force;
 
 pub fn routes() -> Routes {
     Routes::new()
-        .route("/admin/v2/clusters", get(async || Json([CLUSTER])))
+        .route("/admin/v2/clusters", get(async || Json([cluster_name()])))
         .route("/admin/v2/clusters/{cluster}", get(cluster).put(check_cluster))
         .route("/admin/v2/brokers", get(brokers))
         .route("/admin/v2/brokers/{cluster}", get(brokers))
+        // `pulsar-admin clusters list` asks here which cluster is the current one.
+        .route(
+            "/admin/v2/brokers/configuration/runtime",
+            get(async || Json(json!({ "clusterName": cluster_name() }))),
+        )
         .route("/admin/v2/brokers/health", lookup(health))
         .route("/admin/v2/brokers/ready", lookup(health))
         .route("/admin/v2/brokers/version", get(async || env!("CARGO_PKG_VERSION")))

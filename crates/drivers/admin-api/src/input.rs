@@ -37,12 +37,18 @@ pub fn from_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Failure> {
 
 /// Reads a body, or a part of one.
 pub fn from_json<T: DeserializeOwned>(json: &Value) -> Result<T, Failure> {
-    let mut known: &[&str] = &[];
-    let _ = T::deserialize(FieldNames(&mut known));
+    let known = fields_of::<T>();
     for (name, value) in json.as_object().into_iter().flatten() {
         refuse_if_misspelt(name, value, known)?;
     }
     deserialize(json)
+}
+
+/// The names of its fields, if it is a struct.
+pub fn fields_of<T: DeserializeOwned>() -> &'static [&'static str] {
+    let mut known: &[&str] = &[];
+    let _ = T::deserialize(FieldNames(&mut known));
+    known
 }
 
 /// Tools write a field that is not set in any of these ways.

@@ -17,7 +17,9 @@ mod handshake;
 mod input;
 mod listing;
 mod namespaces;
+mod openapi;
 mod owner;
+mod owners;
 mod path;
 mod peek;
 mod policies;
@@ -42,7 +44,7 @@ pub use self::caller::Pauses;
 pub use self::failure::Failure;
 pub use self::handshake::OWN_AGENT;
 pub use self::owner::relay;
-pub use self::path::{CLUSTER, escape, escape_subscription};
+pub use self::path::{cluster_name, escape, escape_subscription, name_cluster};
 pub use self::policies::grants::GRANTS_POLL;
 use self::route::Routes;
 
@@ -56,6 +58,7 @@ fn routes() -> Routes {
         retention::routes(),
         topics::routes(),
         subscriptions::routes(),
+        owners::routes(),
         peek::routes(),
         decoded::routes(),
         schemas::routes(),
@@ -65,7 +68,7 @@ fn routes() -> Routes {
 
 /// The routes under `/admin` and `/lookup`.
 pub fn router(broker: Arc<dyn Broker>) -> Router {
-    routes()
+    openapi::described(routes())
         .into_router()
         // These would otherwise be taken for the names of clusters.
         .route("/admin/v2/brokers/leaderBroker", any(unsupported))

@@ -127,12 +127,7 @@ async fn clear_backlog(api: Api, names: Names) -> Done {
 }
 
 async fn clear_backlogs(api: Api, names: Names) -> Done {
-    let api = &api;
-    let skip_all = |name| Verb::Skip { name, entries: u64::MAX };
-    listing::in_batches(api, names.namespace(), |topics| async move {
-        api.change_every_subscription(&topics, skip_all).await
-    })
-    .await
+    apply_to_all(&api, &names, &Verb::ExpireAll { before: None }).await
 }
 
 async fn unsubscribe(api: Api, names: Names) -> Done {

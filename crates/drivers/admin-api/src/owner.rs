@@ -12,6 +12,7 @@ use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
 use records::TopicName;
 use records::partitions::PARTITIONS_MAX;
+use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::call::{self, Error};
@@ -36,22 +37,22 @@ const UNCERTAIN: &str =
 impl Api {
     /// Has the topic's owner carry out `verb`, waiting for a takeover if need be.
     pub async fn ask(&self, topic: &TopicName, verb: Verb) -> Result<Outcome, Failure> {
+        self.settle(topic, verb, None).await
+    }
+
+    /// The same, if need be after a `first` attempt that was made with others.
+    pub(crate) async fn settle(
+        &self,
+        topic: &TopicName,
+        verb: Verb,
+        mut first: Option<Outcome>,
+    ) -> Result<Outcome, Failure> {
         let clients_due = Instant::now() + CLIENTS_PATIENCE.min(self.broker.patience() / 2);
         let until_answered = async {
             loop {
-                let outcome = match ask_lane(&*self.broker, topic, verb.clone()).await {
-                    Outcome::At(owner) if verb != Verb::Locate => {
-                        forward(
-                            &*self.broker,
-                            &self.sockets,
-                            self.authorization.as_ref(),
-                            &owner,
-                            topic,
-                            &verb,
-                        )
-                        .await
-                    }
-                    outcome => outcome,
+                let outcome = match first.take() {
+                    Some(outcome) => outcome,
+                    None => Box::pin(self.ask_once(topic, &verb)).await,
                 };
                 match outcome {
                     Outcome::At(_) if verb == Verb::Locate => return outcome,
@@ -89,8 +90,13 @@ impl Api {
         }
     }
 
-    pub async fn ask_all(&self, topics: &[TopicName], verb: &Verb) -> Result<Vec<Outcome>, Failure> {
-        for_each(topics, |topic| self.ask(topic, verb.clone())).await
+    async fn ask_once(&self, topic: &TopicName, verb: &Verb) -> Outcome {
+        match ask_lane(&*self.broker, topic, verb.clone()).await {
+            Outcome::At(owner) if *verb != Verb::Locate => {
+                forward(&*self.broker, &self.sockets, self.authorization.as_ref(), &owner, topic, verb).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Keeps of each report what `shorten` leaves, and fails once that is more than one answer may hold.
@@ -201,7 +207,7 @@ async fn relay_one(broker: &dyn Broker, sockets: &Semaphore, Request { topic, ve
 }
 
 /// Whether the verb can be taken to a successor although the first owner may have carried it out.
-fn is_harmless_twice(verb: &Verb) -> bool {
+pub fn is_harmless_twice(verb: &Verb) -> bool {
     matches!(
         verb,
         Verb::Inspect { .. }
@@ -222,38 +228,51 @@ async fn forward(
     verb: &Verb,
 ) -> Outcome {
     let (domain, namespace, name) = (topic.domain(), topic.namespace(), escape(topic.local_name()));
-    let url = format!("http://{}:{}/admin/v2/{domain}/{namespace}/{name}/owner", owner.host, owner.http_port);
-    let is_question = is_harmless_twice(verb);
+    let (path, body) = (format!("{domain}/{namespace}/{name}/owner"), transport::json::encode(verb));
+    let answer =
+        call_owner(broker, sockets, authorization, owner, &path, body, is_harmless_twice(verb)).await;
+    answer.unwrap_or_else(|outcome| outcome)
+}
+
+/// Posts to a `path` of another broker's admin API. The error is the outcome of all that the body asks.
+pub async fn call_owner<T: DeserializeOwned + Send + 'static>(
+    broker: &dyn Broker,
+    sockets: &Semaphore,
+    authorization: Option<&HeaderValue>,
+    owner: &Location,
+    path: &str,
+    body: String,
+    is_question: bool,
+) -> Result<T, Outcome> {
     let patience = if is_question { QUESTION_PATIENCE } else { broker.patience() };
-    let mut request = call::Request::post(url);
+    let mut request =
+        call::Request::post(format!("http://{}:{}/admin/v2/{path}", owner.host, owner.http_port));
     if let Some(credentials) = authorization {
         request = request.header(header::AUTHORIZATION, credentials);
     }
-    let body = transport::json::encode(verb);
     let _socket = sockets.acquire().await;
-    match call::send(request, body, patience, FORWARDED_BYTES_MAX).await.and_then(call::success) {
-        Ok(json) => {
-            // It may be megabytes.
-            let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
-            decoded.expect("a panic ends the process").unwrap_or_else(|error| {
-                Outcome::Refused(format!(
-                    "its owner may or may not have done it, but the answer cannot be read: {error}"
-                ))
-            })
-        }
-        Err(Error::TooLong) => Outcome::Refused(format!(
+    let answer = call::send(request, body, patience, FORWARDED_BYTES_MAX).await.and_then(call::success);
+    let json = answer.map_err(|error| match error {
+        Error::TooLong => Outcome::Refused(format!(
             "the answer has over {FORWARDED_BYTES_MAX} bytes; ask the owner itself, {}:{}",
             owner.host, owner.http_port
         )),
         // The owner's queue was full, or it is not running. Either way it did nothing.
-        Err(Error::Status(call::StatusCode::TOO_MANY_REQUESTS) | Error::Refused) => Outcome::NotNow,
-        Err(Error::Status(status)) if status.is_client_error() => Outcome::Refused(format!(
+        Error::Status(call::StatusCode::TOO_MANY_REQUESTS) | Error::Refused => Outcome::NotNow,
+        Error::Status(status) if status.is_client_error() => Outcome::Refused(format!(
             "its owner answers {}; do all brokers have the same token keys, and the same build?",
             status.as_u16()
         )),
-        Err(_) if is_question => Outcome::NotNow,
-        Err(_) => Outcome::Interrupted,
-    }
+        _ if is_question => Outcome::NotNow,
+        _ => Outcome::Interrupted,
+    })?;
+    // It may be megabytes.
+    let decoded = tokio::task::spawn_blocking(|| transport::json::decode(json)).await;
+    decoded.expect("a panic ends the process").map_err(|error| {
+        Outcome::Refused(format!(
+            "its owner may or may not have done it, but the answer cannot be read: {error}"
+        ))
+    })
 }
 
 /// Asks this broker's own lane, once.

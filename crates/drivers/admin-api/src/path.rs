@@ -4,6 +4,7 @@
 //! Java writes a space as `+`, as in a form, and escapes a subscription twice where it follows a topic.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use axum::extract::{FromRequestParts, MatchedPath};
 use axum::http::header::USER_AGENT;
@@ -13,10 +14,20 @@ use records::TopicName;
 
 use crate::failure::Failure;
 
-/// There is no replication between clusters, so the only one needs no name of its own, and answers to any.
-pub const CLUSTER: &str = "ledgerline";
 pub const NAMESPACE: &str = "/admin/v2/namespaces/{tenant}/{namespace}";
 pub const TOPIC: &str = "/admin/v2/{domain}/{tenant}/{namespace}/{topic}";
+
+static CLUSTER: OnceLock<String> = OnceLock::new();
+
+/// What the cluster calls itself. There is no replication between clusters, so the only one answers to any name.
+pub fn cluster_name() -> &'static str {
+    CLUSTER.get().map_or("ledgerline", String::as_str)
+}
+
+/// Gives the cluster another name for as long as the process runs.
+pub fn name_cluster(name: &str) {
+    CLUSTER.get_or_init(|| name.into());
+}
 
 /// The path's parameters. Those of `tenant`, `namespace` and `topic` that it has are valid.
 #[derive(Clone)]

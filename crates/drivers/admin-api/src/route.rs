@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{MethodFilter, MethodRouter};
 use futures_util::StreamExt;
 use metadata::catalogue::{Pass, Work};
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use crate::api::{Api, Broker};
@@ -49,6 +50,11 @@ impl Routes {
         self.0.iter().map(|(path, _)| path.as_str())
     }
 
+    /// Each method of each route, with the route's pattern.
+    pub fn operations(&self) -> impl Iterator<Item = (&str, &Operation)> {
+        self.0.iter().flat_map(|(path, methods)| methods.operations.iter().map(move |it| (path.as_str(), it)))
+    }
+
     pub fn into_router(self) -> Router<Shared> {
         self.0.into_iter().fold(Router::new(), |router, (path, methods)| router.route(&path, methods.router))
     }
@@ -57,7 +63,20 @@ impl Routes {
 /// One path's handlers.
 pub struct Methods {
     router: MethodRouter<Shared>,
+    operations: Vec<Operation>,
 }
+
+/// What can be told of a handler from its arguments.
+pub struct Operation {
+    /// In lower case.
+    pub method: &'static str,
+    pub query: Fields,
+    /// `None` if it reads no body.
+    pub body: Option<Fields>,
+}
+
+/// The names of a struct's fields. Any other type has none.
+type Fields = &'static [&'static str];
 
 macro_rules! methods {
     ($($name:ident => $filter:ident),*) => {$(
@@ -77,7 +96,7 @@ methods!(get => GET, put => PUT, post => POST);
 
 impl Default for Methods {
     fn default() -> Self {
-        Self { router: MethodRouter::new() }
+        Self { router: MethodRouter::new(), operations: Vec::new() }
     }
 }
 
@@ -88,13 +107,25 @@ impl Methods {
 
     /// Adds a handler whose requests count as this kind of `work`.
     pub fn on<H: Handler<T, Shared>, T: Arguments + 'static>(
-        self,
+        mut self,
         method: MethodFilter,
         work: Work,
         handler: H,
     ) -> Self {
         let checked = move |State(broker), request| serve(handler, work, broker, request);
-        Self { router: self.router.on(method, checked) }
+        let name = match method {
+            MethodFilter::GET => "get",
+            MethodFilter::PUT => "put",
+            MethodFilter::POST => "post",
+            MethodFilter::DELETE => "delete",
+            _ => unreachable!("the API has no other methods"),
+        };
+        self.operations.push(Operation {
+            method: name,
+            query: T::query().unwrap_or_default(),
+            body: T::body(),
+        });
+        Self { router: self.router.on(method, checked), ..self }
     }
 }
 
@@ -115,7 +146,7 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
         Body::<Value>::from_request(Request::new(body), &broker).await?;
         return Ok(Redirect::temporary(&location).into_response());
     }
-    if !T::READS_QUERY {
+    if T::query().is_none() {
         input::from_query::<NoQuery>(&parts.uri)?;
     }
     let api = Api::enter(&mut parts, &broker, work).await?;
@@ -125,7 +156,7 @@ async fn serve<H: Handler<T, Shared>, T: Arguments>(
         api.check_caller().await?;
     }
     parts.extensions.insert(api);
-    if !T::READS_BODY {
+    if T::body().is_none() {
         let request = Request::new(std::mem::take(&mut body));
         let Body(unread) = Body::<Value>::from_request(request, &broker).await?;
         unread.as_object().into_iter().flatten().for_each(|(name, _)| input::pass_over(name));
@@ -166,27 +197,41 @@ impl AsRef<[u8]> for Unsent {
 
 /// What a handler's argument, or all of them together, read of a request.
 pub trait Arguments {
-    const READS_QUERY: bool = false;
-    const READS_BODY: bool = false;
+    fn query() -> Option<Fields> {
+        None
+    }
+
+    fn body() -> Option<Fields> {
+        None
+    }
 }
 
 impl Arguments for Api {}
 impl Arguments for Names {}
 
-impl<T> Arguments for Query<T> {
-    const READS_QUERY: bool = true;
+impl<T: DeserializeOwned> Arguments for Query<T> {
+    fn query() -> Option<Fields> {
+        Some(input::fields_of::<T>())
+    }
 }
 
-impl<T, const IS_SCHEMA: bool> Arguments for Body<T, IS_SCHEMA> {
-    const READS_BODY: bool = true;
+impl<T: DeserializeOwned, const IS_SCHEMA: bool> Arguments for Body<T, IS_SCHEMA> {
+    fn body() -> Option<Fields> {
+        Some(input::fields_of::<T>())
+    }
 }
 
 /// Axum describes a handler by a tuple: a marker of its own, and then the arguments.
 macro_rules! arguments {
     ($($each:ident),*) => {
         impl<Marker, $($each: Arguments),*> Arguments for (Marker, $($each,)*) {
-            const READS_QUERY: bool = false $(|| $each::READS_QUERY)*;
-            const READS_BODY: bool = false $(|| $each::READS_BODY)*;
+            fn query() -> Option<Fields> {
+                None$(.or($each::query()))*
+            }
+
+            fn body() -> Option<Fields> {
+                None$(.or($each::body()))*
+            }
         }
     };
 }

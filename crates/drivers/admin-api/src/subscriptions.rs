@@ -144,7 +144,13 @@ async fn create(api: Api, names: Names, Body(mut position): Body<Option<Position
     };
     let topic = &*names.topic.path();
     if api.after_deletion(&names.topic, || topics::partitions(&api.store, topic, true)).await? == 0 {
-        let admission = Admission { topic: topic.into(), is_new: false, may_create: true, schema: None };
+        let admission = Admission {
+            topic: topic.into(),
+            is_new: false,
+            may_create: true,
+            schema: None,
+            requires_schema: false,
+        };
         api.after_deletion(&names.topic, || topics::admit(&api.store, &admission)).await?;
     }
     apply(&api, &names, Verb::Subscribe { name: names.get("subscription")?, start: id, properties }).await?;
@@ -202,9 +208,8 @@ async fn expire(api: Api, names: Names) -> Done {
 }
 
 async fn expire_all(api: Api, names: Names) -> Done {
-    let before = expiry(&names)?;
-    api.change_every_subscription(&api.members(&names.topic).await?, |name| Verb::Expire { name, before })
-        .await
+    let verb = Verb::ExpireAll { before: Some(expiry(&names)?) };
+    api.change_all(&api.members(&names.topic).await?, &verb).await.and(DONE)
 }
 
 fn expiry(names: &Names) -> Result<WallTime, Failure> {

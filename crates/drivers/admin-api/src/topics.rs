@@ -35,7 +35,7 @@ pub fn routes() -> Routes {
             lookup(partitions).put(create_partitioned).post(grow).delete(remove_partitioned),
         )
         .route(&at("createMissedPartitions"), post(check_partitions))
-        .route(&at("properties"), get(properties))
+        .route(&at("properties"), get(properties).put(add_properties).delete(remove_property))
         .route(&at("unload"), put(unload))
         .route(&at("terminate"), post(terminate))
         .route(&at("maxUnackedMessagesOnConsumer"), get(unacked_max).post(limit_unacked).delete(lift_unacked))
@@ -137,6 +137,23 @@ async fn create_with(api: &Api, topic: &TopicName, partitions: u32, properties: 
 async fn properties(api: Api, names: Names) -> Answer {
     let whole = api.whole_of(&names.topic).await?;
     Ok(Json(json!(topics::properties(&api.store, &whole.path()).await?)))
+}
+
+async fn add_properties(api: Api, names: Names, Body(more): Body<Option<Notes>>) -> Done {
+    let (path, more) = (api.whole_of(&names.topic).await?.path().to_string(), more.unwrap_or_default());
+    topics::update_properties(&api.store, &path, |all| all.extend(more.clone())).await?;
+    DONE
+}
+
+#[derive(Deserialize)]
+struct Property {
+    key: String,
+}
+
+async fn remove_property(api: Api, names: Names, Query(Property { key }): Query<Property>) -> Done {
+    let whole = api.whole_of(&names.topic).await?;
+    topics::update_properties(&api.store, &whole.path(), |all| _ = all.remove(&key)).await?;
+    DONE
 }
 
 #[derive(Deserialize)]

@@ -106,7 +106,7 @@ fn export_drops(census: &Census, lanes: &[LaneStats], metrics: &mut Metrics) {
 fn export_as_pulsar(census: &Census, metrics: &mut Metrics) {
     let (mut counts, mut topics, mut totals, mut subscriptions) = (vec![], vec![], vec![], vec![]);
     for (namespace, figures) in &census.0 {
-        let within = [("cluster", admin_api::CLUSTER), ("namespace", namespace.as_str())];
+        let within = [("cluster", admin_api::cluster_name()), ("namespace", namespace.as_str())];
         counts.push((labels(&within), figures.sum.load.topics as f64));
         let listed = figures.topics.iter().map(|it| (it.name.as_str(), &it.figures, Some(&it.totals)));
         let summed = figures.topics.is_empty().then_some((ALL_TOPICS, &figures.sum, None));

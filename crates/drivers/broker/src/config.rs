@@ -52,6 +52,8 @@ pub struct Config {
     /// The `rack` of the storage nodes with which it may fail. It reads from those, and brokers in other racks are the
     /// first to take over from it.
     pub rack: Option<String>,
+    /// What Pulsar's tools and series call the cluster: `ledgerline`, or in standalone `standalone`. It answers to any name.
+    pub cluster_name: Option<String>,
 
     /// How many threads serve topics. Each needs a core and a port. By default there is one for each core, up to 8.
     threads: Option<NonZeroU16>,

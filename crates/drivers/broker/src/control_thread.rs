@@ -47,6 +47,7 @@ async fn serve(config: &Config) -> Result<(), Error> {
     let http_port = http.local_addr()?.port();
     let desk = Arc::new(Desk::new(overview.clone(), config));
     let console = Console::new(config.name.clone(), overview.clone());
+    config.cluster_name.iter().for_each(|name| admin_api::name_cluster(name));
     let admin_thread = threads::spawn("admin")?;
     admin_thread.spawn(admin_api::attend(desk.clone()));
     let relays = Relays::new(admin_thread.clone(), desk.clone());

@@ -120,6 +120,7 @@ impl Args {
                 allowed_hosts = allowed_hosts
                 insecure = insecure
                 threads = 1
+                cluster_name = "standalone"
             },
         )?;
         if self.advertise.is_none() {

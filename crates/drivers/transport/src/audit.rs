@@ -70,7 +70,8 @@ fn may_change(method: &Method, path: &str, requester: Option<&Requester>) -> boo
         _ if method.is_safe() => false,
         ["", "admin", "v2", "schemas", _, _, _, "version" | "compatibility"] => false,
         // A broker passes a request on to a topic's owner, and has written the line itself.
-        ["", "admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"] => is_by_token,
+        ["", "admin", "v2", "persistent" | "non-persistent", _, _, _, "owner"]
+        | ["", "admin", "v2", "owners", _, _] => is_by_token,
         _ => true,
     }
 }

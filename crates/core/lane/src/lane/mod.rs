@@ -235,7 +235,9 @@ impl Lane {
             return self.clock.to_driver(self.cluster.env.now.time);
         }
         let timers = self.shards.table.deadline().min(self.links.deadline()).min(self.limits.deadline());
-        self.clock.to_driver(timers.min(self.next_tick).min(self.next_watch))
+        self.clock.to_driver(
+            timers.min(self.shards.shared.rests.deadline()).min(self.next_tick).min(self.next_watch),
+        )
     }
 
     /// Whether any entry is still unconfirmed.
@@ -249,6 +251,18 @@ impl Lane {
         self.shards.room.accepts_publishes()
     }
 
+    /// Whether a client's next publish must wait, because one of its topics has had what its rate allows.
+    #[inline]
+    pub(crate) fn is_resting(&self, client: ClientId) -> bool {
+        self.shards.shared.rests.holds(client)
+    }
+
+    /// The clients for which that has ended.
+    pub(crate) fn take_rested(&mut self) -> Vec<ClientId> {
+        let shared = &mut self.shards.shared;
+        shared.rests.take_ended(self.cluster.env.now.time, &shared.policies)
+    }
+
     /// Tells the balancer whether the driver has had to leave input unread in this turn.
     pub fn set_behind(&mut self, is_behind: bool) {
         self.balancer.is_behind = is_behind;
@@ -256,6 +270,7 @@ impl Lane {
 
     /// Detaches all that a connection had. The driver has closed it.
     pub fn client_closed(&mut self, client: ClientId, out: &mut impl Protocol) {
+        self.shards.shared.rests.forget(client);
         let shards = self.shards.routes.shards_of(client);
         self.shards.routes.close(client);
         for shard in shards {

@@ -7,6 +7,7 @@ mod limits;
 mod pace;
 mod throttle;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,6 +109,8 @@ pub struct Traffic {
     time: Budget,
     time_spent: Vec<Charge>,
     throttle: Throttle,
+    /// Those that are left unread because of a topic's rate. That does not mean that the lane is behind.
+    resting: BTreeSet<ClientId>,
     keep_alive_due: Time,
 }
 
@@ -123,6 +126,7 @@ impl Traffic {
             time: Budget::new(TIME_SLICE.as_micros() as usize / 3 * 4),
             time_spent: Vec::new(),
             throttle: Throttle::default(),
+            resting: BTreeSet::new(),
             keep_alive_due: Time::default(),
         }
     }
@@ -157,6 +161,7 @@ impl Traffic {
     /// Refunds all that a connection holds.
     pub fn close(&mut self, client: ClientId) {
         self.connections.remove(&client);
+        self.resting.remove(&client);
         self.buffers.close(client);
     }
 
@@ -214,6 +219,16 @@ impl Traffic {
         }
     }
 
+    /// Notes that a client is left unread because of a topic's rate.
+    pub fn begin_rest(&mut self, client: ClientId) {
+        self.resting.insert(client);
+    }
+
+    /// Returns whether it has been left unread, and must be resumed.
+    pub fn end_rest(&mut self, client: ClientId) -> bool {
+        self.resting.remove(&client)
+    }
+
     /// Counts a read that has ended because its [`TimeSlice`] has.
     pub fn note_out_of_time(&mut self) {
         probe::reached("traffic: a read runs out of time");
@@ -237,7 +252,12 @@ impl Traffic {
         self.keep_alive_due = now + KEEP_ALIVE_INTERVAL;
         self.throttle.retain(|client| self.connections.contains_key(&client));
         let slow: Vec<_> = self.buffers.slow_links(KEEP_ALIVE_INTERVAL).collect();
-        let unread: Vec<_> = self.throttle.waiting().chain(self.buffers.awaiting_input()).collect();
+        let unread: Vec<_> = self
+            .throttle
+            .waiting()
+            .chain(self.resting.iter().copied())
+            .chain(self.buffers.awaiting_input())
+            .collect();
         for &client in &unread {
             probe::reached("traffic: a throttled client is kept alive");
             self.buffers.excuse_input(client);

@@ -106,6 +106,11 @@ pub enum Verb {
         /// By the brokers' clocks.
         before: WallTime,
     },
+    /// The same for every durable subscription.
+    ExpireAll {
+        /// By the brokers' clocks. `None` is all that is stored.
+        before: Option<WallTime>,
+    },
     /// Acks this many of the oldest unacked entries.
     Skip {
         /// The subscription's name.

@@ -44,6 +44,7 @@ pub fn admit_consumer(
     detach::remove_attachment(shard, attach.address, cx);
     let (ranges, properties) = validate(attach, request)?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
+    shard.table[ledger].check_consumer_caps(&request.subscription, &cx.shared.policies)?;
     let mut quirks = cx.shared.connections.quirks_of(attach, request);
     let reader = ArrivingReader::of(attach, request, &quirks);
     if let Some(reader) = &reader {

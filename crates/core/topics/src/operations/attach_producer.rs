@@ -105,6 +105,9 @@ pub fn admit_producer(
             return Err(obstacle);
         }
     };
+    if let AccessGrant::Free = grant {
+        shard.table[ledger].check_producer_cap(&cx.shared.policies)?;
+    }
     if let Some(lost) = cx.shared.connections.lost_producers(client)
         && request.reconnections > 0
         && lost.may_have_stragglers(address.attachment)
@@ -131,6 +134,7 @@ pub fn admit_producer(
         shard.writer.record(ledger, &Record::ExclusiveEpoch(epoch), cx.now);
     }
     let new_key = HashKey(cx.shared.secrets.random());
+    topic.review_policies(&cx.shared.policies);
     topic.producers.rule = cx.shared.policies.rule_of(&topic.name);
     topic.producers.names.open(&cx.shared.budgets.fixed.account(topic.name.namespace()));
     let name = topic.producers.names.hold((text, subject), address, new_key);

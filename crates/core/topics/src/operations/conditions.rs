@@ -45,6 +45,15 @@ pub fn pass(shard: &mut Shard, topic: &TopicName, condition: Condition, verb: &V
         }
         subscription.changed_at = shard.changes.note();
     }
+    if let Some(topic) = &mut topic
+        && let Verb::ExpireAll { .. } = verb
+    {
+        if topic.subscriptions.iter().any(|each| each.durable && each.changed_at > mark.changes) {
+            return false;
+        }
+        let change = shard.changes.note();
+        topic.subscriptions.iter_mut().for_each(|each| each.changed_at = change);
+    }
     if let Some(topic) = topic
         && matches!(verb, Verb::Hold { .. } | Verb::Unsubscribe { .. } | Verb::LimitUnacked(_))
     {

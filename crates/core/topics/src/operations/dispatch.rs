@@ -25,7 +25,7 @@ pub fn deliver(shard: &mut Shard, cx: &mut Context<impl Log, impl Events>) {
 }
 
 fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    shard.table[ledger].review_ttl(&cx.shared.policies);
+    shard.table[ledger].review_policies(&cx.shared.policies);
     let may_expire = shard.table[ledger].ttl_seconds.is_some() && retention::may_drop(shard, ledger, cx);
     if may_expire {
         retention::apply_ttl(shard, ledger, cx);
@@ -63,6 +63,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         has_full_window: false,
         backlog: 0,
         steps: 0,
+        delivered_messages_max: u64::MAX,
+        delivered_bytes_max: u64::MAX,
     };
     let mut found = Vec::new();
     let oldest_wanted = topic.subscriptions.dispatch(&mut round, &mut found);

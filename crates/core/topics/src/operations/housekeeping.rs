@@ -125,7 +125,7 @@ impl Housekeeper {
                 continue;
             }
             let policy = cx.shared.policies.retention_of(&topic.name);
-            topic.review_ttl(&cx.shared.policies);
+            topic.review_policies(&cx.shared.policies);
             if topic.all_expected_clients().map(|each| each.expire(cx.now.time)).filter(|&did| did).count()
                 > 0
             {

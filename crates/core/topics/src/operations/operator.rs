@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use ledger::LedgerId;
 use ledger::log::Log;
+use ledger::{LedgerId, WallTime};
 use records::TopicName;
 
 use super::{bookmarks, conditions, create, detach, peek, relayed_requests, report, retention, seek, unload};
@@ -152,6 +152,7 @@ fn apply_verb(
             let end = shard.table[key.ledger].entries.stored_before(before, cx.now.wall);
             skip_to(shard, key, end.min(asked_end), cx);
         }
+        Verb::ExpireAll { before } => expire_all(shard, ledger?, before, asked_end, cx)?,
         Verb::Skip { name, entries } => {
             let key = idle_key_of(shard, ledger?, &name)?;
             let (subscription, chain) = shard.table.subscription(key);
@@ -197,6 +198,23 @@ fn idle_key_of(shard: &mut Shard, ledger: LedgerId, name: &str) -> Result<Subscr
 fn skip_to(shard: &mut Shard, key: SubscriptionKey, end: Offset, cx: &mut Context<impl Log, impl Events>) {
     let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { end } else { 0 };
     retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
+}
+
+fn expire_all(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    before: Option<WallTime>,
+    asked_end: Offset,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Result<(), Outcome> {
+    let Topic { entries, subscriptions, .. } = &shard.table[ledger];
+    if subscriptions.iter().any(|each| each.durable && each.seek.is_under_way()) {
+        return Err(Outcome::Refused("a seek is under way".into()));
+    }
+    let end = before.map_or(entries.chain.readable_end(), |time| entries.stored_before(time, cx.now.wall));
+    let end_of = |_: &Topic, each: &Subscription| if each.durable { end.min(asked_end) } else { 0 };
+    retention::drop_unacked(shard, ledger, DropReason::Skipped, end_of, cx);
+    Ok(())
 }
 
 fn subscribe(

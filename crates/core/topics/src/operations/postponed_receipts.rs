@@ -22,7 +22,7 @@ pub fn must_wait(
     cx: &Context<impl Log, impl Events>,
 ) -> bool {
     let topic = &mut shard.table[publish.ledger];
-    topic.review_ttl(&cx.shared.policies);
+    topic.review_policies(&cx.shared.policies);
     topic.stale_before(cx.now.wall).is_some_and(|stale| appended.get() < Some(stale))
         || shard.postponed_actions.contains_key(&publish.address)
 }
@@ -30,7 +30,7 @@ pub fn must_wait(
 /// A producer resends the entry at `offset`, so this may be its first receipt.
 pub fn note_resend(shard: &mut Shard, ledger: LedgerId, offset: Offset, cx: &Context<impl Log, impl Events>) {
     let topic = &mut shard.table[ledger];
-    topic.review_ttl(&cx.shared.policies);
+    topic.review_policies(&cx.shared.policies);
     if topic.stale_before(cx.now.wall).is_some_and(|stale| topic.entries.recovered.strike_off(offset, stale))
     {
         probe::reached("publish: a resend dates its entry by the takeover");
@@ -59,7 +59,7 @@ pub fn admit(shard: &mut Shard, action: Action, policies: &Policies) -> Option<A
     let waiter = action.addressee().filter(|&address| match &action {
         Action::Resent(resend) => {
             let topic = &mut shard.table[resend.ledger];
-            topic.review_ttl(policies);
+            topic.review_policies(policies);
             topic.ttl_seconds.is_some() || shard.postponed_actions.contains_key(&address)
         }
         Action::AwaitCommit(_) => true,

@@ -190,7 +190,7 @@ fn check_expiry(
     cx: &Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
     let topic = &mut shard.table[key.ledger];
-    topic.review_ttl(&cx.shared.policies);
+    topic.review_policies(&cx.shared.policies);
     let is_operator = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     let chain = &topic.entries.chain;
     if !is_operator && offset == chain.start() && topic.expired_end(cx.now.wall) < chain.readable_end() {

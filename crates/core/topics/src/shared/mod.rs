@@ -12,6 +12,7 @@ mod latencies;
 mod limits_lease;
 mod policies;
 mod relayed_requests;
+mod rests;
 mod stats;
 mod top_ten;
 mod waitlist;
@@ -35,6 +36,7 @@ pub use self::effort::{BYTES_PER_STEP, VISITS_PER_STEP};
 pub use self::latencies::Latencies;
 pub use self::policies::Policies;
 pub use self::relayed_requests::{Identity, RelayedRequest, RelayedRequests};
+pub use self::rests::Rests;
 pub use self::stats::TopicStats;
 pub use self::top_ten::{BusyTopic, HotProducer, Laggard, TopTen};
 pub use self::waitlist::{Wait, WaitingAttach, Waitlist};
@@ -53,6 +55,8 @@ pub struct Shared {
     pub(crate) attachments: Attachments,
     /// Connections that the lane must close, because their clients cannot be told in any other way.
     pub hang_up: Vec<ClientId>,
+    /// Connections whose publishes the lane must leave unread.
+    pub rests: Rests,
     /// The answers to an operator's requests.
     pub outcomes: Vec<(RequestId, Outcome)>,
     /// What consumers have asked between two attachments.
@@ -95,6 +99,7 @@ impl Shared {
             shards,
             attachments: Attachments::default(),
             hang_up: Vec::new(),
+            rests: Rests::default(),
             outcomes: Vec::new(),
             relayed_requests: RelayedRequests::default(),
             latencies: Latencies::default(),

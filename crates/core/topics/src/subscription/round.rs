@@ -51,6 +51,9 @@ pub struct Round<'a, 'b, L: Log, E: Events> {
     /// The steps that it has taken (see `shared/effort.rs`), and after how many it must stop.
     pub steps: usize,
     pub steps_max: usize,
+    /// The lane's counts of deliveries at which the subscription that is being served has had what its rates allow.
+    pub delivered_messages_max: u64,
+    pub delivered_bytes_max: u64,
 }
 
 impl<L: Log, E: Events> Round<'_, '_, L, E> {
@@ -76,7 +79,10 @@ impl<L: Log, E: Events> Round<'_, '_, L, E> {
 
     /// Whether the rest must wait for another round, which then follows by itself.
     pub fn is_spent(&self) -> bool {
+        let stats = &self.cx.shared.stats;
         self.steps >= self.steps_max
+            || stats.delivered_messages >= self.delivered_messages_max
+            || stats.delivered_bytes >= self.delivered_bytes_max
     }
 }
 

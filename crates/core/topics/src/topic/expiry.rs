@@ -3,16 +3,19 @@
 use ledger::WallTime;
 
 use super::Topic;
+use super::throttles::Throttles;
 use crate::entries::{Offset, tolerance_millis};
 use crate::settings::CLIENT_BACKOFF;
 use crate::shared::Policies;
 
 impl Topic {
-    /// Call it before anything is expired, since a limit that has been lifted must drop nothing more.
+    /// Takes up a new time to live, or new rates. Call it before anything is expired, since a limit that has been lifted must drop nothing more.
     #[inline]
-    pub fn review_ttl(&mut self, policies: &Policies) {
-        if std::mem::replace(&mut self.ttl_edition, policies.edition()) != policies.edition() {
+    pub fn review_policies(&mut self, policies: &Policies) {
+        if std::mem::replace(&mut self.policies_edition, policies.edition()) != policies.edition() {
             self.ttl_seconds = policies.retention_of(&self.name).and_then(|policy| policy.ttl_seconds);
+            let throttles = &mut self.subscriptions.throttles;
+            *throttles = Throttles::review(throttles.take(), policies.caps_of(&self.name));
         }
     }
 

@@ -1,5 +1,6 @@
 //! One topic. Each of its parts owns its state, and this holds them together.
 
+mod caps;
 mod expiry;
 mod meter;
 mod obstacle;
@@ -8,6 +9,7 @@ mod retention;
 mod room;
 mod subscriptions;
 mod table;
+mod throttles;
 mod uploads;
 
 use std::ops::Range;
@@ -73,10 +75,10 @@ pub struct Topic {
     pub grown: Range<u32>,
     /// The shard's count of changes when it was made, or last changed by an operator.
     pub changed_at: u64,
-    /// Its time to live, as of the last [review](Self::review_ttl).
+    /// Its time to live, as of the last [review](Self::review_policies).
     pub ttl_seconds: Option<u64>,
     /// The edition of the policies at that review.
-    ttl_edition: u64,
+    policies_edition: u64,
     /// The newest limits that its shard has seen. Only the first place of the table has them, whatever topic is there.
     pub limits_seen: Option<LimitsVersion>,
     /// When to look again at the consumers that are to be evicted after their quiet.
@@ -111,7 +113,7 @@ impl Topic {
             grown: 0..0,
             changed_at: 0,
             ttl_seconds: None,
-            ttl_edition: 0,
+            policies_edition: 0,
             limits_seen: None,
             evictions_at: None,
             named_until: None,
@@ -186,6 +188,9 @@ impl Topic {
             let kind = if demand == Demand::New { RefusalKind::NotAllowed } else { RefusalKind::TryAgain };
             let reason = format!("{} has too many subscriptions and readers; delete some", self.name);
             return Err(kind.because(shared.budgets.refusal(Limit::SubscriptionsPerTopic, &reason)));
+        }
+        if demand == Demand::New {
+            self.check_subscription_cap(&shared.policies)?;
         }
         shared.budgets.admit(self.name.namespace(), Subscription::base_bytes(name.len()), demand)
     }

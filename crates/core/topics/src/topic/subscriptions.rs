@@ -4,16 +4,21 @@
 //! pointers.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use budget::Limit;
 use ledger::log::Log;
 
+use super::throttles::Throttles;
 use crate::api::Events;
 use crate::entries::{Offset, reserve_sparingly};
 use crate::settings::{TIMER_RESOLUTION, TopicTuning};
 use crate::shared::TopicStats;
 use crate::stored::SubscriptionId;
 use crate::subscription::{Round, Subscription};
+
+/// A subscription that waits for its rate looks this often whether that has been raised.
+const RATE_POLL: Duration = Duration::from_millis(500);
 
 /// It derefs to the subscriptions in the order of their ids. No subscription's id or name ever changes.
 #[derive(Debug, Default)]
@@ -27,6 +32,8 @@ pub struct Subscriptions {
     next_id: SubscriptionId,
     /// An operator's limit on unacked entries for this topic, in place of the lane's.
     pub own_unacked_max: Option<u32>,
+    /// What has been used of the topic's rates, as of its last review.
+    pub throttles: Option<Box<Throttles>>,
 }
 
 impl Subscriptions {
@@ -58,6 +65,7 @@ impl Subscriptions {
         let index = self.index_of(id)?;
         let place = self.place_of(&self.by_id[index].name, id);
         assert_eq!(self.by_name.remove(place), id, "every subscription is listed by name");
+        self.throttles.iter_mut().for_each(|throttles| throttles.forget(id));
         Some(*self.by_id.remove(index))
     }
 
@@ -82,7 +90,8 @@ impl Subscriptions {
         round: &mut Round<impl Log, impl Events>,
         found: &mut Vec<(SubscriptionId, Offset)>,
     ) -> Offset {
-        let first = self.first.min(self.by_id.len());
+        let count = self.by_id.len();
+        let first = self.first.min(count);
         let (earlier, later) = self.by_id.split_at_mut(first);
         let mut wanted = round.chain.stored_end();
         let mut served = 0;
@@ -90,12 +99,20 @@ impl Subscriptions {
             if !round.is_spent() {
                 served += 1;
                 let TopicStats { delivered_messages, delivered_bytes, .. } = round.cx.shared.stats;
-                if let Some(offset) = subscription.serve(round) {
+                let sought = match &mut self.throttles {
+                    None => subscription.serve(round),
+                    Some(throttles) => serve_throttled(subscription, throttles, round),
+                };
+                if let Some(offset) = sought {
                     found.push((subscription.id, offset));
                 }
                 let stats = &round.cx.shared.stats;
                 let bytes = stats.delivered_bytes - delivered_bytes;
                 subscription.delivered.count(stats.delivered_messages - delivered_messages, bytes);
+                if bytes > 0 && self.throttles.is_some() {
+                    // Otherwise it would take all of a rate that it shares, every time.
+                    self.first = (first + served) % count;
+                }
             }
             wanted = wanted.min(subscription.oldest_to_cache(round.chain.stored_end()).unwrap_or(wanted));
         }
@@ -103,7 +120,7 @@ impl Subscriptions {
             probe::reached("dispatch: a round runs out of steps");
             round.cx.shared.budgets.limits_hit.count(Limit::StepsPerTurn);
             round.wake_after(TIMER_RESOLUTION);
-            self.first = (first + served).checked_rem(self.by_id.len()).unwrap_or(0);
+            self.first = (first + served).checked_rem(count).unwrap_or(0);
         }
         wanted
     }
@@ -134,6 +151,34 @@ impl Subscriptions {
     fn place_of(&self, name: &str, id: SubscriptionId) -> usize {
         self.by_name.partition_point(|&other| (self.listed(other).name.as_str(), other) < (name, id))
     }
+}
+
+/// Serves a subscription as far as its rates allow, and asks for another round when they allow more.
+#[inline(never)]
+fn serve_throttled(
+    subscription: &mut Subscription,
+    throttles: &mut Throttles,
+    round: &mut Round<impl Log, impl Events>,
+) -> Option<Offset> {
+    if subscription.seek.is_under_way() || subscription.consumers.is_empty() {
+        return subscription.serve(round);
+    }
+    let (id, now, mut sought) = (subscription.id, round.cx.now.time, None);
+    if let Ok(allowed) = throttles.allowance(id, now) {
+        let TopicStats { delivered_messages, delivered_bytes, .. } = round.cx.shared.stats;
+        round.delivered_messages_max = delivered_messages.saturating_add(allowed.messages);
+        round.delivered_bytes_max = delivered_bytes.saturating_add(allowed.bytes);
+        sought = subscription.serve(round);
+        (round.delivered_messages_max, round.delivered_bytes_max) = (u64::MAX, u64::MAX);
+        let stats = &round.cx.shared.stats;
+        let (messages, bytes) =
+            (stats.delivered_messages - delivered_messages, stats.delivered_bytes - delivered_bytes);
+        throttles.count_deliveries(id, messages, bytes, now);
+    }
+    if let Err(later) = throttles.allowance(id, now) {
+        round.wake_after((later - now).clamp(TIMER_RESOLUTION, RATE_POLL));
+    }
+    sought
 }
 
 impl Deref for Subscriptions {

@@ -106,7 +106,7 @@ impl Table {
         topic.named_until = None;
         topic.grown = 0..0;
         topic.expected_clients = Default::default();
-        topic.ttl_edition = 0;
+        topic.policies_edition = 0;
     }
 
     /// Deletes a topic that has no subscriptions and no producers. Returns what it knew of its past producers.

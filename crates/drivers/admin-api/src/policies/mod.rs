@@ -5,8 +5,10 @@
 //! write its constant, list it here, and delete its row in `unenforced.rs`.
 
 mod backlog;
+mod caps;
 mod encryption;
 pub(crate) mod grants;
+mod of_topic;
 mod placement;
 mod policy;
 mod rules;
@@ -38,9 +40,17 @@ const ENFORCED: &[Policy] = &[
     rules::TIME_TO_LIVE,
 ];
 
+fn enforced() -> impl Iterator<Item = &'static Policy> {
+    ENFORCED.iter().chain(caps::POLICIES)
+}
+
 pub fn routes() -> Routes {
-    let mut routes =
-        backlog::routes().merge(encryption::routes()).merge(grants::routes()).merge(unenforced::routes());
+    let mut routes = backlog::routes()
+        .merge(encryption::routes())
+        .merge(grants::routes())
+        .merge(unenforced::routes())
+        .merge(caps::routes())
+        .merge(of_topic::routes());
     for policy in ENFORCED {
         let Some(path) = policy.path else { continue };
         let set = async move |api, names, Body(value): Body<_>| policy.write(api, names, value).await;
@@ -54,7 +64,7 @@ pub fn routes() -> Routes {
 /// Leaves out what is not set, as Pulsar does.
 pub async fn describe(api: Api, names: Names) -> Answer {
     let settings = policy::in_force(&api, &names).await?;
-    let enforced = ENFORCED.iter().map(|policy| (policy.field, (policy.get)(&settings)));
+    let enforced = enforced().map(|policy| (policy.field, (policy.get)(&settings)));
     let set = enforced.chain(unenforced::fields(&settings)).filter(|(_, value)| !value.is_null());
     Ok(Json(set.map(|(field, value)| (field.to_owned(), value)).collect::<Map<_, _>>().into()))
 }
@@ -63,10 +73,10 @@ pub async fn describe(api: Api, names: Names) -> Answer {
 pub async fn create_namespace(api: &Api, names: &Names, body: Value) -> Done {
     let fields = Option::<Map<String, Value>>::deserialize(body).map_err(Failure::malformed)?;
     let cluster = api.store.settings();
-    let known: Vec<_> = ENFORCED.iter().map(|policy| policy.field).chain(unenforced::names()).collect();
+    let known: Vec<_> = enforced().map(|policy| policy.field).chain(unenforced::names()).collect();
     for (field, value) in fields.iter().flatten() {
         // The name of a policy's route is a slip too.
-        match ENFORCED.iter().find(|policy| policy.path == Some(field) && policy.field != field) {
+        match enforced().find(|policy| policy.path == Some(field) && policy.field != field) {
             Some(policy) if !is_empty(value) => return Err(misspelt(field, policy.field)),
             Some(_) | None => refuse_if_misspelt(field, value, &known)?,
         }
@@ -74,7 +84,7 @@ pub async fn create_namespace(api: &Api, names: &Names, body: Value) -> Done {
     let set_all = |settings: &mut Settings| {
         // Pulsar's tools send every policy along, most of them unset.
         for (field, value) in fields.iter().flatten().filter(|(_, value)| !value.is_null()) {
-            match ENFORCED.iter().find(|policy| policy.field == field) {
+            match enforced().find(|policy| policy.field == field) {
                 Some(policy) => {
                     (policy.set)(value, settings, cluster).map_err(|failure| failure.within(field))?
                 }

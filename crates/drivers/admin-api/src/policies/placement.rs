@@ -8,16 +8,26 @@ use serde_json::{Value, json};
 use super::policy::{Policy, note, noted};
 use crate::failure::Failure;
 use crate::input::from_json;
-use crate::path::CLUSTER;
+use crate::path::cluster_name;
 
-/// The only cluster answers to any name, so one name is this cluster, and two ask for replication.
+const CLUSTERS: &str = "replication_clusters";
+
+/// The only cluster answers to any name, so one name is this cluster and is read back, and two ask for replication.
 pub const REPLICATION: Policy = Policy {
-    field: "replication_clusters",
+    field: CLUSTERS,
     path: Some("replication"),
-    get: |_| json!([CLUSTER]),
-    set: |value, _, _| match from_json::<Option<Vec<String>>>(value)?.unwrap_or_default().len() {
-        0 | 1 => Ok(()),
-        _ => Err(Failure::not_honoured("policy", "replication_clusters", value)),
+    get: |settings| noted(settings, CLUSTERS).unwrap_or(json!([cluster_name()])),
+    set: |value, settings, _| {
+        let names = from_json::<Option<Vec<String>>>(value)?.unwrap_or_default();
+        if names.len() > 1 {
+            return Err(Failure::not_honoured("policy", CLUSTERS, value));
+        }
+        note(
+            settings,
+            CLUSTERS,
+            names.first().filter(|&name| name != cluster_name()).map(|name| json!([name])),
+        );
+        Ok(())
     },
 };
 

@@ -1,5 +1,7 @@
 //! One policy, and how it is read and changed.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use ledger::ClusterSettings;
 use metadata::catalogue::settings::{self, Expect};
 use records::{LimitKinds, Settings};
@@ -41,8 +43,16 @@ pub async fn in_force(api: &Api, names: &Names) -> Result<Settings, Failure> {
 
 /// Changes the settings of a namespace that exists.
 pub async fn change(api: &Api, names: &Names, edit: impl Fn(&mut Settings) -> Result<(), Failure>) -> Done {
-    let after = settings::change(&api.store, names.namespace(), Expect::Existing, &edit).await?;
-    if after.untouched_by(&edit) != LimitKinds::ALL || after.is_deduplication_ended_by(&edit) {
+    let changes_caps = AtomicBool::new(false);
+    let watched = |settings: &mut Settings| {
+        let before = settings.retention.caps;
+        edit(settings).inspect(|()| changes_caps.store(settings.retention.caps != before, Ordering::Relaxed))
+    };
+    let after = settings::change(&api.store, names.namespace(), Expect::Existing, watched).await?;
+    if changes_caps.into_inner()
+        || after.untouched_by(&edit) != LimitKinds::ALL
+        || after.is_deduplication_ended_by(&edit)
+    {
         retention::await_change(api, names).await?;
     }
     DONE

@@ -11,7 +11,7 @@ use super::policy::{change, note, noted};
 use crate::api::{Api, Done, Reading, if_set};
 use crate::failure::Failure;
 use crate::input::{self, Body, is_empty};
-use crate::path::{CLUSTER, NAMESPACE, Names};
+use crate::path::{NAMESPACE, Names, cluster_name};
 use crate::route::{Routes, get};
 
 /// Its name in Pulsar's `Policies`, the last part of its route, the JSON of its unset value, and what else may be set.
@@ -32,17 +32,10 @@ use Accepts::*;
 
 #[rustfmt::skip]
 const UNENFORCED: &[Unenforced] = &[
-    Unenforced("max_producers_per_topic", Some("maxProducersPerTopic"), "null", Zero),
-    Unenforced("max_consumers_per_topic", Some("maxConsumersPerTopic"), "null", Zero),
-    Unenforced("max_consumers_per_subscription", Some("maxConsumersPerSubscription"), "null", Zero),
-    Unenforced("max_subscriptions_per_topic", Some("maxSubscriptionsPerTopic"), "null", Zero),
     Unenforced("max_topics_per_namespace", None, "null", Zero),
     Unenforced("max_unacked_messages_per_consumer", Some("maxUnackedMessagesPerConsumer"), "null", Nothing),
     Unenforced("max_unacked_messages_per_subscription", Some("maxUnackedMessagesPerSubscription"), "null", Zero),
-    Unenforced("publishMaxMessageRate", Some("publishRate"), "null", NoRate),
     Unenforced("clusterDispatchRate", None, "null", NoRate),
-    Unenforced("topicDispatchRate", Some("dispatchRate"), "null", NoRate),
-    Unenforced("subscriptionDispatchRate", Some("subscriptionDispatchRate"), "null", NoRate),
     Unenforced("replicatorDispatchRate", Some("replicatorDispatchRate"), "null", NoRate),
     Unenforced("clusterSubscribeRate", Some("subscribeRate"), "null", NoRate),
     Unenforced("resource_group_name", None, "null", Nothing),
@@ -52,13 +45,12 @@ const UNENFORCED: &[Unenforced] = &[
     Unenforced("subscription_auth_mode", Some("subscriptionAuthMode"), "\"None\"", Nothing),
     Unenforced("autoSubscriptionCreationOverride", Some("autoSubscriptionCreation"), "null", If(|it| it["allowAutoSubscriptionCreation"] == true)),
     Unenforced("inactive_topic_policies", Some("inactiveTopicPolicies"), "null", If(|it| it["deleteWhileInactive"] == false)),
-    Unenforced("delayed_delivery_policies", Some("delayedDelivery"), "null", If(|it| it["active"] == true && is_no_limit(&it["maxDeliveryDelayInMillis"]))),
+    Unenforced("delayed_delivery_policies", Some("delayedDelivery"), "null", If(has_no_delay_limit)),
     Unenforced("compaction_threshold", Some("compactionThreshold"), "null", Zero),
     Unenforced("offload_policies", None, "null", Nothing),
     Unenforced("offload_threshold", Some("offloadThreshold"), "-1", Nothing),
     Unenforced("offload_threshold_in_seconds", Some("offloadThresholdInSeconds"), "-1", Nothing),
     Unenforced("is_allow_auto_update_schema", Some("isAllowAutoUpdateSchema"), "true", Nothing),
-    Unenforced("schema_validation_enforced", Some("schemaValidationEnforced"), "false", Nothing),
     // The forerunner of `schema_compatibility_strategy`. "Full" is the default of both.
     Unenforced("schema_auto_update_compatibility_strategy", Some("schemaAutoUpdateCompatibilityStrategy"), "null", If(|it| it == "Full")),
     // Hints for placement. Every namespace is spread over all the shards of the only cluster.
@@ -77,7 +69,11 @@ fn is_no_limit(limit: &Value) -> bool {
     limit.is_null() || limit.as_i64().is_some_and(|limit| limit <= 0)
 }
 
-fn is_no_rate(rate: &Value) -> bool {
+pub fn has_no_delay_limit(delays: &Value) -> bool {
+    delays["active"] == true && is_no_limit(&delays["maxDeliveryDelayInMillis"])
+}
+
+pub fn is_no_rate(rate: &Value) -> bool {
     let limits_nothing = |(name, limit): (&String, _)| !name.contains("ThrottlingRate") || is_no_limit(limit);
     rate.as_object().is_some_and(|fields| fields.iter().all(limits_nothing))
 }
@@ -132,7 +128,7 @@ impl Unenforced {
     async fn write(&self, api: Api, names: Names, value: Value) -> Done {
         change(&api, &names, |settings| {
             let value = match (&self.3, &value, self.get(settings)) {
-                (NoRate, rate, _) if !rate.is_null() => json!({ CLUSTER: rate }),
+                (NoRate, rate, _) if !rate.is_null() => json!({ cluster_name(): rate }),
                 (Labels, Value::Object(new), Value::Object(old)) => {
                     old.into_iter().chain(new.clone()).collect()
                 }

@@ -31,7 +31,12 @@ async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answ
     let topic = &admission.topic;
     let register = async {
         let (policies, is_partition) = topics::admit(store, &admission).await?;
-        let Some((schema, usage)) = &admission.schema else { return Ok((None, is_partition)) };
+        let Some((schema, usage)) = &admission.schema else {
+            if admission.requires_schema {
+                schemas::check_untyped(store, topic).await?;
+            }
+            return Ok((None, is_partition));
+        };
         let version = schemas::admit(store, topic, schema, *usage, policies.compatibility()).await?;
         Ok::<_, Failure>((Some(version), is_partition))
     };

@@ -217,6 +217,16 @@ pub async fn admit(
     }
 }
 
+/// Fails if the topic has a schema.
+pub(super) async fn check_untyped(store: &impl CatalogueStore, topic: &str) -> Result<(), Failure> {
+    if Index::of_topic(store, topic).await?.versions.live().next().is_none() {
+        return Ok(());
+    }
+    let reason =
+        format!("{topic} has a schema, and `schemaValidationEnforced` is set; give the producer a schema");
+    Err(Refusal::IncompatibleSchema(reason).into())
+}
+
 async fn summarize(store: &impl CatalogueStore, topic: &str, schema: &Schema) -> Result<Summary, Refusal> {
     check_size(topic, schema)?;
     let bytes = schema.bytes();

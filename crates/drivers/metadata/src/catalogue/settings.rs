@@ -9,7 +9,7 @@ use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
 
 /// As much as the body of one request, which is room for the grants of some 1,500 roles.
-const NOTES_BYTES_MAX: usize = 64 << 10;
+pub(super) const NOTES_BYTES_MAX: usize = 64 << 10;
 
 /// Whether a change creates its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

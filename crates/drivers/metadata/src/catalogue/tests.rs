@@ -24,7 +24,8 @@ fn store() -> MemoryStore {
 }
 
 async fn admits(store: &MemoryStore, topic: &str, may_create: bool) -> bool {
-    let admission = Admission { topic: topic.into(), is_new: false, may_create, schema: None };
+    let admission =
+        Admission { topic: topic.into(), is_new: false, may_create, schema: None, requires_schema: false };
     matches!(
         answer(store, Question::Admit(admission)).await,
         Ok(Answer::Admitted { version: None, watchers: 0, .. })

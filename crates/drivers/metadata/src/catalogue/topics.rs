@@ -11,6 +11,7 @@ use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
 use super::growths::being_deleted;
 use super::schemas::{Index, may_name_partition};
+use super::settings::NOTES_BYTES_MAX;
 use super::usage::Change;
 use super::{CatalogueStore, Failure, deletions, growths, quota};
 use crate::kv::{Op, Store, Txn, revision_of};
@@ -109,9 +110,43 @@ pub async fn create_with(
     Err(Refusal::Conflict(format!("the topic {topic} already exists")).into())
 }
 
-/// The properties with which a topic was created.
+/// A topic's properties.
 pub async fn properties(store: &impl Store, topic: &str) -> Result<Notes, Failure> {
     Ok(store.get(key::notes(topic)).await?.map(|record| record.value).unwrap_or_default())
+}
+
+/// Changes the properties of a topic that exists. They count against the quota.
+pub async fn update_properties(
+    store: &impl CatalogueStore,
+    topic: &str,
+    change: impl Fn(&mut Notes),
+) -> Result<(), Failure> {
+    loop {
+        let read = store.transact(Txn::of([key::topic(topic), key::notes(topic)].map(Op::Get))).await?;
+        let record = read.record::<u32>(0)?.ok_or_else(|| missing(topic))?;
+        let noted = read.record::<Notes>(1)?;
+        let before = noted.as_ref().map(|noted| noted.value.clone()).unwrap_or_default();
+        let mut after = before.clone();
+        change(&mut after);
+        if after == before {
+            return Ok(());
+        }
+        if bytes_of(&after) > NOTES_BYTES_MAX {
+            return Err(
+                Refusal::OverLimit(format!("a topic's properties may have {NOTES_BYTES_MAX} bytes")).into()
+            );
+        }
+        let cost =
+            |all: &Notes| if all.is_empty() { Amounts::default() } else { cost_of_properties(topic, all) };
+        let write =
+            if after.is_empty() { Op::Delete(key::notes(topic)) } else { Op::put(key::notes(topic), &after) };
+        let txn = Txn::of([write])
+            .guarded(key::topic(topic), record.revision)
+            .guarded(key::notes(topic), revision_of(&noted));
+        if store.commit(namespace_of(topic), Change { txn, charge: cost(&after) - cost(&before) }).await? {
+            return Ok(());
+        }
+    }
 }
 
 /// How many partitions a topic has, or would have if a client that `may_create` it went on to use it.
@@ -279,8 +314,9 @@ pub async fn remove(
             charge = charge - Amounts::of_policy(topic);
             txn.then.extend(limits::forget(store, topic).await?);
         }
-        // They are written only with the topic's record, so its guard covers them.
-        if let Some(properties) = read.record::<Notes>(2)? {
+        let properties = read.record::<Notes>(2)?;
+        txn = txn.guarded(key::notes(topic), revision_of(&properties));
+        if let Some(properties) = properties {
             txn.then.push(Op::Delete(key::notes(topic)));
             charge = charge - cost_of_properties(topic, &properties.value);
         }

@@ -28,7 +28,13 @@ async fn ask(store: &Share, question: Question) -> Answer {
 }
 
 async fn admit(store: Share, topic: String) -> Answer {
-    let admission = Admission { topic: topic.into(), is_new: false, may_create: true, schema: None };
+    let admission = Admission {
+        topic: topic.into(),
+        is_new: false,
+        may_create: true,
+        schema: None,
+        requires_schema: false,
+    };
     let _pass = store.enter(Work::Question).await;
     loop {
         if let Ok(answer) = answer(&store, Question::Admit(admission.clone())).await {

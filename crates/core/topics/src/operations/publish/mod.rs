@@ -65,6 +65,12 @@ pub fn publish(shard: &mut Shard, incoming: Incoming, body: Body, cx: &mut Conte
     {
         return;
     }
+    if let Some(throttles) = &mut shard.table[ledger].subscriptions.throttles
+        && let Some(until) =
+            throttles.count_publish(summary.messages().into(), body.bytes.len() as u64, cx.now.time)
+    {
+        cx.shared.rests.begin(address.client, until, cx.now.time);
+    }
     let body = shard.table[ledger].producers.names.mark(producer.name, stamp, body);
     append(
         shard,
