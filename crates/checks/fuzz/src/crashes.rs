@@ -6,6 +6,7 @@ use pulsar_wire::{
     Ack, AckId, AckType, CloseConsumer, Command, Flow, Frame, Lookup, MessageId, Producer, SendMessage,
     SubType, Subscribe,
 };
+use records::{Change, Policies};
 
 use crate::rig::Rig;
 
@@ -124,4 +125,16 @@ fn a_consumer_that_can_lose_nothing_is_not_held() {
         scene.crash();
         assert_eq!(scene.look_up(JAVA, HOST, TOPIC), 0, "{nth}");
     }
+}
+
+#[test]
+fn a_namespace_can_do_without_the_hold() {
+    let mut scene = Scene::new(JAVA, SubType::Failover);
+    scene.crash();
+    let policies = Policies { skip_protection: Some(false), ..Policies::default() };
+    scene.rig.input(pulsar::Input::Cluster(lane::Input::Change(Change::Policies(
+        "public/default".into(),
+        Some(policies),
+    ))));
+    assert_eq!(scene.look_up(JAVA, HOST, TOPIC), 0);
 }

@@ -47,6 +47,10 @@ pub struct Policies {
     // that has no keys, and all of Go's. Turn it on where all producers encrypt. See journal/refusals.md.
     /// Whether producers must encrypt their messages, so that no plain text is stored.
     pub encryption_required: bool,
+    /// Whether a Java consumer that could skip messages is held back for 4 s after its broker's crash. It is unless this
+    /// says no. Say no where a quick failover matters more than a cumulative ack that can lose a message; see
+    /// `journal/bugs/java-skipped-messages-at-a-move.md`.
+    pub skip_protection: Option<bool>,
 }
 
 impl Policies {

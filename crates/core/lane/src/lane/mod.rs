@@ -461,6 +461,10 @@ impl Lane {
             Change::Policies(namespace, policies) => {
                 let policies = policies.unwrap_or_default();
                 shards.shared.policies.require_encryption(&namespace, policies.encryption_required);
+                shards
+                    .shared
+                    .policies
+                    .set_skip_protection(&namespace, policies.skip_protection != Some(false));
                 shards.shared.policies.set_deduplication(namespace, policies.deduplication == Some(true));
             }
             Change::Partitions(topic, partitions) => {

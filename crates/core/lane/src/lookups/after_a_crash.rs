@@ -24,6 +24,9 @@ pub enum Caution {
 }
 
 pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, cluster: &Cluster) -> Caution {
+    if !shards.shared.policies.has_skip_protection(topic) {
+        return Caution::None;
+    }
     let now = cluster.env.now.time;
     let Some(owned) = shards.table.get(shard) else {
         let is_new =

@@ -37,6 +37,7 @@ const ENFORCED: &[Policy] = &[
     rules::COMPATIBILITY,
     rules::DEDUPLICATION,
     rules::RETENTION,
+    rules::SKIP_PROTECTION,
     rules::TIME_TO_LIVE,
 ];
 

@@ -44,6 +44,17 @@ pub const DEDUPLICATION: Policy = Policy {
     },
 };
 
+/// Pulsar has no such policy.
+pub const SKIP_PROTECTION: Policy = Policy {
+    field: "skipProtectionEnabled",
+    path: Some("skipProtection"),
+    get: |settings| json!(settings.policies.skip_protection),
+    set: |value, settings, _| {
+        settings.policies.skip_protection = from_json(value)?;
+        Ok(())
+    },
+};
+
 pub const COMPATIBILITY: Policy = Policy {
     field: "schema_compatibility_strategy",
     path: Some("schemaCompatibilityStrategy"),

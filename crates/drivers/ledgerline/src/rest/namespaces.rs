@@ -47,6 +47,9 @@ pub enum Verb {
         /// Whether producers must encrypt their messages. It applies at once, also to those that are attached.
         #[arg(long, value_name = "BOOL")]
         encryption_required: Option<bool>,
+        /// Whether a Java consumer that may ack cumulatively fails over only after 4 s, so that it skips no message. On by default.
+        #[arg(long, value_name = "BOOL")]
+        skip_protection: Option<bool>,
     },
     /// Show a namespace's quota and how much of it is used, after changing the limits that are given.
     ///
@@ -125,7 +128,11 @@ pub fn run(verb: Verb, api: &Client) -> Result<Shown> {
             partitions,
             compatibility,
             encryption_required,
+            skip_protection,
         } => {
+            if let Some(enabled) = skip_protection {
+                api.post(&format!("namespaces/{name}/skipProtection"), enabled.into())?;
+            }
             if let Some(required) = encryption_required {
                 api.post(&format!("namespaces/{name}/encryptionRequired"), required.into())?;
             }
@@ -183,6 +190,7 @@ fn policies(api: &Client, namespace: &str) -> Result<Shown> {
         ("partitions", text(&creation["defaultNumPartitions"])),
         ("compatibility", rule.replace("UNDEFINED", "full").to_lowercase().replace('_', "-")),
         ("encryption required", text(&json["encryption_required"])),
+        ("skip protection", json["skipProtectionEnabled"].as_bool().unwrap_or(true).to_string()),
         ("retention age", limit(&retention["retentionTimeInMinutes"], "min")),
         ("retention size", limit(&retention["retentionSizeInMB"], "MiB")),
         ("backlog", if !backlog.is_u64() { "no limit".into() } else { size(backlog) }),
