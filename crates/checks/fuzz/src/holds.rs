@@ -62,7 +62,14 @@ fn a_new_subscription_waits_for_bookmarks_on_every_partition_that_growths_have_a
     let asked = |rig: &mut Rig, partitions| {
         let relays: Vec<_> = rig.server.lane.relays().collect();
         let [(id, request)] = &relays[..] else { panic!("{relays:?}") };
-        assert_eq!(request.verb, Verb::Bookmark { name: "billing".into(), partitions });
+        assert_eq!(
+            request.verb,
+            Verb::Bookmark(topics::admin::Bookmark {
+                name: "billing".into(),
+                partitions,
+                unsubscribed_at: 0
+            })
+        );
         assert_eq!(rig.port.heard, []);
         *id
     };

@@ -190,12 +190,11 @@ impl<P: Protocol> Attaching<'_, P> {
             return;
         }
         let open = self.shards.table.get(shard).and_then(OwnedShard::open);
-        if let Some((name, partitions)) =
-            open.and_then(|open| open.topics.bookmarks_needed_by(&waiting.attach))
-            && waiting.bookmarked < partitions.end
+        if let Some(bookmark) = open.and_then(|open| open.topics.bookmarks_needed_by(&waiting.attach))
+            && waiting.bookmarked < bookmark.partitions.end
             && topics::validate(&waiting.attach, &self.shards.shared).is_ok()
         {
-            let asked = self.catalogue.bookmarks.ask(shard, &topic, name, partitions);
+            let asked = self.catalogue.bookmarks.ask(shard, &topic, bookmark);
             self.hold(shard, waiting, asked.map_or(Wait::Shard, |id| Wait::Bookmarks(id.0)));
             return;
         }

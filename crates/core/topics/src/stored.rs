@@ -279,7 +279,8 @@ pub struct SavedEntry {
 
 /// Stands for a reader within its topic. It is the fingerprint, under a key of zeros, of the subject of its token, the
 /// names of its subscription and of its consumer, and that consumer's id, encoded like a record. A bookmark's is that of
-/// its subscription's name alone.
+/// its subscription's name alone, and the time at which a consumer last deleted that subscription has the name and a zero.
+/// Both keep a time in place of a request's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReaderKey(#[serde(with = "postcard::fixint::le")] pub u64);
 

@@ -1,7 +1,5 @@
 //! The one way in: it knows whether the shard is ready, and takes each input to its operation.
 
-use std::ops::Range;
-
 use ledger::log::{Log, LogEvent};
 use ledger::{LedgerId, ShardId, Time};
 use records::TopicName;
@@ -234,8 +232,8 @@ impl Topics {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())
     }
 
-    /// The subscription that this attach would make, if other partitions must first have a bookmark for it, and those.
-    pub fn bookmarks_needed_by<'a>(&self, attach: &'a Attach) -> Option<(&'a str, Range<u32>)> {
+    /// The bookmarks that other partitions must have before this attach makes its subscription.
+    pub fn bookmarks_needed_by(&self, attach: &Attach) -> Option<admin::Bookmark> {
         bookmarks::needed_by(&self.shard, attach)
     }
 

@@ -175,7 +175,9 @@ impl Api {
 
 /// Asks a topic's owner on behalf of a consumer, with this broker's own credentials.
 pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, request: Request) -> Outcome {
-    let (Verb::Bookmark { partitions, .. }, Some(whole)) = (&request.verb, request.topic.parent()) else {
+    let (Verb::Bookmark(topics::admin::Bookmark { partitions, .. }), Some(whole)) =
+        (&request.verb, request.topic.parent())
+    else {
         return relay_one(broker, sockets, request).await;
     };
     let members = members_of(&whole, partitions.end.min(PARTITIONS_MAX)).unwrap_or_default();
@@ -214,7 +216,7 @@ pub fn is_harmless_twice(verb: &Verb) -> bool {
             | Verb::Mark
             | Verb::HoldsLookup(_)
             | Verb::CheckUnused(_)
-            | Verb::Bookmark { .. }
+            | Verb::Bookmark(_)
             | Verb::Relay { request: Relayed::LastId | Relayed::Queued(_), .. }
     )
 }

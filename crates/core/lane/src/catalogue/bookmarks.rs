@@ -3,12 +3,11 @@
 //! The topics' `bookmarks` says why. Those partitions may be anywhere, so the driver asks them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use ledger::ShardId;
 use records::TopicName;
 use smol_str::SmolStr;
-use topics::admin::{Request, RequestId, Verb};
+use topics::admin::{Bookmark, Request, RequestId, Verb};
 
 /// The most requests that are under way. A further attach waits for its turn.
 const UNDER_WAY_MAX: usize = 1024;
@@ -25,14 +24,8 @@ pub struct Bookmarks {
 
 impl Bookmarks {
     /// `None` means that there is no room now.
-    pub fn ask(
-        &mut self,
-        shard: ShardId,
-        first: &TopicName,
-        name: &str,
-        partitions: Range<u32>,
-    ) -> Option<RequestId> {
-        let key = (first.clone(), SmolStr::from(name), partitions.end);
+    pub fn ask(&mut self, shard: ShardId, first: &TopicName, bookmark: Bookmark) -> Option<RequestId> {
+        let key = (first.clone(), bookmark.name.clone(), bookmark.partitions.end);
         if let Some(&(id, _)) = self.under_way.get(&key) {
             return Some(id);
         }
@@ -42,7 +35,7 @@ impl Bookmarks {
         let id = RequestId(self.asked);
         self.asked += 1;
         self.under_way.insert(key, (id, shard));
-        let verb = Verb::Bookmark { name: name.into(), partitions };
+        let verb = Verb::Bookmark(bookmark);
         self.unsent.push((id, Request { topic: first.clone(), verb }));
         Some(id)
     }

@@ -230,7 +230,7 @@ fn a_client_that_is_sent_away_while_others_are_awaited_is_awaited_too() {
 }
 
 fn bookmark() -> Verb {
-    Verb::Bookmark { name: "billing".into(), partitions: 1..2 }
+    Verb::Bookmark(topics::admin::Bookmark { name: "billing".into(), partitions: 1..2, unsubscribed_at: 0 })
 }
 
 /// The backlog with which a subscription at the latest message begins. It is deleted again.
@@ -253,6 +253,33 @@ fn a_bookmark_outlives_its_owner_is_not_moved_by_a_repeat_and_counts_once() {
     rig.crash();
     assert_eq!(first_backlog(&mut rig), 4);
     assert_eq!(first_backlog(&mut rig), 0);
+}
+
+#[test]
+fn a_bookmark_moves_on_once_a_consumer_has_deleted_its_subscription_from_the_first_partition() {
+    let mut first = Rig::new();
+    let attach = || {
+        let subscribe = Subscribe { initial_position: Default::default(), ..named("east") };
+        let crate::requests::Parsed::Attach(attach) = crate::requests::parse(A, subscribe.into()) else {
+            panic!()
+        };
+        attach
+    };
+    run(&mut first, Verb::NoteGrowth(1..2));
+    let old = first.topics.bookmarks_needed_by(&attach()).unwrap();
+    first.consume(A, named("east"), 0);
+    first.wait(1);
+    first.ask(A, pulsar_wire::Unsubscribe::default());
+    first.crash();
+    let new = first.topics.bookmarks_needed_by(&attach()).unwrap();
+
+    let mut added = Rig::new();
+    added.fill(1);
+    for bookmark in [old.clone(), new.clone(), old, new] {
+        run(&mut added, Verb::Bookmark(bookmark));
+        added.fill(1);
+    }
+    assert_eq!(first_backlog(&mut added), 3);
 }
 
 #[test]

@@ -984,7 +984,14 @@ fn a_namespace_without_memory_gives_no_newcomer_the_place_of_a_reader_that_recon
 fn a_namespace_without_memory_gives_no_bookmark_the_place_of_a_reader_that_reconnects() {
     let mut rig = crowded_out();
     rig.crash_to(|tuning| tuning.budgets.fixed_bytes = 100);
-    let outcome = run(&mut rig, Verb::Bookmark { name: "billing".into(), partitions: 1..2 });
+    let outcome = run(
+        &mut rig,
+        Verb::Bookmark(topics::admin::Bookmark {
+            name: "billing".into(),
+            partitions: 1..2,
+            unsubscribed_at: 0,
+        }),
+    );
     rig.crash_to(|_| {});
     assert_eq!(read(&mut rig, B, nth(7, MessageId::LATEST)), [0]);
     assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
@@ -1053,7 +1060,14 @@ fn a_seek_that_needs_a_place_waits_while_a_takeover_has_overdrawn_their_share() 
     rig.consume(A, Subscribe { durable: Some(true), ..stranger(0) }, 0);
     let seek = Seek { message_id: Some(AckId::new(ids[1].ledger, ids[1].entry)), ..Seek::default() };
     assert_eq!(error_in(&rig.ask(A, seek.clone())), Some(ServerError::ConsumerBusy));
-    let outcome = run(&mut rig, Verb::Bookmark { name: "billing".into(), partitions: 1..2 });
+    let outcome = run(
+        &mut rig,
+        Verb::Bookmark(topics::admin::Bookmark {
+            name: "billing".into(),
+            partitions: 1..2,
+            unsubscribed_at: 0,
+        }),
+    );
     assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
     rig.produce(B, producer("new"));
     rig.wait(7 * 3_600_000);

@@ -156,15 +156,21 @@ pub enum Verb {
     /// Tells a topic's first partition that a growth has added these.
     NoteGrowth(Range<u32>),
     /// Notes where a partition ends, for a subscription that is about to be made on the first one.
-    Bookmark {
-        /// The subscription's name.
-        name: SmolStr,
-        /// All the partitions that are asked. The first one's broker passes the request on to each.
-        partitions: Range<u32>,
-    },
+    Bookmark(Bookmark),
     /// Whether the owner would hold back a lookup from this host. It answers [`Outcome::ClientsAwaited`] if so, and else
     /// [`Outcome::Done`].
     HoldsLookup(crate::stored::Host),
+}
+
+/// A request for bookmarks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The subscription's name.
+    pub name: SmolStr,
+    /// All the partitions that are asked. The first one's broker passes the request on to each.
+    pub partitions: Range<u32>,
+    /// When a consumer last deleted a subscription of this name from the first partition, in milliseconds, or zero.
+    pub unsubscribed_at: u64,
 }
 
 /// What can be asked on a consumer's behalf.

@@ -5,13 +5,18 @@
 //! the first partition, each one that a growth has added keeps a *bookmark* of its own end. If the subscription is later
 //! made there too, that is what "the latest" means. A bookmark is kept like the place of a reader that is away, so one
 //! that nobody comes for costs nothing for long.
+//!
+//! A consumer that unsubscribes from the first partition tells the others nothing. So the first remembers when that was, and
+//! a request for a bookmark that names a later time replaces the bookmark of the subscription that has gone.
 
 use std::ops::Range;
 
 use ledger::log::Log;
 use ledger::{LedgerId, Now};
+use serde::Serialize;
 use siphasher::sip::SipHasher13;
 
+use crate::api::admin::Bookmark;
 use crate::api::{Attach, Events, Refusal, Role, StartAt};
 use crate::entries::Offset;
 use crate::places::{PLACE_BYTES, Place};
@@ -29,8 +34,8 @@ pub fn note_growth(shard: &mut Shard, ledger: LedgerId, added: Range<u32>, now: 
     shard.writer.record(ledger, &record, now);
 }
 
-/// The subscription that this attach would make, and the partitions that must first have a bookmark for it.
-pub fn needed_by<'a>(shard: &Shard, attach: &'a Attach) -> Option<(&'a str, Range<u32>)> {
+/// The bookmarks that must be set before this attach makes its subscription.
+pub fn needed_by(shard: &Shard, attach: &Attach) -> Option<Bookmark> {
     let Role::Consumer(options) = &attach.role else { return None };
     let topic = &shard.table[shard.table.find(&attach.topic)?];
     let is_needed = !topic.grown.is_empty()
@@ -38,28 +43,54 @@ pub fn needed_by<'a>(shard: &Shard, attach: &'a Attach) -> Option<(&'a str, Rang
         && options.start == StartAt::Latest
         && topic.name.is_persistent()
         && topic.subscriptions.named(&options.subscription).is_none();
-    is_needed.then(|| (options.subscription.as_str(), topic.grown.clone()))
+    is_needed.then(|| Bookmark {
+        name: options.subscription.as_str().into(),
+        partitions: topic.grown.clone(),
+        unsubscribed_at: topic.places.get(key_of((&options.subscription, 0))).map_or(0, |it| it.request_id),
+    })
 }
 
-/// A bookmark that is there already stays where it is, since this request may be a late repeat.
-pub fn set(
+/// A consumer has deleted its subscription. If this is a first partition that has grown, the time is kept like a bookmark.
+pub fn note_unsubscribe(
     shard: &mut Shard,
     ledger: LedgerId,
     name: &str,
+    cx: &mut Context<impl Log, impl Events>,
+) {
+    let topic = &mut shard.table[ledger];
+    let namespace = topic.name.namespace();
+    if !topic.grown.is_empty()
+        && cx.shared.budgets.admit_place(namespace, PLACE_BYTES, Demand::Claimed).is_ok()
+    {
+        let charge = cx.shared.budgets.charge_place(namespace, PLACE_BYTES);
+        let place = Place::at(topic.entries.chain.stored_end(), StartReason::Chosen, Some(charge));
+        topic.places.insert(key_of((name, 0)), Place { request_id: cx.now.wall.0, ..place }, true);
+        shard.writer.touch(ledger, cx.now);
+    }
+}
+
+/// A bookmark that is there already stays where it is, since this request may be a late repeat, unless its subscription
+/// has been deleted since.
+pub fn set(
+    shard: &mut Shard,
+    ledger: LedgerId,
+    Bookmark { name, unsubscribed_at, .. }: &Bookmark,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
     let topic = &mut shard.table[ledger];
     if topic.subscriptions.named(name).is_some() {
         return Ok(());
     }
-    let (key, floor) = (key_of(name), latest(topic, name));
+    let key = key_of(name);
+    let kept = topic.places.get(key).map(|it| it.request_id).filter(|since| since >= unsubscribed_at);
+    let floor = if kept.is_some() { latest(topic, name) } else { topic.entries.chain.stored_end() };
     if topic.places.get(key).is_none() {
         cx.shared.budgets.admit(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
         cx.shared.budgets.admit_place(topic.name.namespace(), PLACE_BYTES, Demand::Claimed)?;
     }
     let charge = cx.shared.budgets.charge_place(topic.name.namespace(), PLACE_BYTES);
     let place = Place::at(floor, StartReason::Chosen, Some(charge));
-    topic.places.insert(key, place, true);
+    topic.places.insert(key, Place { request_id: kept.unwrap_or(*unsubscribed_at), ..place }, true);
     shard.writer.touch(ledger, cx.now);
     Ok(())
 }
@@ -82,7 +113,7 @@ pub fn forget(shard: &mut Shard, ledger: LedgerId, name: &str, now: Now) {
     }
 }
 
-fn key_of(name: &str) -> ReaderKey {
-    let name = postcard::to_stdvec(name).expect("writing to memory cannot fail");
+fn key_of(name: impl Serialize) -> ReaderKey {
+    let name = postcard::to_stdvec(&name).expect("writing to memory cannot fail");
     ReaderKey(SipHasher13::new().hash(&name))
 }

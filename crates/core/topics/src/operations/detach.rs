@@ -3,7 +3,7 @@
 use ledger::log::Log;
 use ledger::{LedgerId, Time};
 
-use super::{create, readers};
+use super::{bookmarks, create, readers};
 use crate::api::{Address, Attachment, ClientId, Event, Events, RefusalKind};
 use crate::log::{Action, Confirmation};
 use crate::settings::RETURN_AFTER_EVICTION;
@@ -158,12 +158,16 @@ pub fn unsubscribe(
         cx.events.emit(address, Event::Refused(request_id, RefusalKind::ConsumerBusy.because(message)));
         return;
     }
+    let durable_name = subscription.durable.then(|| subscription.name.clone());
     evict_some(shard, key, |other| other != address, cx);
     if let Some(handle) = shard.roster.get(address) {
         readers::forget(shard, key, handle, cx);
     }
     detach(shard, address, cx);
     create::remove_subscription(shard, key, cx);
+    if let Some(name) = durable_name {
+        bookmarks::note_unsubscribe(shard, key.ledger, &name, cx);
+    }
     shard.writer.when_durable(Action::Unsubscribed(address, request_id));
 }
 

@@ -89,7 +89,7 @@ fn apply_verb(
             let ledger = create::topic_for(shard, topic, cx)?;
             bookmarks::note_growth(shard, ledger, added, cx.now);
         }
-        Verb::Bookmark { name, .. } => bookmarks::set(shard, ledger?, &name, cx)?,
+        Verb::Bookmark(bookmark) => bookmarks::set(shard, ledger?, &bookmark, cx)?,
         Verb::Subscribe { name, start, properties } => {
             subscribe(shard, topic, &name, start, &properties, cx)?
         }
