@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ::topics::admin::{Location, Outcome, Relayed, Request, TopicReport, Verb};
+use ::topics::admin::{Bookmark, Location, Outcome, Relayed, Request, TopicReport, Verb};
 use axum::http::{HeaderValue, StatusCode, header};
 use futures_util::{TryStreamExt, stream};
 use metadata::catalogue::topics;
@@ -175,8 +175,7 @@ impl Api {
 
 /// Asks a topic's owner on behalf of a consumer, with this broker's own credentials.
 pub async fn relay(broker: &dyn Broker, sockets: &Semaphore, request: Request) -> Outcome {
-    let (Verb::Bookmark(topics::admin::Bookmark { partitions, .. }), Some(whole)) =
-        (&request.verb, request.topic.parent())
+    let (Verb::Bookmark(Bookmark { partitions, .. }), Some(whole)) = (&request.verb, request.topic.parent())
     else {
         return relay_one(broker, sockets, request).await;
     };

@@ -4,7 +4,7 @@
 //! *parked* until one can take it, or *delayed* until its time (`delays.rs`). The first two are kept here. They are
 //! not durable: a new owner reads those entries again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -116,6 +116,22 @@ impl Sharing {
         if let Some(slot) = self.parked.remove(&offset) {
             self.update_key(slot, |key| key.parked -= 1);
         }
+    }
+
+    /// Forgets the parked entries of each slot, and returns those slots. One that has a refused entry is left alone, since
+    /// its count must stay. Nothing is forgotten while any entry's slot is unknown.
+    pub fn forget_parked(&mut self) -> BTreeSet<u16> {
+        let Some(mut slots) = self.parked.values().copied().collect::<Option<BTreeSet<u16>>>() else {
+            return BTreeSet::new();
+        };
+        for slot in self.redeliveries.keys().filter_map(|offset| *self.parked.get(offset)?) {
+            slots.remove(&slot);
+        }
+        let forgotten = self.parked.iter().filter(|(_, slot)| slot.is_some_and(|slot| slots.contains(&slot)));
+        for offset in forgotten.map(|(&offset, _)| offset).collect::<Vec<_>>() {
+            self.unpark(offset);
+        }
+        slots
     }
 
     pub fn lent_to(&self, consumer: Handle) -> Vec<Offset> {

@@ -123,6 +123,8 @@ impl Dispatcher {
         if parts.consumers.is_empty() {
             self.sharing.restart();
             self.next = 0;
+            self.delayed_end = 0;
+            self.stall = None;
         }
         let borrowers: BTreeSet<Handle> =
             gone.iter().filter(|each| each.unacked > 0).map(|each| each.handle).collect();

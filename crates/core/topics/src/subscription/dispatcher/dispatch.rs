@@ -1,7 +1,7 @@
 //! Sending a subscription's entries to its consumers.
 //!
 //! Parked entries go before new ones, and an entry never overtakes a parked one of its key. Only
-//! offsets are parked, and only so many: beyond that a slow consumer holds up its subscription.
+//! offsets are parked, and only so many: beyond that a slow consumer holds up its subscription, unless it hangs.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use ledger::log::Log;
 use super::Dispatcher;
 use super::parts::Parts;
 use crate::api::{Events, SubscriptionKind};
-use crate::entries::CachedEntry;
+use crate::entries::{CachedEntry, Offset};
 use crate::log::{Action, Confirmation};
 use crate::quirks::Progress;
 use crate::shared::VISITS_PER_STEP;
@@ -41,6 +41,9 @@ impl Dispatcher {
             return;
         }
         round.steps += self.take_back_refused(parts) / VISITS_PER_STEP;
+        if self.stall.is_some() {
+            self.review_stall(parts, round);
+        }
         if !is_quiet(parts, round) && !is_any_leaving && !self.waits_for_renewal(parts, round) {
             self.send_parcels(parts, round);
             if self.send_parked(parts, round) {
@@ -180,7 +183,7 @@ impl Dispatcher {
             if self.awaits_first_deliveries(parts, round)
                 || offset >= round.chain.readable_end()
                 || parts.is_in_doubt(offset, round)
-                || self.is_clogged(round)
+                || (self.is_clogged(round) && !self.forget_stalled_keys(parts, offset, round))
                 || round.is_spent()
             {
                 return;
@@ -189,8 +192,11 @@ impl Dispatcher {
             if !self.has_room_for_gap(parts, offset, round) {
                 return;
             }
-            if parts.consumers.are_shared()
-                && let Some(end) = self.skip_postponed(offset, round)
+            let is_forgetting = self.stall.as_ref().is_some_and(|stall| !stall.slots.is_empty());
+            if is_forgetting && self.postponed.rest_from(offset).is_some() {
+                return;
+            } else if parts.consumers.are_shared()
+                && let Some(end) = self.skip_placed(offset, round)
             {
                 self.next = end;
                 continue;
@@ -199,24 +205,53 @@ impl Dispatcher {
                 self.fetcher.request(parts.id, offset..offset + parts.read_ahead(), round);
                 return;
             };
+            if entry.summary.deliver_at > WallTime(0) {
+                if is_forgetting {
+                    return;
+                }
+                self.delayed_end = offset + 1;
+            }
             // A shared subscription can park the entry instead.
             if !parts.consumers.are_shared() && !parts.make_room(anyone, &entry, round) {
                 return;
             }
             self.next = offset + 1;
             round.steps += parts.steps_for(&entry);
-            if self.pass_over(parts, offset, &entry, round)
-                || (!parts.consumers.are_shared() && self.pass_taken(parts, anyone, offset, &entry))
-                || parts.is_filtered_out(&entry)
-            {
-                continue;
-            }
-            let slot = parts.slot_of(&entry);
-            if self.must_wait(parts, &entry, round.cx.now.wall) {
-                self.delay(Delayed { due: entry.summary.deliver_at, offset, slot }, round);
-            } else {
-                self.send_or_park(parts, anyone, offset, slot, &entry, round);
-            }
+            self.place(parts, anyone, offset, &entry, round);
+        }
+    }
+
+    /// Passes, unread, the entries at `offset` that have their place already. Returns their end, if there are any.
+    #[inline]
+    fn skip_placed(&mut self, offset: Offset, round: &mut Round<impl Log, impl Events>) -> Option<Offset> {
+        if self.stall.is_some() && self.sharing.is_pending(offset) {
+            round.steps += 1;
+            return Some(offset + 1);
+        }
+        self.skip_postponed(offset, round).inspect(|&end| self.delayed_end = end)
+    }
+
+    /// Sends, parks, delays or acks an entry that has just been read. `anyone` could take it if it had no key.
+    #[inline]
+    fn place(
+        &mut self,
+        parts: &mut Parts,
+        anyone: usize,
+        offset: Offset,
+        entry: &CachedEntry,
+        round: &mut Round<impl Log, impl Events>,
+    ) {
+        if self.pass_over(parts, offset, entry, round)
+            || (!parts.consumers.are_shared() && self.pass_taken(parts, anyone, offset, entry))
+            || parts.is_filtered_out(entry)
+        {
+            return;
+        }
+        let slot = parts.slot_of(entry);
+        if self.must_wait(parts, entry, round.cx.now.wall) {
+            self.delay(Delayed { due: entry.summary.deliver_at, offset, slot }, round);
+        } else if !self.stall.as_ref().is_some_and(|stall| stall.forgets(slot)) {
+            self.send_or_park(parts, anyone, offset, slot, entry, round);
         }
     }
 

@@ -94,7 +94,8 @@ impl Dispatcher {
     #[inline]
     fn loan_bytes(&self) -> usize {
         let chunks = self.chunks.as_ref().map_or(0, |chunks| chunks.bytes());
-        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES + chunks)
+        let stall = self.stall.as_ref().map_or(0, |stall| stall.bytes());
+        ((self.sharing.pending() + self.sharing.redelivered()) * PENDING_ENTRY_BYTES + chunks + stall)
             .next_multiple_of(STEP_BYTES)
     }
 

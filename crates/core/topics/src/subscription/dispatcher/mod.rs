@@ -3,7 +3,7 @@
 //! Each line of this list calls only the lines below it.
 //!
 //! - `dispatch.rs` is one round. Begin there.
-//! - `send_delayed.rs` holds entries back until their time.
+//! - `send_delayed.rs` holds entries back until their time, and `stalled_keys.rs` reads on past a consumer that hangs.
 //! - `send.rs` sends or parks one entry, and `send_chunks.rs` a chunked message.
 //! - `choose.rs` picks the consumer, and `emit.rs` writes to it.
 //! - `acks.rs` settles entries and takes them back.
@@ -18,6 +18,7 @@ mod parts;
 mod send;
 mod send_chunks;
 mod send_delayed;
+mod stalled_keys;
 
 use ledger::WallTime;
 
@@ -29,6 +30,7 @@ use super::delays::Delays;
 use super::fetch::Fetcher;
 use super::postponed::Postponed;
 use super::sharing::Sharing;
+use super::stall::Stall;
 use crate::cursor::Cursor;
 use crate::entries::{Offset, Timeline};
 use crate::log::Confirmation;
@@ -44,6 +46,10 @@ pub struct Dispatcher {
     delays: Option<Box<Delays>>,
     /// Where the delayed entries are, for whoever starts to read afresh.
     postponed: Postponed,
+    /// No entry from here on that it has met was delayed.
+    delayed_end: Offset,
+    /// Only while a Key_Shared consumer holds the others up, or would.
+    stall: Option<Box<Stall>>,
     /// Only while there are consumers, and a chunk has been met.
     chunks: Option<Box<Chunks>>,
     /// Where a subscription that is not durable began, if earlier entries may still be owed to a consumer that is away.
@@ -62,6 +68,8 @@ impl Dispatcher {
         self.postponed = Postponed::default();
         self.next = 0;
         self.began_at = 0;
+        self.delayed_end = 0;
+        self.stall = None;
     }
 
     #[inline]
@@ -122,12 +130,14 @@ impl Dispatcher {
     /// The oldest entry that may still have to be sent.
     #[inline]
     pub fn oldest_unsent(&self, cursor: &Cursor) -> Offset {
-        if self.sharing.parked() == 0 && self.delays.is_none() {
+        if self.sharing.parked() == 0 && self.delays.is_none() && self.stall.is_none() {
             return cursor.next_unacked(self.next);
         }
         let parked = self.sharing.next_parked(0).map(|(offset, _)| offset);
         let due = self.delays.as_ref().and_then(|delays| delays.oldest_due());
-        parked.into_iter().chain(due).min().unwrap_or_else(|| cursor.next_unacked(self.next))
+        let forgotten =
+            self.stall.as_ref().filter(|it| !it.slots.is_empty()).map(|it| cursor.next_unacked(it.from));
+        parked.into_iter().chain(due).chain(forgotten).min().unwrap_or_else(|| cursor.next_unacked(self.next))
     }
 
     /// The end of the entries that it has offered to its consumers, or has read for them.
