@@ -8,10 +8,9 @@ But it took the second for the application's, and waited a minute for a grant.
 
 **Fix.** The owner notes the first such seek with the reader's place. For a minute, a further seek to that ID or a later one may be the client's own too, and so is not held. A seek back, or to a time, is held as before.
 
-**Cost.** If an application begins at the latest message and seeks to an ID, its seeks onwards in the next minute have only the 750 ms of quiet, as its first has. No format has changed.
+**Cost.** If an application begins at the latest message and seeks to an ID, its seeks onwards in the next minute have only the 750 ms of quiet, as its first has.
 
-**What is left.** The note is not saved. If the topic changes owner between the two seeks, the reader still waits for a minute, and loses nothing. The next owner could take every reader that has just sought
-for such a one, but it would then not hold their next seeks, and that can lose messages. So this was not built.
+At first the note was not saved, so the reader still waited for a minute if its topic changed owner between the two seeks. It is now saved with the place, and the next owner counts the minute anew.
 
 **Tests.** `a_reader_that_is_asked_twice_at_once_for_a_message_is_not_held_at_its_second_seek` and `a_seek_back_or_a_much_later_one_is_not_taken_for_the_clients_own`.
-`known_issue_a_reader_that_is_asked_twice_at_once_is_not_held_although_its_topic_moves` is expected to fail.
+`a_reader_that_is_asked_twice_at_once_is_not_held_although_its_topic_moves`.

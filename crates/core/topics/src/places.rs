@@ -16,7 +16,7 @@ use ledger::Time;
 use crate::api::{ClientId, MessageId, StartAt};
 use crate::entries::Offset;
 use crate::settings::{RECONNECTION, STORED_BYTE};
-use crate::stored::{ReaderKey, SavedAsk, SavedPlace, StartReason, SubscriptionId};
+use crate::stored::{QuirkRecord, ReaderKey, Record, SavedAsk, SavedPlace, StartReason, SubscriptionId};
 
 /// A place in memory, and in a snapshot.
 pub const PLACE_BYTES: usize = 2 * PLACE_SIZE_MAX + 48 * STORED_BYTE;
@@ -48,8 +48,9 @@ pub struct Place {
     pub sought_index: Option<u32>,
     /// Whether it has been sent back from each attach since its seek, and so has had nothing. Only this owner knows.
     pub is_at_its_seek: bool,
-    /// The id and the time of the first of its last seeks at this owner that [may be its client's own](Self::may_seek_by_itself).
-    pub own_seek: Option<Box<(MessageId, Time)>>,
+    /// The id of the first of its last seeks that [may be its client's own](Self::may_seek_by_itself).
+    /// It has a time once this owner has seen it.
+    pub own_seek: Option<Box<(MessageId, Option<Time>)>>,
     /// How it came by the start in `asked`.
     pub reason: StartReason,
     /// Its subscription, while it is attached.
@@ -137,6 +138,7 @@ impl Places {
         &mut self,
         elapsed: Duration,
         memory: Duration,
+        now: Time,
         mut floor_of: impl FnMut(SubscriptionId) -> Offset,
     ) {
         self.by_key.retain(|&key, place| {
@@ -149,7 +151,9 @@ impl Places {
                 None => place.away += elapsed,
             }
             let stays = place.away < if place.was_closed { RECONNECTION } else { memory };
-            if !stays || before != (place.floor, stage(place.away)) {
+            let own_seek =
+                place.own_seek.take_if(|seek| *seek.1.get_or_insert(now) + OWN_SEEKS_APART_MAX <= now);
+            if !stays || own_seek.is_some() || before != (place.floor, stage(place.away)) {
                 self.unsaved.insert(key);
             }
             stays
@@ -182,12 +186,18 @@ impl Places {
     }
 
     /// What has changed since the last call.
-    pub fn take_changes(&mut self) -> impl Iterator<Item = (ReaderKey, Option<SavedPlace>)> {
-        std::mem::take(&mut self.unsaved).into_iter().map(|key| (key, self.get(key).map(Place::save)))
+    pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
+        std::mem::take(&mut self.unsaved).into_iter().flat_map(|key| records(key, self.get(key)))
     }
 
-    pub fn save_all(&self) -> impl Iterator<Item = (ReaderKey, SavedPlace)> {
-        self.by_key.iter().map(|(&key, place)| (key, place.save()))
+    pub fn save_all(&self) -> impl Iterator<Item = Record> {
+        self.by_key.iter().flat_map(|(&key, place)| records(key, Some(place)))
+    }
+
+    /// `None` if that reader has no place.
+    pub fn load_own_seek(&mut self, key: ReaderKey, id: MessageId) -> Option<()> {
+        self.get_mut(key)?.own_seek = Some(Box::new((id, None)));
+        Some(())
     }
 
     pub fn load(&mut self, key: ReaderKey, saved: Option<SavedPlace>) {
@@ -196,6 +206,13 @@ impl Places {
             None => self.by_key.remove(&key),
         };
     }
+}
+
+/// What the state ledger is told of a reader's place, or of its having none.
+fn records(key: ReaderKey, place: Option<&Place>) -> impl Iterator<Item = Record> + use<> {
+    let own_seek = place.and_then(|place| place.own_seek.as_deref());
+    let own_seek = own_seek.map(|(id, _)| Record::Quirk(QuirkRecord::OwnSeek(key.0, id.ledger, id.entry)));
+    std::iter::once(Record::Place(key, place.map(Place::save))).chain(own_seek)
 }
 
 /// An absence is saved whenever this changes, or moves of the topic could make it last for ever.
@@ -241,7 +258,8 @@ impl Place {
         let may_be_first = self.asked == Some(StartAt::Id(MessageId::LATEST))
             && (id != MessageId::EARLIEST || self.origin <= start);
         let may_follow = self.own_seek.as_deref().is_some_and(|&(earlier, at)| {
-            (earlier.ledger, earlier.entry) <= (id.ledger, id.entry) && now < at + OWN_SEEKS_APART_MAX
+            (earlier.ledger, earlier.entry) <= (id.ledger, id.entry)
+                && at.is_none_or(|at| now < at + OWN_SEEKS_APART_MAX)
         });
         id != MessageId::LATEST && (may_be_first || may_follow)
     }

@@ -621,8 +621,7 @@ fn a_seek_back_or_a_much_later_one_is_not_taken_for_the_clients_own() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for a minute")]
-fn known_issue_a_reader_that_is_asked_twice_at_once_is_not_held_although_its_topic_moves() {
+fn a_reader_that_is_asked_twice_at_once_is_not_held_although_its_topic_moves() {
     let (mut rig, [last, _]) = after_its_own_seek(2, true);
     assert!(!is_held_after(&mut rig, last), "it waits for a minute");
 }

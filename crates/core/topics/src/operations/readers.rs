@@ -196,7 +196,7 @@ pub fn note_seek(
     let own = known.filter(|&(id, _)| place.may_seek_by_itself(id, start, now));
     // Only the first of a run is noted, so that a reader which keeps seeking onwards is not taken for its client for ever.
     let first = place.own_seek.take().filter(|_| place.asked != Some(StartAt::Id(MessageId::LATEST)));
-    place.own_seek = own.map(|(id, _)| first.unwrap_or_else(|| Box::new((id, now))));
+    place.own_seek = own.map(|(id, _)| first.unwrap_or_else(|| Box::new((id, Some(now)))));
     place.asked = known.map(|(id, _)| StartAt::Id(id));
     place.sought_index = known.and_then(|(_, index)| index);
     place.reason = StartReason::Sought;
@@ -247,7 +247,7 @@ pub fn review(
         return;
     }
     let memory = Duration::from_secs(cx.shared.tuning.producer_memory_seconds);
-    places.review(elapsed, memory.max(RECONNECTION), |id| {
+    places.review(elapsed, memory.max(RECONNECTION), cx.now.time, |id| {
         subscriptions.with_id(id).expect("an attached reader has a subscription").cursor.floor()
     });
     if places.has_changes() {

@@ -13,6 +13,8 @@ pub enum QuirkRecord {
     KeptStart(SubscriptionId, Option<(i64, i64)>),
     /// It replaces the subscription's last.
     SkipRisk(SubscriptionId, SkipRisk),
+    /// Follows the `Place` with this key. The ledger and the entry of a seek that the reader's client may have made by itself.
+    OwnSeek(u64, i64, i64),
 }
 
 /// Whether a subscription's consumer could lose messages, if it reconnected at once after a crash.
