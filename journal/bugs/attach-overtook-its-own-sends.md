@@ -66,6 +66,9 @@ hold up thousands of producers whose IDs do not rise (`known_issue_a_copy_costs_
 The second and third parts of the fix are stalls of their own, which `known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection` and
 `known_issue_a_paused_producer_of_gos_goes_on_soon_in_an_overdrawn_namespace` show. Without them, messages would be stored twice or out of order.
 
+Five unloads among a client's 60 topics made 105 producers reconnect, against 5 on Pulsar. An unload keeps the topic on its lane, so it now leaves a Go producer attached unless that has its connection to itself.
+After a refused send the connection is still closed. A second port for each lane would spare it.
+
 **Tried, and undone.** We let a paused producer go on at its first pong in an overdrawn namespace too. That ended its wait, but each return then left 64 more fingerprints in doubt, and after a few
 bursts its attach was refused for lack of memory (`a_paused_producer_goes_on_in_an_overdrawn_namespace`). So the wait became a lock-out that lasts as long as the overdraft. To let it back in all the same
 would leave that memory without a bound, and to forget the fingerprints could store its messages twice.

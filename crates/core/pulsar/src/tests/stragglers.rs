@@ -132,6 +132,19 @@ fn known_issue_the_return_of_one_producer_of_gos_costs_the_others_no_connection(
 }
 
 #[test]
+fn an_unload_spares_a_producer_of_gos_whose_return_would_cost_others_their_connection() {
+    for is_alone in [true, false] {
+        let mut rig = reconnected(Rig::new());
+        if !is_alone {
+            rig.produce(A, Producer { producer_id: 1, topic: "another".into(), ..producer("q") });
+        }
+        super::operator::run(&mut rig, topics::admin::Verb::Unload);
+        let is_evicted = rig.heard(A).iter().any(|command| matches!(command, Command::CloseProducer(_)));
+        assert_eq!(is_evicted, is_alone);
+    }
+}
+
+#[test]
 fn producers_that_their_client_closes_never_cost_it_the_connection() {
     let mut rig = reconnected(Rig::new());
     for producer_id in 1..5_000 {

@@ -6,15 +6,23 @@ use ledger::LedgerId;
 use ledger::log::Log;
 
 use super::{detach, quiet_eviction};
-use crate::api::Events;
+use crate::api::{Address, Events};
 use crate::shard::Shard;
 use crate::shared::Context;
 use crate::subscription::Consumer;
 
-/// Evicts all but the consumers whose clients would not get over it. Those that need quiet, and may have messages on
+/// Evicts all but those whose clients would not get over it. Consumers that need quiet, and may have messages on
 /// their way, are first left in that.
 pub fn begin(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    detach::evict_producers(shard, ledger, cx);
+    // Such a producer can return only on a new connection, and all others on its present one would have to follow it.
+    let would_drag_others = |producer: &Address| {
+        cx.shared.connections.client(producer.client).overtakes_sends()
+            && cx.shared.attachments.count_of(producer.client) > 1
+    };
+    let producers = shard.table[ledger].producers.names.attached().map(|(producer, _)| producer);
+    for producer in producers.filter(|producer| !would_drag_others(producer)).collect::<Vec<_>>() {
+        detach::evict(shard, producer, cx);
+    }
     for key in shard.table[ledger].subscription_keys() {
         let subscription = shard.table.subscription(key).0;
         let is_fragile =

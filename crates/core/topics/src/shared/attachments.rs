@@ -7,6 +7,7 @@ use std::ops::{Index, IndexMut};
 
 use budget::Charge;
 use ledger::LedgerId;
+use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 
 use crate::api::{Address, Attachment, ClientId, Handle, Labels};
@@ -67,6 +68,8 @@ impl Producer {
 #[derive(Debug, Default)]
 pub struct Attachments {
     by_handle: SlotMap<Handle, Attached>,
+    /// How many each connection has, if it has any.
+    counts: FxHashMap<ClientId, usize>,
     /// The changes since the lane last looked, in order. `None` is for one that has ended or was refused.
     changes: Vec<(Address, Option<Handle>)>,
 }
@@ -105,13 +108,23 @@ impl Attachments {
             roster.0.insert(address, handle).is_none(),
             "an attachment ends before its address is reused"
         );
+        *self.counts.entry(address.client).or_default() += 1;
         self.changes.push((address, Some(handle)));
         handle
     }
 
     /// Takes an attachment off both lists. Its route stays until [`Self::vacate`] is called.
     pub fn remove(&mut self, address: Address, roster: &mut Roster) -> Option<Attached> {
-        self.by_handle.remove(roster.0.remove(&address)?)
+        let handle = roster.0.remove(&address)?;
+        if let Some(count) = self.counts.remove(&address.client).filter(|&count| count > 1) {
+            self.counts.insert(address.client, count - 1);
+        }
+        self.by_handle.remove(handle)
+    }
+
+    /// How many producers and consumers a connection has.
+    pub fn count_of(&self, client: ClientId) -> usize {
+        self.counts.get(&client).copied().unwrap_or(0)
     }
 
     /// Notes that nothing is attached at this address, or waits to be.
