@@ -20,6 +20,9 @@ late. It also left out clean stops, because the simulator demands that a broker 
 sorted, so no wait of 4 s fits that limit. The drill now allows 4 s more for a shard only if it has an ordered consumer of Java's, and only while its owner
 goes on writing holds. Every other shard keeps the 1.5 s.
 
+A consumer that acks seldom, or leaves one message in a thousand unacked, then stopped for 4.1 s at every unload and 5 s at every clean stop, against 0.14 and 1.2 s on Pulsar. So the 4 s are now waited only where a skip is
+a loss. A Key_Shared consumer, and one that has acked and never cumulatively, gets just the 400 ms. If its client is further behind than that, the skipped messages come again out of their order.
+
 **Rejected.** To ignore a cumulative ack beyond what the new owner has sent does not help: the client itself discards whatever comes again below its last
 cumulative ack. To delay the close after the shard is lost would refuse acks and questions for that time.
 

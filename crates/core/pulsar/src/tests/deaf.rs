@@ -170,3 +170,25 @@ fn known_issue_a_java_pattern_consumer_reads_a_topic_that_it_finds_after_a_redel
     };
     assert!(rig.messages(A).iter().any(is_taken), "the pattern's consumer discards it");
 }
+
+#[test]
+fn an_unload_waits_for_javas_acks_only_if_it_may_ack_cumulatively() {
+    use pulsar_wire::{Ack, AckType};
+    for (kind, first_ack, is_prompt) in [
+        (SubType::Failover, None, false),
+        (SubType::Failover, Some(AckType::Cumulative), false),
+        (SubType::Failover, Some(AckType::Individual), true),
+        (SubType::KeyShared, None, true),
+    ] {
+        let mut rig = Rig::new();
+        greet(&mut rig, A, JAVA);
+        rig.consume(A, subscribe(kind), 10);
+        let ids = rig.fill(3);
+        if let Some(ack_type) = first_ack {
+            rig.ask(A, Ack { ack_type: ack_type.into(), ..ack(&ids[..1]) });
+        }
+        super::operator::run(&mut rig, topics::admin::Verb::Unload);
+        assert_eq!(is_evicted_within(&mut rig, 1), is_prompt, "{kind:?}, {first_ack:?}");
+        assert!(is_prompt || is_evicted_within(&mut rig, 4));
+    }
+}

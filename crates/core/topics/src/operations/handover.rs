@@ -19,7 +19,7 @@ pub fn set_moving(shard: &mut Shard, is_moving: bool) {
 /// Whether some consumer's client may not have come to rest yet.
 pub fn is_any_sorting(shard: &Shard, now: Time) -> bool {
     let mut subscriptions = shard.table.ledgers().flat_map(|ledger| shard.table[ledger].subscriptions.iter());
-    subscriptions.any(|subscription| subscription.may_be_sorting(now))
+    subscriptions.any(|subscription| subscription.could_lose_unsorted(now))
 }
 
 /// Drops the shard. Whatever waited for its log may or may not have happened, so requests get

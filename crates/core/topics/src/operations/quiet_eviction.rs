@@ -59,7 +59,13 @@ fn finish(shard: &mut Shard, key: SubscriptionKey, cx: &mut Context<impl Log, im
     if !leaving.is_empty() && now < due {
         return Some(due);
     }
-    if seeks_again || (!leaving.is_empty() && subscription.may_be_sorting(now)) {
+    let may_be_spared = subscription
+        .consumers
+        .iter()
+        .any(|it| matches!(it.quirks.departure(), Some(Departure::UnlessAcked(_))));
+    let awaits_acks =
+        if may_be_spared { subscription.may_be_sorting(now) } else { subscription.could_lose_unsorted(now) };
+    if seeks_again || (!leaving.is_empty() && awaits_acks) {
         return Some(now + CLIENT_POLL);
     }
     detach::evict_some(shard, key, |address| leaving.contains(&address), cx);

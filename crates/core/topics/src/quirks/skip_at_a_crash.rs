@@ -54,6 +54,10 @@ impl SkipWatch {
         }
     }
 
+    pub fn acks_individually(&self) -> bool {
+        self.risk == SkipRisk::IndividualAcks
+    }
+
     pub fn is_unsaved(&self) -> bool {
         self.is_unsaved
     }

@@ -14,7 +14,8 @@ use crate::api::Habits;
 
 /// Before an eviction that is planned, a consumer is sent nothing for this long.
 pub const QUIET: Duration = Duration::from_millis(400);
-/// Only an ack shows that the client has sorted a message. So that quiet lasts until all is acked, or for this long.
+/// Only an ack shows that the client has sorted a message. So that quiet lasts until all is acked, or for this long,
+/// unless the consumer acks individually.
 pub const SORTING_MAX: Duration = Duration::from_secs(4);
 /// A client that still sorts a message when its seek is answered takes that for one from after the seek. So it is given this
 /// long after a delivery. That is kept short, since it counts against the wait for its other seeks.

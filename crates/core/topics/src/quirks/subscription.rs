@@ -141,6 +141,11 @@ impl SubscriptionQuirks {
         self.stale_acks.first()
     }
 
+    /// Whether its consumer of Java's has acked, and never cumulatively.
+    pub fn acks_individually(&self) -> bool {
+        self.skip_watch.acks_individually()
+    }
+
     pub fn sent_at(&self) -> Time {
         self.sent_at
     }

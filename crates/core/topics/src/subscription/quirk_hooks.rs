@@ -17,6 +17,12 @@ impl Subscription {
             && self.consumers.iter().any(|consumer| self.has_unsorted(consumer))
     }
 
+    /// The same, if what it skipped would be lost. What is acked one by one only comes again, so that is not worth a wait.
+    pub fn could_lose_unsorted(&self, now: Time) -> bool {
+        let acks_individually = self.consumers.are_shared() || self.quirks.acks_individually();
+        !acks_individually && self.may_be_sorting(now)
+    }
+
     /// The time of the last delivery, if this is such a consumer and has not acked all.
     pub fn unsorted_since(&self, handle: Handle) -> Option<Time> {
         self.has_unsorted(&self.consumers[self.consumers.index_of(handle)]).then(|| self.quirks.sent_at())
