@@ -432,7 +432,7 @@ fn an_unload_leaves_java_in_quiet_before_it_evicts() {
 #[test]
 fn an_unload_waits_for_javas_acks_but_not_for_ever() {
     for (kind, is_acked) in
-        [SubType::Failover, SubType::KeyShared].into_iter().flat_map(|it| [(it, true), (it, false)])
+        [SubType::Failover, SubType::Exclusive].into_iter().flat_map(|it| [(it, true), (it, false)])
     {
         let mut rig = Rig::new();
         let ids = rig.fill(1);
