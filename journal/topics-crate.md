@@ -77,3 +77,9 @@ The simulator's whole traces were compared, seed by seed, with its balancer dril
 
 One more difference is known from reading. A send that asks for an unsupported option before its producer's attach has been answered
 now gets an error, where it was only dropped.
+
+## Generations stay in `entries`
+
+Transactions will hold consumers back before a topic's end, and compaction will leave gaps in what a read brings. So a caller now says whether it means the *stored* end or the *readable* one, which are
+still equal, and takes each entry's offset from the read (`entries/fetched.rs`). A link's generation is private: retention asks whether a ledger is open, and where the chain would begin without it.
+`state/`, and the housekeeping that asks for rolls, still know generations, because they work on the shard's and not on a topic's. The digest of 1,000 fixed seeds was the same before and after.

@@ -1,7 +1,7 @@
 //! Producers whose clocks are wrong.
 
 use ledger::WallTime;
-use pulsar_wire::{MessageId, Seek, SubType, Subscribe};
+use pulsar_wire::{AckId, MessageId, Seek, ServerError, SubType, Subscribe};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::Retention;
@@ -141,6 +141,23 @@ fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_t
         rig.wait(1);
         assert_eq!(rig.unacked(), [0; 0]);
     }
+}
+
+#[test]
+fn a_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
+    let mut rig = rig();
+    limit(&mut rig, 60);
+    rig.consume(A, subscribe(SubType::Exclusive), 10);
+    let id = rig.fill(1)[0];
+    // The ack is saved, and the time of the next message is not.
+    rig.ask(A, ack(&[id]));
+    let last = rig.fill(1)[0];
+    rig.now.wall.0 += HOUR;
+    rig.crash();
+    rig.consume(A, subscribe(SubType::Exclusive), 0);
+    rig.ask(A, ack(&[last]));
+    let rewind = Seek { message_id: Some(AckId::new(last.ledger, last.entry)), ..Seek::default() };
+    assert_eq!(error_in(&rig.ask(A, rewind)[1..]), Some(ServerError::NotAllowed));
 }
 
 #[test]

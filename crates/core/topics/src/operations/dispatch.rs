@@ -31,7 +31,7 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         retention::apply_ttl(shard, ledger, cx);
     }
     let topic = &mut shard.table[ledger];
-    let (expired_end, outlived_end) = (topic.expired_end(cx.now.wall), topic.outlived_end(cx.now.wall));
+    let expiry = topic.expiry(cx.now.wall);
     let steps_min = STEPS_MIN.min(cx.shared.tuning.budgets.steps_per_turn).max(1);
     let messages_before = cx.shared.stats.delivered_messages;
     let bytes_before = cx.shared.stats.delivered_bytes;
@@ -42,8 +42,8 @@ fn serve_topic(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, i
         tail: &topic.entries.tail,
         timeline: &topic.entries.timeline,
         ttl: topic.ttl_seconds.map(Duration::from_secs),
-        expired_end: outlived_end,
-        may_expire: may_expire && expired_end == outlived_end,
+        expired_end: expiry.outlived_end,
+        may_expire: may_expire && expiry.expired_end == expiry.outlived_end,
         is_persistent: topic.name.is_persistent(),
         is_moving: shard.is_moving,
         steps_max: cx.shared.budgets.effort.left(|| topic.name.namespace(), cx.now.time).max(steps_min),

@@ -37,7 +37,7 @@ pub fn may_drop(shard: &Shard, ledger: LedgerId, cx: &Context<impl Log, impl Eve
 /// Acks what has expired, also where no consumer is attached. Readers are spared: they may
 /// see whatever the retention keeps, acked or not.
 pub fn apply_ttl(shard: &mut Shard, ledger: LedgerId, cx: &mut Context<impl Log, impl Events>) {
-    let end = shard.table[ledger].expired_end(cx.now.wall);
+    let end = shard.table[ledger].expiry(cx.now.wall).expired_end;
     drop_unacked(shard, ledger, DropReason::Expired, |_, each| if each.durable { end } else { 0 }, cx);
 }
 

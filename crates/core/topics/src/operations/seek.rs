@@ -193,7 +193,10 @@ fn check_expiry(
     topic.review_policies(&cx.shared.policies);
     let is_operator = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
     let chain = &topic.entries.chain;
-    if !is_operator && offset == chain.start() && topic.expired_end(cx.now.wall) < chain.readable_end() {
+    if !is_operator
+        && offset == chain.start()
+        && topic.expiry(cx.now.wall).outlived_end < chain.readable_end()
+    {
         return Ok(());
     }
     let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);

@@ -8,6 +8,16 @@ use crate::entries::{Offset, tolerance_millis};
 use crate::settings::CLIENT_BACKOFF;
 use crate::shared::Policies;
 
+/// Where a time to live has got to. The two ends differ only by entries that a takeover has recovered, which may yet be
+/// resent and get a new life by that. Those are kept for as long as no message waits behind them, and briefly if one does.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Expiry {
+    /// No durable subscription is sent an entry before this.
+    pub outlived_end: Offset,
+    /// The entries before this may be dropped.
+    pub expired_end: Offset,
+}
+
 impl Topic {
     /// Takes up a new time to live, or new rates. Call it before anything is expired, since a limit that has been lifted must drop nothing more.
     #[inline]
@@ -25,29 +35,19 @@ impl Topic {
         self.ttl_millis().map(|ttl| WallTime(now.0.saturating_sub(tolerance_millis(ttl))))
     }
 
-    /// The entries before this have outlived the time to live, and no durable subscription is sent them.
+    /// How far its entries have outlived the time to live.
     #[inline]
-    pub fn outlived_end(&self, now: WallTime) -> Offset {
-        let Some(ttl) = self.ttl_millis() else { return 0 };
+    pub fn expiry(&self, now: WallTime) -> Expiry {
+        let Some(ttl) = self.ttl_millis() else { return Expiry::default() };
         let (entries, limit) = (&self.entries, WallTime(now.0.saturating_sub(ttl)));
-        entries
-            .stored_before(limit, now)
-            .max(entries.recovered.appended_before(limit).min(entries.chain.readable_end()))
-    }
-
-    /// The entries before this have outlived it for good, and may be dropped. Those that a takeover has recovered may yet be
-    /// resent, and get a new life by that. They are kept for as long as no message waits behind them, and briefly if one does.
-    #[inline]
-    pub fn expired_end(&self, now: WallTime) -> Offset {
-        let Some(ttl) = self.ttl_millis() else { return 0 };
-        let sure = self.entries.stored_before(WallTime(now.0.saturating_sub(ttl)), now);
-        let outlived = self.outlived_end(now);
-        if outlived == sure || outlived == self.entries.chain.readable_end() {
-            return sure;
-        }
-        let patience = tolerance_millis(ttl).min(CLIENT_BACKOFF.as_millis() as u64);
-        let takeover = self.entries.timeline.stored_by(outlived - 1).unwrap_or_default();
-        if now.0 < takeover.0.saturating_add(patience) { sure } else { outlived }
+        let (sure, end) = (entries.stored_before(limit, now), entries.chain.readable_end());
+        let outlived_end = sure.max(entries.recovered.appended_before(limit).min(end));
+        let is_given_up = outlived_end > sure && outlived_end < end && {
+            let takeover = entries.timeline.stored_by(outlived_end - 1).unwrap_or_default();
+            let patience = tolerance_millis(ttl).min(CLIENT_BACKOFF.as_millis() as u64);
+            now.0 >= takeover.0.saturating_add(patience)
+        };
+        Expiry { outlived_end, expired_end: if is_given_up { outlived_end } else { sure } }
     }
 
     #[inline]

@@ -82,7 +82,7 @@ impl Topic {
         now: WallTime,
     ) -> Result<(), Refusal> {
         let is_rewind = subscription.durable && offset < subscription.cursor.acked_end();
-        match self.ttl_seconds.filter(|_| is_rewind && offset < self.expired_end(now)) {
+        match self.ttl_seconds.filter(|_| is_rewind && offset < self.expiry(now).outlived_end) {
             Some(ttl) => Err(RefusalKind::NotAllowed.because(format!(
                 "the messages there have outlived the time to live of {ttl} s, and would be dropped at once; \
                  go back less far, raise the time to live, or use a reader"
@@ -160,7 +160,7 @@ pub fn is_outgrown(open: &Link, retention: Retention) -> bool {
 /// No subscription holds on to anything before this. A reader holds on to no more than a durable one could.
 fn released(topic: &Topic, retention: Retention, now: WallTime) -> Offset {
     let beyond_backlog = skipping_limit(retention).map_or(0, |limit| topic.beyond_backlog(limit));
-    let beyond_limits = beyond_backlog.max(topic.expired_end(now));
+    let beyond_limits = beyond_backlog.max(topic.expiry(now).expired_end);
     let floors = topic
         .subscriptions
         .iter()
