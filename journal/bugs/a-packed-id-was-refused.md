@@ -8,6 +8,10 @@
 **Fix.** A packed ID is judged by what is left. It must name an entry that the topic has, in a generation in which it has a ledger. After a skip, ten
 bits of the tag must match too, and for a late topic its slot. A whole ID is checked as before.
 
+**A start at one.** A reader that resumed after a packed ID got that message again, and one that started beyond the last was told for ever that more was available. Its client compares IDs
+with its start by number, and the broker cannot know whether it is inclusive. So that one message is now delivered under the packed ID, and a reader is told a packed last ID while the topic ends at or before
+its start. A durable subscription forgets this at a takeover, and may then repeat that message. `topics/java-resumes-at-a-packed-id` shows it.
+
 **What is given up.** A packed ID of another topic acks this topic's entry if both have one at that place in a generation with that number.
 We could move nine bits of the tag into the 36 for new generations. But scripts read a generation's number from those bits, and topics of one shard would still look alike.
 

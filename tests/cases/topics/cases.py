@@ -47,6 +47,12 @@ def nack_during_subscribe(site):
 
 
 @case
+def java_resumes_at_a_packed_id(site):
+    """Readers start at and after offsets from Java's MessageIdUtils, and read while a message is available."""
+    return java(Cluster(site), "resumes-at-a-packed-id")
+
+
+@case
 def java_acks_a_packed_id(site):
     """An ID goes through Java's MessageIdUtils and is acked, on a topic and on partitions. Control: the ID itself is acked."""
     cluster = Cluster(site)

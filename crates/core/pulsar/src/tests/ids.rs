@@ -1,10 +1,11 @@
 //! The ids that clients and applications compute from those that they were given.
 
-use pulsar_wire::{Ack, MessageId, Producer, ServerError, SubType};
+use pulsar_wire::{Ack, AckId, MessageId, Producer, Seek, ServerError, SubType};
 
 use records::Retention;
 
 use super::rig::*;
+use super::trims::read_from;
 
 /// There and back through Java's `MessageIdUtils`, which also drops the partition.
 fn repacked(id: MessageId) -> MessageId {
@@ -107,7 +108,7 @@ fn the_ids_of_format_2_keep_their_meaning_beside_spaced_ones() {
     assert_eq!([ids[7].entry, ids[8].entry], [0, 4]);
     rig.crash();
     for (number, &id) in (0..).zip(&ids) {
-        rig.consume(B, reader(repacked(id)), 1);
+        rig.consume(B, reader(id), 1);
         let (first, message) = rig.messages(B).remove(0);
         assert_eq!((first, message.message_id), (number, id));
         rig.disconnect(B);
@@ -142,5 +143,41 @@ fn the_receipt_of_a_resend_has_the_id_of_a_deleted_entry_of_either_format() {
         rig.tell(A, send("p", 1));
         rig.settle();
         assert_eq!(rig.receipts(A)[0].entry, if is_old { 1 } else { 4 });
+    }
+}
+
+/// Its client discards that message unless it is inclusive, and compares the last id with its start.
+#[test]
+fn a_reader_that_starts_at_a_packed_id_is_told_packed_ids_up_to_there() {
+    let mut rig = Rig::new();
+    let mut ids = rig.fill(3);
+    rig.consume(A, reader(repacked(ids[1])), 10);
+    let delivered: Vec<_> = rig.messages(A).iter().map(|(_, message)| message.message_id).collect();
+    assert_eq!(delivered, [repacked(ids[1]), ids[2]]);
+    rig.disconnect(A);
+    let last = repacked(ids[2]);
+    for (start, expected) in
+        [(repacked(ids[1]), ids[2]), (last, last), (plus(last, 1), last), (ids[2], ids[2])]
+    {
+        rig.crash();
+        assert_eq!(read_from(&mut rig, start).1, expected, "{start:?}");
+    }
+    ids.extend(rig.fill_with(1, |_, metadata| metadata.batch_size = Some(2)));
+    let whole = MessageId { batch_index: Some(1), ..ids[3] };
+    assert_eq!(read_from(&mut rig, repacked(ids[3])), (vec![3], whole));
+}
+
+#[test]
+fn a_consumer_that_seeks_to_a_packed_id_gets_that_message_under_it_until_its_next_seek() {
+    let mut rig = Rig::new();
+    let ids = rig.fill(2);
+    for id in [repacked(ids[0]), ids[0]] {
+        rig.consume(A, subscribe(SubType::Exclusive), 0);
+        rig.ask(A, Seek { message_id: Some(AckId::new(id.ledger, id.entry)), ..Seek::default() });
+        rig.consume(A, subscribe(SubType::Exclusive), 10);
+        let delivered: Vec<_> = rig.messages(A).iter().map(|(_, message)| message.message_id).collect();
+        assert_eq!(delivered, [id, ids[1]]);
+        assert!(is_receipt(&rig.ask(A, ack(&delivered))));
+        rig.disconnect(A);
     }
 }

@@ -183,3 +183,10 @@ impl Attach {
 
 /// The longest name of a producer, a consumer or a subscription.
 pub const NAME_BYTES_MAX: usize = 1024;
+
+impl StartAt {
+    /// The id, if it names one.
+    pub fn id(self) -> Option<MessageId> {
+        if let Self::Id(id) = self { Some(id) } else { None }
+    }
+}

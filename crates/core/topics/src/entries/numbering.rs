@@ -44,6 +44,12 @@ pub fn is_stand_in(id: MessageId) -> bool {
     Spacing::Spaced.is_stand_in(id.entry)
 }
 
+/// What Java's helper leaves of an id.
+#[inline]
+pub fn packed(id: MessageId) -> MessageId {
+    MessageId { ledger: id.ledger & ((1 << GENERATION_BITS) - 1), ..id }
+}
+
 /// Whether a ledger number has a tag at all. Java's helper drops it, and the latest id has none.
 pub fn has_tag(ledger: i64) -> bool {
     ledger >> GENERATION_BITS > 0 && ledger != MessageId::LATEST.ledger

@@ -11,6 +11,7 @@ use crate::deduplication::Naming;
 use crate::expected_clients::Clients;
 use crate::log::Action;
 use crate::quirks::ArrivingReader;
+use crate::quirks::PackedStart;
 use crate::settings::CLIENT_POLL;
 use crate::shard::Shard;
 use crate::shared::{Attached, Context, Demand, Party, Shared, VISITS_PER_STEP, Wait, WaitingAttach};
@@ -177,6 +178,9 @@ fn accept(
             let demand = demand_of(shard, &waiting.attach, cx.shared);
             let (key, consumer) =
                 attach_consumer::admit_consumer(shard, &waiting.attach, options, demand, cx)?;
+            if !options.durable {
+                shard.table.subscription(key).0.quirks.packed_start = PackedStart::of(options.start.id());
+            }
             let kind = options.kind;
             let handle = enrol(shard, waiting, key.ledger, Party::Consumer(key.id), cx);
             attach_consumer::add_consumer(shard, key, consumer.with_handle(handle), kind, cx);

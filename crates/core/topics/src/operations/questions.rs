@@ -25,7 +25,11 @@ pub fn last_message_id(
     let subscription = shard.table.subscription(key).0;
     let floor = subscription.cursor.floor();
     let reader = subscription.consumers.at(address).and_then(|it| it.quirks.place());
-    let last = last_id_of(&shard.table[key.ledger], floor, reader, cx.log);
+    let mut last = last_id_of(&shard.table[key.ledger], floor, reader, cx.log);
+    let (subscription, chain) = shard.table.subscription(key);
+    if !subscription.durable {
+        last.id = subscription.quirks.packed_start.id_of_last(last.id, last.batch_size.is_some(), chain);
+    }
     cx.events.emit(address, Event::LastId(request_id, last));
 }
 

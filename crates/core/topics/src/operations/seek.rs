@@ -15,7 +15,7 @@ use crate::api::{
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::Offset;
 use crate::log::Action;
-use crate::quirks::{Departure, OTHER_SEEKS_MAX, QUIET_BEFORE_SEEK};
+use crate::quirks::{Departure, OTHER_SEEKS_MAX, PackedStart, QUIET_BEFORE_SEEK};
 use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, RelayedRequests, SubscriptionKey};
@@ -244,6 +244,8 @@ fn move_knowingly(
         subscription.quirks.await_other_seeks(cx.now.time);
     }
     let target = known.map(|(id, _)| id);
+    // Another consumer's client would take a packed id for one below its last cumulative ack, and drop the message.
+    subscription.quirks.packed_start = PackedStart::of(target.filter(|_| subscription.consumers.len() == 1));
     if matches!(asker, Asker::Client(address, _) if tells_of_its_end(shard, key, address, target, cx.now.time))
     {
         let consumer = &mut shard.table.subscription(key).0.consumers[0];

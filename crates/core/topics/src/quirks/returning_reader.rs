@@ -126,7 +126,7 @@ impl<'a> ArrivingReader<'a> {
     }
 
     fn named(&self) -> Option<MessageId> {
-        if let StartAt::Id(id) = self.request.start { Some(id) } else { None }
+        self.request.start.id()
     }
 
     /// Whether it has sought to a time, and would discard the first entries there because it has kept a later start.

@@ -7,6 +7,7 @@ use smol_str::SmolStr;
 
 use super::consumer::ConsumerQuirks;
 use super::kept_start::AbsentStart;
+use super::packed_start::PackedStart;
 use super::sibling_seeks::OTHER_SEEKS;
 use super::skip_at_a_crash::SkipWatch;
 use super::stale_acks::StaleAcks;
@@ -32,6 +33,7 @@ pub struct SubscriptionQuirks {
     last_doubted: Option<Box<(SmolStr, u64)>>,
     absent_start: AbsentStart,
     skip_watch: SkipWatch,
+    pub packed_start: PackedStart,
 }
 
 /// What a subscription is like when a consumer joins it.
@@ -60,6 +62,7 @@ impl SubscriptionQuirks {
             last_doubted: None,
             absent_start: AbsentStart::default(),
             skip_watch: SkipWatch::default(),
+            packed_start: PackedStart::default(),
         }
     }
 

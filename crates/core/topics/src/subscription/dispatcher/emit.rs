@@ -35,7 +35,7 @@ impl Dispatcher {
         let (cost, batch_size) = consumer.quirks.batch_terms(entry.summary.messages(), messages);
         consumer.permits.spend(offset, cost, parts.cursor.floor(), self.loans_account());
         let delivery = Delivery {
-            id,
+            id: parts.quirks.packed_start.id_of_entry(id, entry.summary.batch_size.is_some()),
             partition: consumer.partition,
             redeliveries: redeliveries.unwrap_or(0),
             unacked,
