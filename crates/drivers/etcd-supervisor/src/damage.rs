@@ -10,6 +10,7 @@ use ledger::ShardId;
 use metadata::{Client, Endpoints, seats};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::peers;
@@ -18,6 +19,8 @@ use crate::peers;
 const COMPARE_EVERY: Duration = Duration::from_secs(600);
 /// The first pause after a comparison that settled nothing. It doubles.
 const COMPARE_AGAIN: Duration = Duration::from_millis(500);
+/// Each shard takes two round trips, and a damaged member goes on answering until all shards have been read twice.
+const AUDITS_AT_ONCE: u32 = 32;
 const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns once this member has been outvoted twice in a row. Once could be a compaction that was under way.
@@ -89,10 +92,17 @@ async fn is_outvoted(local: &Endpoints, others: &BTreeMap<String, String>) -> Op
 /// Members that agree may all have their databases from one damaged leader, so their checksums must hold too.
 async fn audit(url: String) -> Option<()> {
     let member = timeout(CONNECT_WITHIN, Client::connect(&[url], None)).await.ok()?.ok()?;
-    for shard in 0..member.settings().shards {
-        seats::audit(&member, ShardId(shard)).await.ok()?;
+    let mut auditors = JoinSet::new();
+    for first in 0..AUDITS_AT_ONCE {
+        let member = member.clone();
+        auditors.spawn(async move {
+            for shard in (first..member.settings().shards).step_by(AUDITS_AT_ONCE as usize) {
+                seats::audit(&member, ShardId(shard)).await.ok()?;
+            }
+            Some(())
+        });
     }
-    Some(())
+    auditors.join_all().await.into_iter().collect()
 }
 
 #[cfg(test)]

@@ -21,8 +21,8 @@ use crate::manifest::{self, Manifest, Node, Role};
 
 /// How long the members may go without any progress.
 const PATIENCE: Duration = Duration::from_secs(120);
-/// The members of an upgrade that was just killed get this long to go.
-const DYING: Duration = Duration::from_secs(3);
+/// The members of an upgrade that was just killed get this long to go. One that is in a sync dies only when that ends.
+const DYING: Duration = Duration::from_secs(10);
 const TELL_EVERY: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(25);
 
