@@ -29,4 +29,4 @@ A grant counts only after a barrier, which is asked for only while something is 
 
 ## Checks
 
-`the_other_keys_go_on_while_a_consumer_hangs_and_its_own_follow_in_order`. The simulator never fills the parking, so it was run once with room for 2 entries and a patience of 5 ms: of 5,000 fresh seeds, 498 forgot keys, 9,735 times in all, and none failed.
+`the_other_keys_go_on_while_a_consumer_hangs_and_its_own_follow_in_order` and `topics/one-key-shared-consumer-hangs`. The simulator never fills the parking, so it was run once with room for 2 entries and a patience of 5 ms: of 5,000 fresh seeds, 498 forgot keys, 9,735 times in all, and none failed.

@@ -61,6 +61,35 @@ def java_acks_a_packed_id(site):
 
 
 @case
+def one_key_shared_consumer_hangs(site):
+    """One of two consumers takes nothing while 40,000 messages come, and then goes on. Control: it takes its own at once."""
+    cluster, count = Cluster(site), 40_000
+    client = cluster.python_client()
+    subscribe = lambda name: client.subscribe(TOPIC, "routing", consumer_type=pulsar.ConsumerType.KeyShared, consumer_name=name)
+    hung, healthy = subscribe("hung"), subscribe("healthy")
+    producer = client.create_producer(TOPIC, block_if_queue_full=True)
+    for number in range(count):
+        producer.send_async(str(number).encode(), None, partition_key=f"truck-{number % 200}")
+    producer.flush()
+
+    def take(consumer):
+        numbers = []
+        with contextlib.suppress(pulsar.Timeout):
+            while message := consumer.receive(5_000):
+                numbers.append(int(message.data()))
+                consumer.acknowledge(message)
+        return numbers
+
+    own = take(hung) if CONTROL else []
+    others = take(healthy)
+    keys = {number % 200 for number in others}
+    is_whole = others == [number for number in range(count) if number % 200 in keys]
+    own += take(hung)
+    is_correct = is_whole and own == sorted(own) and sorted(own + others) == list(range(count))
+    return is_correct, f"the healthy consumer got {len(others)} messages while the other hung, which then got {len(own)}"
+
+
+@case
 def java_checkpoints(site):
     """A sound consumer acks only at checkpoints, which are far apart. Its topic is unloaded once."""
     cluster = Cluster(site)

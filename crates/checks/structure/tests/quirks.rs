@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 const FOLDERS: [&str; 3] = ["topics/src/quirks", "topics/src/deduplication/quirks", "pulsar/src/quirks"];
 /// These have the hooks, or say which client has which fault.
-const HOOKS: [&str; 6] = ["mod.rs", "client.rs", "consumer.rs", "subscription.rs", "turn.rs", "dialect.rs"];
+const HOOKS: [&str; 6] = ["mod.rs", "client.rs", "consumer", "subscription.rs", "turn.rs", "dialect.rs"];
 
 fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..")
@@ -23,7 +23,9 @@ fn sources_under(folder: &str) -> Vec<PathBuf> {
 
 #[test]
 fn each_workaround_names_its_client_its_timers_and_a_bug_that_the_journal_has() {
-    let is_workaround = |path: &PathBuf| !HOOKS.iter().any(|hook| path.ends_with(hook));
+    let is_workaround = |path: &PathBuf| {
+        !HOOKS.iter().any(|hook| path.ends_with(hook) || path.parent().unwrap().ends_with(hook))
+    };
     for path in FOLDERS.into_iter().flat_map(sources_under).filter(is_workaround) {
         let text = fs::read_to_string(&path).unwrap();
         let line = |label: &str| {
@@ -49,7 +51,7 @@ fn only_the_workarounds_read_a_client_s_habits() {
         let text: String = fs::read_to_string(&path).unwrap().split_whitespace().collect();
         let read = reads.iter().find(|read| text.contains(*read));
         assert!(
-            read.is_none() || path.parent().unwrap().ends_with("quirks"),
+            read.is_none() || path.strip_prefix(root()).unwrap().iter().any(|folder| folder == "quirks"),
             "{} reads {read:?}",
             path.display()
         );

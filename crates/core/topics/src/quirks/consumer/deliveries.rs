@@ -1,0 +1,122 @@
+//! The hooks for what is sent to a consumer.
+
+use ledger::Time;
+
+use super::{ConsumerQuirks, Pause};
+use crate::api::{ClientId, PingNumber};
+use crate::cursor::Cursor;
+use crate::entries::{CachedEntry, Offset};
+use crate::quirks::chunk_ids::ChunkHandling;
+use crate::quirks::empty_queue::EmptyQueue;
+use crate::quirks::first_deliveries::{FirstDeliveries, Progress, Taken};
+use crate::quirks::turn::Turn;
+use crate::quirks::{batches, size_limit};
+
+impl ConsumerQuirks {
+    /// Call it at the start of each round. Returns whether a hold has ended.
+    pub fn on_round(&mut self, client: ClientId, turn: &mut impl Turn) -> bool {
+        self.watches.as_mut().is_some_and(|watches| watches.answers.review(client, turn))
+    }
+
+    pub fn empty_queue(&mut self) -> Option<&mut EmptyQueue> {
+        self.watches.as_mut()?.empty_queue.as_deref_mut()
+    }
+
+    /// Whether it must be sent no further message. The rest of a chunked one may follow.
+    #[inline]
+    pub fn holds_messages(&self) -> bool {
+        self.watches.as_ref().and_then(|it| it.empty_queue.as_ref()).is_some_and(|queue| queue.is_holding())
+    }
+
+    /// Whether it must be sent nothing at all, until its client has said something.
+    #[inline]
+    pub fn holds_everything(&self) -> bool {
+        self.watches.as_ref().is_some_and(|it| it.pause.is_some() || it.answers.is_holding())
+    }
+
+    /// Call it before each entry, if it is a reader that is served alone.
+    pub fn review_first_deliveries(
+        &mut self,
+        cursor: &Cursor,
+        next: Offset,
+        has_permits: bool,
+        turn: &mut impl Turn,
+    ) -> Progress {
+        let Some(watches) = &mut self.watches else { return Progress::Over };
+        let Some(first) = &mut watches.first_deliveries else { return Progress::Over };
+        let progress = first.review(cursor, next, has_permits, turn);
+        watches.first_deliveries.take_if(|_| progress == Progress::Over);
+        progress
+    }
+
+    /// Whether it would discard this entry, because it has named that as its start.
+    #[inline]
+    pub fn discards(&self, offset: Offset) -> bool {
+        matches!(self.first_deliveries(), Some(FirstDeliveries::MayDiscard { start, .. }) if start == offset)
+    }
+
+    /// What its application has had of this entry, if it is the one at which it starts.
+    #[inline]
+    pub fn taken_of(&self, offset: Offset, entry: &CachedEntry) -> Option<Taken> {
+        let start = self.watches.as_ref()?.taken_start.filter(|start| start.offset == offset)?;
+        Some(start.part_of(entry, &self.habits))
+    }
+
+    /// Whether its connection would not take this entry.
+    #[inline]
+    pub fn is_too_large(&self, entry: &CachedEntry) -> bool {
+        size_limit::is_too_large(&self.habits, entry)
+    }
+
+    /// An entry is about to be sent. Returns how much padding must go before it, if its queue is kept empty. Only a shared
+    /// subscription knows whether the entry `was_nacked`.
+    pub fn on_send(
+        &mut self,
+        offset: Offset,
+        entry: &CachedEntry,
+        was_nacked: Option<bool>,
+        cursor: &Cursor,
+        now: Time,
+    ) -> Option<u32> {
+        let watches = self.watches.as_mut()?;
+        watches.first_deliveries.take_if(|first| first.is_ended_by_send(offset, entry, cursor, now));
+        if let Some(late_seek) = &mut watches.late_seek {
+            late_seek.on_send(offset);
+        }
+        Some(watches.empty_queue.as_mut()?.on_send(offset, entry, was_nacked))
+    }
+
+    /// The permits that an entry of so many `messages` costs, of which some are `unacked`, and the size that it must name.
+    #[inline]
+    pub fn batch_terms(&self, messages: u32, unacked: u32) -> (u32, Option<u32>) {
+        (batches::permits_for(&self.habits, messages, unacked), batches::size_to_name(&self.habits, messages))
+    }
+
+    /// Whether its client may discard this entry for its size. It says so before it answers a ping.
+    #[inline]
+    pub fn may_discard_for_size(&self, entry: &CachedEntry) -> bool {
+        size_limit::may_be_discarded(&self.habits, entry)
+    }
+
+    pub fn chunk_handling(&self) -> ChunkHandling {
+        ChunkHandling::of(&self.habits)
+    }
+
+    /// Stops its deliveries until its client has answered this ping.
+    pub fn pause(&mut self, ping: PingNumber, is_for_first_permit: bool) {
+        let pause = &mut self.watch().pause;
+        let is_permit_in_doubt = is_for_first_permit || pause.is_some_and(|it| it.is_permit_in_doubt);
+        *pause = Some(Pause { ping, is_permit_in_doubt });
+    }
+
+    pub fn on_pong(&mut self, is_answered: impl FnOnce(PingNumber) -> bool) {
+        if let Some(watches) = &mut self.watches {
+            watches.pause.take_if(|pause| is_answered(pause.ping));
+        }
+    }
+
+    /// Some clients drop their whole connection if they are told that a topic has ended.
+    pub fn may_hear_of_the_end(&self) -> bool {
+        !self.habits.trips_over_the_end
+    }
+}
