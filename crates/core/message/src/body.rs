@@ -4,9 +4,8 @@
 
 use bytes::Bytes;
 
-use crate::claims::BATCH_MESSAGES_MAX;
 use crate::fields::{Fields, Value, put_bytes, put_sized};
-use crate::metadata::{CHUNK_UUID, PUBLISH_TIME, split};
+use crate::metadata::{BATCH_MESSAGES_MAX, CHUNK_UUID, PUBLISH_TIME, split};
 use crate::{Malformed, Metadata};
 
 /// So much of a body does not count towards its size, if it is not payload.

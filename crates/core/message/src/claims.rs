@@ -5,10 +5,9 @@
 //! it would meet every consumer of the topic, again at each redelivery.
 
 use crate::compression::uncompressed;
+use crate::metadata::BATCH_MESSAGES_MAX;
 use crate::{BatchEntries, Metadata};
 
-/// The most messages that one batch may hold.
-pub const BATCH_MESSAGES_MAX: u32 = 1 << 20;
 /// The most bytes that a message may have once it is decompressed, or put together from its chunks.
 const EXPANDED_BYTES_MAX: u32 = 1 << 30;
 /// LZ4, zlib, Zstandard and Snappy have the numbers from 1 to this.

@@ -15,8 +15,10 @@ mod metadata;
 mod token;
 
 pub use body::{Body, KeyValue};
-pub use claims::{BATCH_MESSAGES_MAX, FalseClaim};
+pub use claims::FalseClaim;
 pub use fields::Malformed;
 pub use key_hash::{KEY_SLOTS, key_hash, key_slot};
-pub use metadata::{BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch};
+pub use metadata::{
+    BATCH_MESSAGES_MAX, BatchEntries, Chunk, Metadata, append_numbered_to_batch, append_to_batch,
+};
 pub use token::with_token;

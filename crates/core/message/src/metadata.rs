@@ -4,6 +4,9 @@
 use crate::Malformed;
 use crate::fields::{Fields, Value, put_bytes, put_number, put_sized, split_sized};
 
+/// The most messages that one batch may hold.
+pub const BATCH_MESSAGES_MAX: u32 = 1 << 20;
+
 const PRODUCER_NAME: u64 = 1;
 const SEQUENCE_ID: u64 = 2;
 pub(crate) const PUBLISH_TIME: u64 = 3;
