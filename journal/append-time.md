@@ -23,6 +23,10 @@ All that leaves in one turn has one time, so a later frame can carry it once. It
 In a file, the top bit of an entry's length says whether a time follows, and the time is mixed into the stored checksum. So a chunk of version 2 is a valid one of version 3, repair can copy undated
 entries into it, and the index needs no flag. Only the journal has a second decoder.
 
+**Cost.** Callgrind counted a whole `standalone` (one storage node) over 49,555 messages to 20 topics with three subscriptions, on a busy machine. Before this and [spaced IDs](spaced-ids.md) it took 25,500, 25,500 and 25,900
+instructions a message, and after them 26,600 twice, which is about 4% more. Three further runs were overloaded, resent thousands of messages and took 25,000 before, and 25,400 and 37,600 after. By function, about 350 are the time's, mostly for encoding
+and decoding it with each entry, and will come again for each further seat. A frame with one time would save those. About 110 were the spacing's, in a function that could not be inlined and has been flattened since.
+
 ## The entries that a successor finds
 
 An owner that dies just before a receipt and one that dies just after leave the same disks. In the first case a resend is acknowledged after the outage, and must not be for a message that has expired unseen.

@@ -30,15 +30,14 @@ impl Spacing {
     /// The entry with this number or else, as the error, the first one after it. The ledger may be shorter than that.
     #[inline]
     pub(crate) fn entry_of(self, number: i64) -> Result<EntryId, EntryId> {
-        if is_dense_stand_in(number) {
-            return self.entry_of(number - DENSE_STAND_IN).and_then(Err);
-        }
-        let Ok(number) = u64::try_from(number) else { return Err(0) };
-        match self {
-            Self::Dense => Ok(number),
-            Self::Spaced if number % STEP == 0 => Ok(number / STEP),
-            Self::Spaced => Err(number / STEP + 1),
-        }
+        let is_stand_in = is_dense_stand_in(number);
+        let own = if is_stand_in { number - DENSE_STAND_IN } else { number };
+        let Ok(own) = u64::try_from(own) else { return Err(0) };
+        let (entry, is_exact) = match self {
+            Self::Dense => (own, true),
+            Self::Spaced => (own.div_ceil(STEP), own % STEP == 0),
+        };
+        if is_exact && !is_stand_in { Ok(entry) } else { Err(entry) }
     }
 
     /// An id that names no entry, is above `previous`, and leads to the `message` that follows it. This is the spacing of
