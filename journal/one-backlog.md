@@ -41,9 +41,11 @@ It now goes by the ledgers' own bytes wherever no gap follows.
 - A limit no longer bounds the disk: one unacked message keeps every later ledger. A time to live does.
 - Sizes that format 2 never stored, or that a salvage has lost, are their ledger's mean until they are read, and a batch among them counts as one message.
 - What a read has taught is saved at the next look. After a crash before that, the figure is within the sixteenth until the entries are read again.
-- The early chunks of a message count as acked once they have been passed, although they are sent with its last.
+
+## Chunks
+
+A subscription acks a message's early chunks as it passes them. So those weigh nothing, and the last weighs what its producer says the whole has.
 
 ## Rewinds
 
-A rewind to messages that have outlived their time to live is refused. The other course, to spare them for a while, would break the promise that nothing is delivered after its time.
-Applications seek to the earliest to get whatever is left, so that seek is refused only if nothing is. What it drops is counted.
+A client's seek was refused too at first, but the client for C++ and Python aborts if two partitions refuse one. An operator's rewind to messages that a limit would drop at once is refused. The other course, to spare them for a while, would break the promise that nothing is delivered after its time.

@@ -122,10 +122,67 @@ def rewind_beyond_the_time_to_live(folder):
         return is_right, f"the rewind answered {status}, and {replayed} of 100 retained messages came"
 
 
+def rewind_beyond_an_evicting_limit(folder):
+    quota = {"limitSize": (500 if CONTROL else 2) << 20, "policy": "consumer_backlog_eviction"}
+    with namespace(folder, backlogQuota=quota) as (cluster, client):
+        consumer, producer = client.subscribe(TOPIC, "billing"), client.create_producer(TOPIC)
+        for _ in range(3):
+            for _ in range(25):
+                producer.send(os.urandom(100_000))
+                take(consumer, 1)
+            time.sleep(LOOK_SECONDS + 1)
+        consumer.close()
+        status, reason = cluster.admin("POST", f"persistent/{TOPIC}/subscription/billing/resetcursor/1")
+        time.sleep(LOOK_SECONDS + 1)
+        backlog = stats(cluster)["subscriptions"]["billing"]["msgBacklog"]
+        is_right = backlog == 75 if status == 204 else "backlog quota" in reason
+        return is_right, f"the rewind answered {status}, and {backlog} of 75 messages are in the backlog"
+
+
+def python_survives_a_seek_to_expired_messages(folder):
+    """Its client ends the process if two partitions refuse one seek."""
+    with namespace(folder, messageTTL=2) as (cluster, client):
+        cluster.must("PUT", f"persistent/{TOPIC}/partitions", 2)
+        consumer = client.subscribe(TOPIC, "billing")
+        for partition in range(2):
+            client.create_producer(f"{TOPIC}-partition-{partition}").send(b"event")
+            take(consumer, 1)
+        time.sleep(LOOK_SECONDS)
+        consumer.seek(1)
+        late = drain(consumer)
+        return not late, f"the seek returned, and {len(late)} expired messages came"
+
+
+def chunked_messages_weigh_until_they_are_acked(folder):
+    with namespace(folder) as (cluster, client):
+        cluster.must("PUT", f"persistent/{TOPIC}")
+        cluster.must("PUT", f"persistent/{TOPIC}/subscription/billing")
+        producer = client.create_producer(TOPIC, batching_enabled=False, chunking_enabled=True)
+        for _ in range(3):
+            producer.send(b"x" * 5_250_000)
+
+        def figures():
+            billing = stats(cluster)["subscriptions"]["billing"]
+            return billing["backlogMessages"], billing["backlogSize"]
+
+        seen, consumer = [figures()], client.subscribe(TOPIC, "billing")
+        for _ in range(3):
+            consumer.receive(20_000)
+        consumer.close()
+        seen.append(figures())
+        cluster.kill("broker")
+        cluster.up("broker")
+        seen.append(figures())
+        return seen == [(3, 15_750_000)] * 3, f"unread, received and after a crash: {seen}"
+
+
 CASES = by_name(
     evicting_limit_spares_a_delayed_message,
     holding_limit_counts_only_what_is_unacked,
     uneven_sizes,
     expiry_leaves_a_trace,
     rewind_beyond_the_time_to_live,
+    rewind_beyond_an_evicting_limit,
+    python_survives_a_seek_to_expired_messages,
+    chunked_messages_weigh_until_they_are_acked,
 )

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ledger::WallTime;
 use message::Metadata;
-use pulsar_wire::{AckId, Command, MessageId, Seek, ServerError, SubType};
+use pulsar_wire::{AckId, Command, MessageId, Seek, SubType};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::{BacklogPolicy, Retention};
@@ -284,7 +284,7 @@ fn what_expires_is_counted_once_with_or_without_a_consumer_and_across_takeovers(
 }
 
 #[test]
-fn a_rewind_that_expiry_would_undo_is_refused() {
+fn an_operators_rewind_that_expiry_would_undo_is_refused() {
     let mut books = Books::new(living(60));
     let old = [books.plain(8), books.plain(8)];
     books.ack(&old);
@@ -300,18 +300,40 @@ fn a_rewind_that_expiry_would_undo_is_refused() {
         books.rig.consume(A, subscribe(SubType::Shared), 0);
         error
     };
-    assert_eq!(seek(&mut books, &MessageId::EARLIEST), Some(ServerError::NotAllowed));
     let young = books.plain(8);
     books.ack(&[young]);
     let rewind = run(&mut books.rig, Verb::SeekTime { name: "billing".into(), time: WallTime(0) });
     assert!(matches!(&rewind, Outcome::Refused(reason) if reason.contains("time to live")), "{rewind:?}");
-    assert_eq!(seek(&mut books, &old[1]), Some(ServerError::NotAllowed));
     assert_eq!((books.receive(), books.dropped()), (vec![], vec![]));
 
-    assert_eq!(seek(&mut books, &young), None);
-    assert_eq!(books.receive().len(), 1);
-    assert_eq!(seek(&mut books, &MessageId::EARLIEST), None, "it asks for whatever is left");
+    assert_eq!(seek(&mut books, &old[0]), None, "a refusal could end a stock client's process");
     assert_eq!((books.receive().len(), books.dropped()), (1, vec![(DropReason::Expired, 2)]));
+}
+
+#[test]
+fn an_operators_reset_past_unacked_messages_is_counted() {
+    let mut books = Books::new(Retention::default());
+    let ids = [(); 5].map(|()| books.plain(8));
+    books.ack(&ids[1..2]);
+    let reset = Verb::SeekId { name: "billing".into(), id: topics::MessageId::LATEST, unacked: vec![] };
+    assert_eq!(run(&mut books.rig, reset), Outcome::Done);
+    assert_eq!(books.dropped(), [(DropReason::Skipped, 4)]);
+}
+
+#[test]
+fn single_messages_are_not_taken_for_the_batches_of_like_bytes_that_follow_them() {
+    let mut books = Books::new(Retention::default());
+    for batch_size in [None, Some(50)] {
+        for _ in 0..200 {
+            books.publish(1_000, |metadata| metadata.batch_size = batch_size);
+        }
+        books.rig.wait(3 * LOOK);
+    }
+    run(&mut books.rig, Verb::Skip { name: "billing".into(), entries: 200 });
+    assert_eq!(
+        (books.dropped(), books.report().backlog_messages),
+        (vec![(DropReason::Skipped, 200)], 10_000)
+    );
 }
 
 #[test]

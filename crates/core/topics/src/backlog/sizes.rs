@@ -80,7 +80,11 @@ impl Sizes {
                 continue;
             };
             let middle = Span { end: known.end, detail: Detail::Each(sizes) };
-            let rest = sum.total.less(middle.total());
+            let mut rest = sum.total.less(middle.total());
+            if sum.error >= sum.total.bytes && rest.messages < rest.entries {
+                // Its entries were taken for single messages, and those that have been read are batches.
+                rest.messages = middle.total().share(rest.entries).messages.max(rest.entries);
+            }
             let before = rest.share(known.start - whole.start);
             let part = |end, total: Weight| {
                 let sum = Sum { total, error: sum.error.min(total.bytes), gaps: sum.gaps.clone() };

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use message::Metadata;
+
 use crate::api::Weight;
 use crate::cursor::Cursor;
-use crate::entries::{CachedEntry, Offset};
+use crate::entries::{CachedEntry, Offset, metadata_of};
 
 /// A cursor answers for this many entries at once, from a multiple of it.
 pub const WORD: u64 = u64::BITS as u64;
@@ -18,13 +20,25 @@ pub struct Size {
 
 impl Size {
     #[inline]
-    pub fn new(messages: u32, bytes: usize) -> Self {
+    fn new(messages: u32, bytes: usize) -> Self {
         Self { messages, bytes: bytes.try_into().unwrap_or(u32::MAX) }
     }
 
     #[inline]
     pub fn of(entry: &CachedEntry) -> Self {
+        if entry.summary.is_chunk {
+            return Self::by_metadata(&metadata_of(&entry.body), entry.body.bytes.len());
+        }
         Self::new(entry.summary.messages(), entry.body.bytes.len())
+    }
+
+    /// A subscription acks a message's early chunks as it passes them, so the last one weighs for them all.
+    pub fn by_metadata(metadata: &Metadata, bytes: usize) -> Self {
+        match metadata.chunk {
+            None => Self::new(metadata.batch_size.unwrap_or(1), bytes),
+            Some(chunk) if chunk.is_last() => Self::new(1, bytes.max(metadata.chunked_bytes as usize)),
+            Some(_) => Self::new(0, 0),
+        }
     }
 }
 
@@ -45,7 +59,8 @@ pub enum Detail {
 #[derive(Clone, Debug)]
 pub struct Sum {
     pub total: Weight,
-    /// By how many bytes that may misjudge its first entries, however many are taken.
+    /// By how many bytes that may misjudge its first entries, however many are taken. A miscounted message counts as one of
+    /// the mean size. If this is all of its bytes, the whole is a guess.
     pub error: u64,
     /// Those among them that acks had passed by. Delayed messages, say, need not resemble their neighbours.
     pub gaps: Option<Box<Weight>>,

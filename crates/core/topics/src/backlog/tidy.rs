@@ -151,12 +151,15 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
     /// Halves the entries until each part is even enough.
     fn sum_up(&mut self, start: Offset, sizes: &[Size], gaps: u64) {
         let total = total_of(sizes);
-        let (mut surplus, mut worst) = (0, 0);
-        for size in sizes {
-            surplus += (u64::from(size.bytes) * total.entries).cast_signed() - total.bytes.cast_signed();
-            worst = worst.max(surplus.unsigned_abs());
-        }
-        let error = worst / total.entries;
+        let worst = |amount: fn(&Size) -> u32, whole: u64| {
+            let surpluses = sizes.iter().scan(0, |surplus, size| {
+                *surplus += (u64::from(amount(size)) * total.entries).cast_signed() - whole.cast_signed();
+                Some(surplus.unsigned_abs())
+            });
+            surpluses.max().unwrap_or(0) / total.entries
+        };
+        let error =
+            in_bytes(total, worst(|it| it.messages, total.messages), worst(|it| it.bytes, total.bytes));
         if error > tolerance(self.left.saturating_sub(total.bytes)) {
             let half = sizes.len() / 2;
             self.sum_up(start, &sizes[..half], gaps & ((1 << half) - 1));
@@ -182,7 +185,9 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
             && self.needs.frontiers.binary_search(&start).is_err()
         {
             let total = earlier.total + later.total;
-            let at_joint = total.share(earlier.total.entries).bytes.abs_diff(earlier.total.bytes);
+            let (judged, truth) = (total.share(earlier.total.entries), earlier.total);
+            let at_joint =
+                in_bytes(total, judged.messages.abs_diff(truth.messages), judged.bytes.abs_diff(truth.bytes));
             let error = earlier.error.max(later.error).saturating_add(at_joint).min(total.bytes);
             if error <= tolerance(self.left) {
                 (*last_end, earlier.total, earlier.error) = (end, total, error);
@@ -194,6 +199,11 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
         }
         self.spans.push(Span { end, detail: Detail::Summed(later) });
     }
+}
+
+/// The worse of an error in messages and one in bytes, among entries that weigh `total`.
+fn in_bytes(total: Weight, messages: u64, bytes: u64) -> u64 {
+    bytes.max(messages.saturating_mul(total.bytes / total.messages.max(1)))
 }
 
 fn tolerance(bytes_after: u64) -> u64 {

@@ -59,7 +59,9 @@ pub fn drop_unacked(
                 probe::reached("retention: the backlog limit drops unacked entries");
             }
             let messages = topic.sizes.unacked_before(&subscription.cursor, end).messages;
-            subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
+            if messages > 0 {
+                subscription.note_drop(reason, messages, &topic.name, cx.shared, cx.now.time);
+            }
             subscription.ack_before(end);
             shard.writer.touch(ledger, cx.now);
             shard.agenda.wake(ledger);

@@ -7,10 +7,11 @@
 use ledger::log::Log;
 use ledger::{Time, WallTime};
 
-use super::{detach, kept_start, quiet_eviction, readers};
+use super::{detach, kept_start, quiet_eviction, readers, retention};
 use crate::api::admin::Outcome;
 use crate::api::{
-    Address, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request, SeekTarget,
+    Address, DropReason, EntryPart, Event, Events, Handle, MessageId, Refusal, RefusalKind, Request,
+    SeekTarget,
 };
 use crate::cursor::ACK_SET_WORDS_MAX;
 use crate::entries::Offset;
@@ -20,7 +21,8 @@ use crate::settings::RECONNECTION;
 use crate::shard::Shard;
 use crate::shared::{Context, RelayedRequests, SubscriptionKey};
 use crate::stored::Record;
-use crate::subscription::{Asker, Search};
+use crate::subscription::{Asker, Search, Subscription};
+use crate::topic::Topic;
 
 /// Begins a consumer's seek, now that a barrier has passed since it asked.
 pub fn seek(
@@ -181,26 +183,22 @@ fn tells_of_its_end(
     !known.is_some_and(|id| place.may_seek_by_itself(id, topic.entries.chain.start(), now))
 }
 
-/// An application that seeks to its topic's start asks for whatever is left, so it is refused only if nothing is.
-fn check_expiry(
+/// Refuses an operator's rewind that the limits would undo, and counts what a move forward drops. A client's seek is its own
+/// affair, and the client for C++ ends its process if two topics refuse one.
+fn admit_reset(
     shard: &mut Shard,
     key: SubscriptionKey,
     offset: Offset,
-    asker: Asker,
-    cx: &Context<impl Log, impl Events>,
+    cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(), Refusal> {
     let topic = &mut shard.table[key.ledger];
     topic.review_policies(&cx.shared.policies);
-    let is_operator = matches!(asker, Asker::Operator(id) if !RelayedRequests::is_own(id));
-    let chain = &topic.entries.chain;
-    if !is_operator
-        && offset == chain.start()
-        && topic.expiry(cx.now.wall).outlived_end < chain.readable_end()
-    {
-        return Ok(());
-    }
-    let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);
-    topic.check_rewind(subscription.expect("it is being moved"), offset, cx.now.wall)
+    let subscription = topic.subscriptions.iter().find(|each| each.id == key.id).expect("it is being moved");
+    let retention = cx.shared.policies.retention_of(&topic.name).unwrap_or_default();
+    topic.check_rewind(subscription, offset, retention, cx.now.wall)?;
+    let end_of = |_: &Topic, each: &Subscription| if each.id == key.id { offset } else { 0 };
+    retention::drop_unacked(shard, key.ledger, DropReason::Skipped, end_of, cx);
+    Ok(())
 }
 
 /// `known` is the id that the client has sought to, which it will name when it comes back.
@@ -213,12 +211,12 @@ fn move_knowingly(
     known: Option<(MessageId, Option<u32>)>,
     cx: &mut Context<impl Log, impl Events>,
 ) {
-    if let Err(refusal) = check_expiry(shard, key, offset, asker, cx) {
+    if let Asker::Operator(id) = asker
+        && !RelayedRequests::is_own(id)
+        && let Err(refusal) = admit_reset(shard, key, offset, cx)
+    {
         shard.agenda.wake(key.ledger);
-        return match asker {
-            Asker::Client(address, request_id) => send_back(shard, key, address, request_id, refusal, cx),
-            Asker::Operator(id) => shard.writer.when_durable(Action::Outcome(id, refusal.into())),
-        };
+        return shard.writer.when_durable(Action::Outcome(id, refusal.into()));
     }
     let subscription = shard.table.subscription(key).0;
     let seeker = match asker {

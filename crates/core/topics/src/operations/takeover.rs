@@ -69,7 +69,7 @@ impl Tails {
                     return;
                 }
                 topic.entries.replay(offset, appended, &metadata);
-                topic.sizes.push(Size::new(metadata.batch_size.unwrap_or(1), body.bytes.len()));
+                topic.sizes.push(Size::by_metadata(&metadata, body.bytes.len()));
                 topic.producers.names.replay(offset, &metadata, &body);
                 topic.note_chunk(offset, &metadata);
                 fetched.next();

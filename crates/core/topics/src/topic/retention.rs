@@ -74,21 +74,26 @@ impl Topic {
         end
     }
 
-    /// Refuses to move a subscription back to `offset`, if its time to live would at once drop what is there.
+    /// Refuses to move a subscription back to `offset`, if its limits would at once drop what is there.
     pub fn check_rewind(
         &self,
         subscription: &Subscription,
         offset: Offset,
+        retention: Retention,
         now: WallTime,
     ) -> Result<(), Refusal> {
-        let is_rewind = subscription.durable && offset < subscription.cursor.acked_end();
-        match self.ttl_seconds.filter(|_| is_rewind && offset < self.expiry(now).outlived_end) {
-            Some(ttl) => Err(RefusalKind::NotAllowed.because(format!(
-                "the messages there have outlived the time to live of {ttl} s, and would be dropped at once; \
-                 go back less far, raise the time to live, or use a reader"
-            ))),
-            None => Ok(()),
-        }
+        let why = if !subscription.durable || offset >= subscription.cursor.acked_end() {
+            return Ok(());
+        } else if let Some(ttl) = self.ttl_seconds.filter(|_| offset < self.expiry(now).outlived_end) {
+            format!("have outlived the time to live of {ttl} s")
+        } else if let Some(limit) = skipping_limit(retention).filter(|&it| offset < self.beyond_backlog(it)) {
+            format!("lie beyond the backlog quota of {limit} bytes")
+        } else {
+            return Ok(());
+        };
+        Err(RefusalKind::NotAllowed.because(format!(
+            "the messages there {why}, and would be dropped at once; go back less far, raise that, or use a reader"
+        )))
     }
 }
 

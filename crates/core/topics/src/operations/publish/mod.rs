@@ -133,7 +133,7 @@ fn store(
         messages,
         producers.rule,
     );
-    topic.sizes.push(Size::new(messages, entry.body.bytes.len()));
+    topic.sizes.push(Size::of(&entry));
     let chunk = entry.summary.is_chunk.then(|| entry.body.clone());
     let offset = topic.entries.push(position, entry, cx.now.wall, &mut cx.shared.stats.tail_cache_bytes);
     if let Some(chunk) = chunk {
