@@ -194,7 +194,7 @@ def labelled_late(folder):
         stage.up()
         counted = wait_until(lambda: stage.metric("storage_generations_badly_spread", "storage"), 30)
         passes, said = operate(stage, "cluster verify")
-        if passes or not counted or "too few racks" not in said:
+        if passes or not counted or " is on storage-" not in said:
             return False, f"the metric counts {counted} badly spread generations, and verify says: {said}"
         stage.kill("storage")
         stage.start("storage", flags=["--set", f"repair_bytes_per_second={50 * MIB}"])

@@ -141,5 +141,6 @@ def judged(case, *arguments):
 OTHERS = [standalone_is_killed_at_every_step, cluster_is_killed_again_and_again, separate_machines, undone_and_done_again, what_is_refused]
 CASES = {
     **{f"{build}-{kind}": judged(opens, f"{build}/{kind}") for build in EARLIER + PRESENT for kind in ("standalone", "cluster", "losses")},
+    "dafac1f-rejoined": judged(opens, "dafac1f/rejoined"),
     **{case.__name__.replace("_", "-"): judged(case) for case in OTHERS},
 }

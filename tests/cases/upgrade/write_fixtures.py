@@ -6,12 +6,14 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import history
 from deployment import PORT, SMALL, Deployment, eventually
 
 BLOCK = 4096
+LEASES_END_SECONDS = 8
 SPOILED = b"<reborn 1 7>"
 
 
@@ -58,13 +60,29 @@ def standalone(site):
     return history.write(site)
 
 
+def replace_member(site, number):
+    site.run("cluster", "down", f"meta-{number}")
+    shutil.rmtree(site.nodes("meta")[number]["data_dir"])
+    site.start("meta")
+
+
 def cluster(site):
     """Three members, of which one has been replaced."""
     init(site, 3)
-    site.run("cluster", "down", "meta-2")
-    shutil.rmtree(site.nodes("meta")[2]["data_dir"])
-    site.start()
+    replace_member(site, 2)
     return history.write(site)
+
+
+def rejoined(site):
+    """A member's replacement is the last thing that etcd does, with no write after it."""
+    init(site, 3)
+    record = history.write(site)
+    history.note_ids(site, record)
+    site.kill("broker", "storage")
+    time.sleep(LEASES_END_SECONDS)
+    replace_member(site, 1)
+    site.kill("meta")
+    return record
 
 
 def losses(site):
@@ -88,12 +106,13 @@ def losses(site):
 
 def main(binary, out):
     out.mkdir(parents=True)
-    for write in (standalone, cluster, losses):
+    for write in (standalone, cluster, rejoined, losses):
         with tempfile.TemporaryDirectory() as scratch:
             site, archive = Deployment(binary, Path(scratch) / "site"), out / f"{write.__name__}.tar.xz"
             record = write(site)
-            history.note_ids(site, record)
-            site.kill()
+            if write is not rejoined:
+                history.note_ids(site, record)
+                site.kill()
             tear_tail(site.storage_dirs()[0])
             (site.folder / "record.json").write_text(json.dumps(record))
             site.pack(archive)

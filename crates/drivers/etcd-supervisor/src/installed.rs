@@ -29,18 +29,19 @@ impl Installed {
         Ok(Self { programs: vec![program], steps })
     }
 
-    /// The program for this member's data, where the other members have reached the release `others`.
+    /// The program for this member's data, where the other members have reached the release `others`. It is the oldest
+    /// that will do, unless the member is taking a step up.
     pub fn choose(
         &self,
         config: &Config,
         others: Option<Release>,
-        is_upgrading: bool,
+        is_stepping: bool,
     ) -> Result<Program, Error> {
         let data = Release::of_data(&config.etcd_dir());
         // etcd may have been killed before its database said what its log already does.
         let last_run =
             origin::release(config).or(config.etcd_dir().join("member").exists().then_some(Release::OLDEST));
-        let wanted = data.max(others).max(last_run).filter(|_| !is_upgrading || data.or(others).is_none());
+        let wanted = data.max(others).max(last_run).filter(|_| !is_stepping || data.or(others).is_none());
         let (mut chosen, mut refusal) = (None, None);
         for program in self.steps.iter().chain(&self.programs) {
             match program.release.check(&program.path, data.or(others), others) {

@@ -70,5 +70,5 @@ pub async fn serve(
 /// Fails unless some etcd on this machine can begin an upgrade of the member's data.
 pub fn check_upgrade(config: &Config) -> Result<(), Error> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(installed::Installed::find(config, true))?.choose(config, None, true).map(drop)
+    runtime.block_on(installed::Installed::find(config, true))?.choose(config, None, false).map(drop)
 }

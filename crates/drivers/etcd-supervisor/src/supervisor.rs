@@ -63,6 +63,9 @@ pub struct Supervisor {
     others: BTreeMap<String, String>,
     new_cluster: ClusterSettings,
     upgrade: Option<Upgrade>,
+    /// An upgrade first runs the data's own release, and writes with it. 3.4 notes how much of its log it has applied
+    /// only with a write. Without one, 3.5 applies a late change of members again, and 3.6 takes the new one for removed.
+    is_stepping: bool,
     etcd: Option<Etcd>,
     _lock: File,
 }
@@ -76,7 +79,7 @@ impl Supervisor {
         let _lock = lock(&config.data_dir).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         crate::stamp::establish(&config)?;
         origin::establish(&config, !others.is_empty())?;
-        Ok(Self { state: State::new(config), others, new_cluster, upgrade, etcd: None, _lock })
+        Ok(Self { state: State::new(config), others, new_cluster, upgrade, is_stepping: false, etcd: None, _lock })
     }
 
     pub fn router(&self) -> transport::status::Router {
@@ -101,6 +104,7 @@ impl Supervisor {
                     let waiting_for = Some("the next release of etcd".into());
                     state.facts().waiting_for.clone_from(&waiting_for);
                     self.stop().await;
+                    self.is_stepping = true;
                     Facts { waiting_for, ..Facts::default() }
                 }
             };
@@ -131,14 +135,14 @@ impl Supervisor {
         let mut is_suspect = false;
         loop {
             let installed = Installed::find(config, self.upgrade.is_some()).await?;
-            let program = installed.choose(config, None, self.upgrade.is_some())?;
+            let program = installed.choose(config, None, self.is_stepping)?;
             let (start, term) = self.await_admission(&program, retry_disk_at.take()).await?;
             // etcd would take a log without entries for that of a cluster without members.
             if matches!(start, Start::Found(_)) && wal::is_unwritten(&config.etcd_dir())? {
                 set_aside(config)?;
             }
             let others_release = state.facts().others_release;
-            let program = installed.choose(config, others_release, self.upgrade.is_some())?;
+            let program = installed.choose(config, others_release, self.is_stepping)?;
             if let Err(error) = origin::note_release(config, program.release) {
                 tracing::warn!("cannot note that etcd {} runs here: {error}", program.release);
             }
