@@ -19,9 +19,10 @@ use smol_str::SmolStr;
 
 pub use self::backlog::{BacklogRecord, SavedSizeSpan, SavedSizes};
 pub use self::entries::{EntriesRecord, SavedLedger, Spacing};
-pub use self::quirks::{Host, PossibleZero, QuirkRecord, SkipRisk};
+pub use self::quirks::{PossibleZero, QuirkRecord, SkipRisk};
 pub use self::subscription_id::SubscriptionId;
 use crate::api::Counting;
+pub use crate::api::Host;
 use crate::expected_clients::Clients;
 
 /// Follows the version byte in each entry, and is followed by some of a commit's bytes.

@@ -79,7 +79,15 @@ impl Supervisor {
         let _lock = lock(&config.data_dir).map_err(|error| Error::DataDir(config.data_dir.clone(), error))?;
         crate::stamp::establish(&config)?;
         origin::establish(&config, !others.is_empty())?;
-        Ok(Self { state: State::new(config), others, new_cluster, upgrade, is_stepping: false, etcd: None, _lock })
+        Ok(Self {
+            state: State::new(config),
+            others,
+            new_cluster,
+            upgrade,
+            is_stepping: false,
+            etcd: None,
+            _lock,
+        })
     }
 
     pub fn router(&self) -> transport::status::Router {

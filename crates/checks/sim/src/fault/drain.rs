@@ -31,7 +31,7 @@ impl World {
         if self.metadata.storage(&name).is_none_or(|record| record.state != StorageState::Draining) {
             self.apply(Act::SetState(node, StorageState::Draining));
         }
-        if self.seats_without(node) < self.scenario.settings.replication.write_quorum() {
+        if !self.can_do_without(node) {
             self.nemesis.drained = None;
             self.apply(Act::SetState(node, StorageState::Active));
             return None;

@@ -68,14 +68,17 @@ impl World {
         self.rack_sizes(None).keys().flatten().count() >= 3
     }
 
-    /// How many seats of one write set the active nodes but one can fill.
-    pub fn seats_without(&self, node: usize) -> usize {
-        let sizes = self.rack_sizes(Some(node));
+    /// Whether the other active nodes can fill a write set, or a whole generation if this one is the last of its rack.
+    pub fn can_do_without(&self, node: usize) -> bool {
+        let (sizes, replication) = (self.rack_sizes(Some(node)), self.scenario.settings.replication);
         if sizes.keys().flatten().count() < 3 {
-            return sizes.values().sum();
+            return sizes.values().sum::<usize>() >= replication.write_quorum();
         }
-        let limit = self.scenario.settings.replication.ack_quorum() - 1;
-        sizes.iter().filter(|(rack, _)| rack.is_some()).map(|(_, &size)| size.min(limit)).sum()
+        let is_last = self.storage[node].rack.is_some_and(|rack| !sizes.contains_key(&Some(rack)));
+        let seats = if is_last { replication.seats() } else { replication.write_quorum() };
+        let limit = (replication.ack_quorum() - 1) * (seats / replication.write_quorum());
+        let racks = sizes.iter().filter(|(rack, _)| rack.is_some());
+        racks.map(|(_, &size)| size.min(limit)).sum::<usize>() >= seats
     }
 
     /// The promise is checked from the start, for as long as every broker must know that it holds.

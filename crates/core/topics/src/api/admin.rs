@@ -159,7 +159,7 @@ pub enum Verb {
     Bookmark(Bookmark),
     /// Whether the owner would hold back a lookup from this host. It answers [`Outcome::ClientsAwaited`] if so, and else
     /// [`Outcome::Done`].
-    HoldsLookup(crate::stored::Host),
+    HoldsLookup(super::Host),
 }
 
 /// A request for bookmarks.

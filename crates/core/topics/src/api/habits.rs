@@ -107,3 +107,8 @@ pub enum Counting {
     /// From zero in every run, whatever it is told. Its application cannot choose numbers.
     FromZero,
 }
+
+/// Stands for the address from which a client connects. It is the low half of the fingerprint, under a key of zeros, of
+/// that address's bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Host(#[serde(with = "postcard::fixint::le")] pub u32);

@@ -18,7 +18,7 @@ pub use self::address::{Address, Attachment, ClientId, Handle};
 pub use self::backlog::{DropReason, Drops, Weight};
 pub use self::event::{ConsumerStats, Delivery, Event, Events, LastId, ProducerAttached, SendId};
 pub use self::flow::{Flow, Rate, per_second};
-pub use self::habits::{Counting, Habits};
+pub use self::habits::{Counting, Habits, Host};
 pub use self::labels::Labels;
 pub use self::message_id::MessageId;
 pub use self::options::{

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::subscription_id::SubscriptionId;
+use crate::api::Host;
 
 /// What a workaround needs the next owner to know.
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,11 +31,6 @@ pub enum SkipRisk {
     /// It would ack what it skips.
     CumulativeAcks(Host),
 }
-
-/// Stands for the address from which a client connects. It is the low half of the fingerprint, under a key of zeros, of
-/// that address's bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Host(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// A message of Python's that may have been given its number in place of a 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,8 +101,13 @@ impl<'a> Layout<'a> {
     }
 
     /// Whether the other nodes' racks would have no room for one of this node's seats.
+    ///
+    /// Repair moves one seat at a time, and never leaves a write set in one rack. So with striping, the last node of a
+    /// rack may have a seat that no other can take, unless they have room for a whole generation.
     pub fn needs_seat_on(&self, name: &str) -> bool {
-        let room = |racks: &Racks| racks.room_for(self.replication, self.replication.write_quorum());
-        room(&self.racks_without(name)) < room(&self.racks)
+        let others = self.racks_without(name);
+        let is_last = others.count() < self.racks.count();
+        let seats = if is_last { self.replication.seats() } else { self.replication.write_quorum() };
+        others.room_for(self.replication, seats) < self.racks.room_for(self.replication, seats)
     }
 }

@@ -7,6 +7,9 @@ use super::usage::Account;
 use crate::key;
 use crate::kv::{Op, Store, Txn};
 
+/// As much as the body of one request, which is room for the grants of some 1,500 roles.
+pub(super) const NOTES_BYTES_MAX: usize = 64 << 10;
+
 /// A namespace's quota, and how much of it is used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Report {

@@ -4,12 +4,10 @@ use ledger::Versioned;
 use records::catalogue::Refusal;
 use records::{Grants, LimitKinds, Notes, Policies, Retention, Settings, bytes_of};
 
+use super::quota::NOTES_BYTES_MAX;
 use super::{Failure, grants, namespaces};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
-
-/// As much as the body of one request, which is room for the grants of some 1,500 roles.
-pub(super) const NOTES_BYTES_MAX: usize = 64 << 10;
 
 /// Whether a change creates its namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,8 +10,8 @@ use records::quota::Amounts;
 use records::{AutoCreation, Notes, Policies, Retention, bytes_of, namespace_of};
 
 use super::growths::being_deleted;
+use super::quota::NOTES_BYTES_MAX;
 use super::schemas::{Index, may_name_partition};
-use super::settings::NOTES_BYTES_MAX;
 use super::usage::Change;
 use super::{CatalogueStore, Failure, deletions, growths, quota};
 use crate::kv::{Op, Store, Txn, revision_of};
