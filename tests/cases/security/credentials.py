@@ -202,6 +202,9 @@ def renewal(_: Path) -> Verdict:
 
         load = threading.Thread(target=publish, daemon=True)
         load.start()
+        login = [f"LEDGERLINE_CREDENTIALS={cluster.vault / 'client'}", f"LEDGERLINE_TOKEN={cluster.token('bench', '*=produce,consume,admin')}"]
+        flags = ["--manifest", cluster.folder / "cluster", "--rate", 5000, "--topics", 100, "--warmup", 0, "--duration", 50]
+        bench = PROCESSES.start(["env", *login, LEDGERLINE, "bench", *flags])
         series = 'certificate_expiry_seconds{file="node.pem"}'
         before = metric(cluster, series)
         require(time.time() < expiry - 3, "the cluster took too long to start")
@@ -216,6 +219,7 @@ def renewal(_: Path) -> Verdict:
             if not is_well:
                 return False, f"the cluster does not get over a restart of {name}"
         is_over.set()
+        expectations["a load of 5,000 messages a second finds no promise broken"] = bench.wait(150) == 0
         load.join(30)
         stored = drain(client.subscribe("scans", "billing", **EARLIEST))
         return verdict({**expectations, f"the {len(acknowledged)} messages are stored once each, in order": stored == acknowledged})

@@ -94,7 +94,7 @@ def oidc_claims(folder: Path) -> Verdict:
             return bool(cluster.http("GET", "/admin/v2/tenants", token)[0] == 200)
 
         expectations = {
-            "a group gives its rights": may_publish(cluster, billing, "invoices"),
+            "a group gives its rights": wait_until(lambda: may_publish(cluster, billing, "invoices"), 20),
             "it gives no others": not may_publish(cluster, billing, "freight/eu/truck-1") and not administers(billing),
             "a truck has its own topic": may_publish(cluster, truck, "freight/eu/truck-1"),
             "it has no other truck's": not may_publish(cluster, truck, "freight/eu/truck-2"),

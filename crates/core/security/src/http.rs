@@ -6,7 +6,7 @@ use std::fmt;
 use percent_encoding::percent_decode_str;
 
 use crate::rights::EVERYWHERE;
-use crate::{Right, Rights};
+use crate::{Holding, Right};
 
 /// What the token of an HTTP request must allow.
 #[derive(Debug, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub enum Need {
 
 impl Need {
     /// Whether a token with these rights may make the request.
-    pub fn is_met_by(&self, rights: &Rights) -> bool {
+    pub fn is_met_by(&self, rights: &Holding) -> bool {
         match self {
             Self::Nothing => true,
             Self::Any(scopes, any) => scopes.iter().all(|scope| rights.allow(scope, any)),

@@ -16,5 +16,5 @@ mod token;
 pub use certificates::{Authority, Description, KeyPair, Validity};
 pub use http::{Need, need_of};
 pub use provider::{Provider, PublishedKeys};
-pub use rights::{Grant, Right, Rights};
+pub use rights::{Grant, Holding, Right, Rights};
 pub use token::{OwnKeys, Pass, TokenError, TokenKeys, bare_token, claimed_subject, issue};

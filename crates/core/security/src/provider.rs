@@ -64,7 +64,8 @@ impl Provider {
         // A value must not reach beyond its own part of a name.
         let word = |name: &str| {
             let word = claim(claims, name).as_str()?;
-            (!word.is_empty() && !word.contains(['/', '*']) && word.trim() == word).then_some(word)
+            let reaches_on = word.contains(['/', '*']) || word.contains("-partition-");
+            (!word.is_empty() && !reaches_on && word.trim() == word).then_some(word)
         };
         let mut grants = Vec::new();
         for (name, rules) in &self.rights {

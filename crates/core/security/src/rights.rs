@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use records::TopicName;
 use records::partitions::partition_of;
@@ -29,8 +30,7 @@ pub enum Right {
 pub struct Rights(BTreeMap<String, BTreeSet<Right>>);
 
 impl Rights {
-    /// Whether any of `rights` is held on all of `scope`, which is written as a key is.
-    pub fn allow(&self, scope: &str, rights: &[Right]) -> bool {
+    fn allow(&self, scope: &str, rights: &[Right]) -> bool {
         let holds =
             |key: &str| self.0.get(key).is_some_and(|held| rights.iter().any(|right| held.contains(right)));
         let namespace = scope.match_indices('/').nth(1).map(|(end, _)| &scope[..end]);
@@ -41,22 +41,33 @@ impl Rights {
         [Some(scope), namespace, parent].into_iter().flatten().any(holds)
             || self.0.keys().filter(covers).any(|key| holds(key))
     }
+}
+
+/// All that a caller may do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// What its token lists, or its claims give.
+    pub listed: Rights,
+    /// What has been granted to its subject. That can be much, so its connections share it.
+    pub granted: Option<Arc<Rights>>,
+}
+
+impl Holding {
+    /// Whether any of `rights` is held on all of `scope`, which is written as a key of [`Rights`] is.
+    pub fn allow(&self, scope: &str, rights: &[Right]) -> bool {
+        self.listed.allow(scope, rights) || self.granted.as_ref().is_some_and(|it| it.allow(scope, rights))
+    }
 
     /// The same for one topic. A right on a partitioned topic holds on its partitions.
     pub fn allow_on(&self, topic: &TopicName, rights: &[Right]) -> bool {
         self.allow(&format!("{}/{}", topic.namespace(), topic.local_name()), rights)
     }
 
-    /// Whether these rights allow all that `other` allows.
+    /// Whether this allows all that `other` allows.
     pub fn include(&self, other: &Self) -> bool {
-        other.0.iter().all(|(scope, rights)| rights.iter().all(|&right| self.allow(scope, &[right])))
-    }
-
-    /// Adds all that `other` allows.
-    pub fn add(&mut self, other: &Self) {
-        for (scope, rights) in &other.0 {
-            self.0.entry(scope.clone()).or_default().extend(rights);
-        }
+        let granted = other.granted.as_deref().filter(|_| other.granted != self.granted);
+        let mut all = other.listed.0.iter().chain(granted.into_iter().flat_map(|rights| &rights.0));
+        all.all(|(scope, rights)| rights.iter().all(|&right| self.allow(scope, &[right])))
     }
 }
 

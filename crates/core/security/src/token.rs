@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::signatures::{Fingerprint, PublicKey};
-use crate::{Provider, PublishedKeys, Rights};
+use crate::{Holding, Provider, PublishedKeys, Rights};
 
 /// What `aud` must include, if a token that one of the cluster's own keys has signed has that claim.
 const OWN_AUDIENCE: &str = "ledgerline";
@@ -61,21 +61,19 @@ fn is_for(claims: &Value, audience: &str) -> bool {
 pub struct Pass {
     /// Whom it was issued to.
     pub subject: String,
-    /// What its bearer may do, by the token and by the grants to its subject.
-    pub rights: Rights,
+    /// What its bearer may do.
+    pub rights: Holding,
     /// When it stops being valid.
     pub expires: WallTime,
     key: Fingerprint,
     origin: Origin,
-    /// The grants that `rights` includes.
-    granted: Option<Arc<Rights>>,
 }
 
-/// What a pass keeps so that its rights can be worked out again.
+/// Who vouches for a pass.
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Origin {
-    Cluster(Rights),
-    /// The rules that were applied, and the claims as JSON, which takes less room than parsed.
+    Cluster,
+    /// The rules that were applied, and the claims, so that new rules can be. As JSON they take less room than parsed.
     Provider(Arc<Provider>, Box<str>),
 }
 
@@ -206,55 +204,58 @@ impl TokenKeys {
         };
         let (begins, ends) = (time_in(&claims, "nbf"), time_in(&claims, "exp"));
         let provider = self.provider.as_ref();
-        let (key, subject, origin) = if let Some(provider) = provider.filter(|it| claims["iss"] == *it.issuer)
-        {
-            let published = self.published.as_ref().ok_or(TokenError::ProviderAway)?;
-            let is_known = published.0.iter().any(|(name, _)| header.kid.as_ref() == Some(name));
-            let key = signer(&published.0).ok_or(if is_known {
-                TokenError::Forged
+        let (key, subject, listed, origin) =
+            if let Some(provider) = provider.filter(|it| claims["iss"] == *it.issuer) {
+                let published = self.published.as_ref().ok_or(TokenError::ProviderAway)?;
+                let is_known = published.0.iter().any(|(name, _)| header.kid.as_ref() == Some(name));
+                let key = signer(&published.0).ok_or(if is_known {
+                    TokenError::Forged
+                } else {
+                    TokenError::Unpublished
+                })?;
+                if !is_for(&claims, &provider.audience) {
+                    return Err(TokenError::Audience);
+                }
+                let subject = provider.subject(&claims).ok_or(TokenError::Incomplete)?.to_owned();
+                (
+                    key,
+                    subject,
+                    provider.rights(&claims),
+                    Origin::Provider(provider.clone(), claims.to_string().into()),
+                )
             } else {
-                TokenError::Unpublished
-            })?;
-            if !is_for(&claims, &provider.audience) {
-                return Err(TokenError::Audience);
-            }
-            let subject = provider.subject(&claims).ok_or(TokenError::Incomplete)?.to_owned();
-            (key, subject, Origin::Provider(provider.clone(), claims.to_string().into()))
-        } else {
-            let names_issuer = claims["iss"].as_str().is_some_and(|issuer| issuer.starts_with("http"));
-            let key = signer(&self.own.0).ok_or(if names_issuer {
-                TokenError::Issuer
-            } else {
-                TokenError::Forged
-            })?;
-            if claims.get("aud").is_some() && !is_for(&claims, OWN_AUDIENCE) {
-                return Err(TokenError::Audience);
-            }
-            let Claims { sub, rights, .. } = Claims::read(claims)?;
-            (key, sub, Origin::Cluster(rights))
-        };
+                let names_issuer = claims["iss"].as_str().is_some_and(|issuer| issuer.starts_with("http"));
+                let key = signer(&self.own.0).ok_or(if names_issuer {
+                    TokenError::Issuer
+                } else {
+                    TokenError::Forged
+                })?;
+                if claims.get("aud").is_some() && !is_for(&claims, OWN_AUDIENCE) {
+                    return Err(TokenError::Audience);
+                }
+                let Claims { sub, rights, .. } = Claims::read(claims)?;
+                (key, sub, rights, Origin::Cluster)
+            };
         if begins?.is_some_and(|begins| begins.0 > now.0.saturating_add(EARLY_MILLIS_MAX)) {
             return Err(TokenError::Early);
         }
         let expires = ends?.ok_or(TokenError::Incomplete)?;
-        let granted = self.grants.get(&subject).cloned();
-        let mut pass = Pass { subject, rights: Rights::default(), expires, key, origin, granted };
-        pass.rights = pass.work_out_rights();
+        let rights = Holding { listed, granted: self.grants.get(&subject).cloned() };
+        let mut pass = Pass { subject, rights, expires, key, origin };
         self.recheck(&mut pass, now).map(|()| pass)
     }
 
     /// Whether a pass is still good: it may have expired, or lost its key or a right. It is given any new rights.
     pub fn recheck(&self, pass: &mut Pass, now: WallTime) -> Result<(), TokenError> {
-        let granted = self.grants.get(&pass.subject);
-        let mut has_changed = pass.granted.as_ref() != granted;
-        pass.granted = granted.cloned();
+        let mut listed = None;
         let keys = match &mut pass.origin {
-            Origin::Cluster(_) => &self.own.0,
-            Origin::Provider(applied, _) => {
+            Origin::Cluster => &self.own.0,
+            Origin::Provider(applied, claims) => {
                 let provider = self.provider.as_ref().filter(|provider| provider.has_callers_of(applied));
                 let provider = provider.ok_or(TokenError::Revoked)?;
                 if !Arc::ptr_eq(applied, provider) {
-                    (*applied, has_changed) = (provider.clone(), true);
+                    *applied = provider.clone();
+                    listed = Some(provider.rights(&serde_json::from_str(claims).unwrap_or_default()));
                 }
                 &self.published.as_ref().ok_or(TokenError::ProviderAway)?.0
             }
@@ -262,26 +263,15 @@ impl TokenKeys {
         if keys.iter().all(|(_, key)| key.fingerprint != pass.key) {
             return Err(TokenError::Forged);
         }
-        if has_changed {
-            let rights = pass.work_out_rights();
-            pass.rights = Some(rights).filter(|new| new.include(&pass.rights)).ok_or(TokenError::Revoked)?;
+        let granted = self.grants.get(&pass.subject);
+        if listed.is_some() || pass.rights.granted.as_ref() != granted {
+            let new = Holding {
+                listed: listed.unwrap_or_else(|| pass.rights.listed.clone()),
+                granted: granted.cloned(),
+            };
+            pass.rights = Some(new).filter(|new| new.include(&pass.rights)).ok_or(TokenError::Revoked)?;
         }
         if pass.expires <= now { Err(TokenError::Expired) } else { Ok(()) }
-    }
-}
-
-impl Pass {
-    fn work_out_rights(&self) -> Rights {
-        let mut rights = match &self.origin {
-            Origin::Cluster(listed) => listed.clone(),
-            Origin::Provider(provider, claims) => {
-                provider.rights(&serde_json::from_str(claims).unwrap_or_default())
-            }
-        };
-        if let Some(granted) = &self.granted {
-            rights.add(granted);
-        }
-        rights
     }
 }
 

@@ -1,14 +1,19 @@
 //! Tokens, and what they open.
 
+use std::sync::Arc;
+
 use ledger::WallTime;
 use records::TopicName;
-use security::{Grant, KeyPair, Right, Rights, TokenError, TokenKeys, issue, need_of};
+use security::{Grant, Holding, KeyPair, Right, TokenError, TokenKeys, issue, need_of};
 
 const NOW: WallTime = WallTime(1_000_000);
 const EXPIRY: WallTime = WallTime(2_000_000);
 
-fn rights(grants: &str) -> Rights {
-    grants.split_whitespace().map(|grant| grant.parse::<Grant>().unwrap()).collect()
+fn rights(grants: &str) -> Holding {
+    Holding {
+        listed: grants.split_whitespace().map(|grant| grant.parse::<Grant>().unwrap()).collect(),
+        granted: None,
+    }
 }
 
 struct Issuer(KeyPair);
@@ -25,7 +30,7 @@ impl Issuer {
     }
 
     fn token(&self, grants: &str, expires: WallTime) -> String {
-        issue("billing", rights(grants), expires, "1", &self.0.private).unwrap()
+        issue("billing", rights(grants).listed, expires, "1", &self.0.private).unwrap()
     }
 }
 
@@ -123,4 +128,19 @@ fn a_pass_ends_when_another_key_takes_its_keys_name() {
     let mut pass = old.keys().verify(old.token("a/b=produce", EXPIRY).as_bytes(), NOW).unwrap();
     assert_eq!(old.keys().recheck(&mut pass, NOW), Ok(()));
     assert_eq!(new.keys().recheck(&mut pass, NOW), Err(TokenError::Forged));
+}
+
+#[test]
+fn a_pass_gains_a_grant_and_ends_with_its_revocation_unless_the_token_has_that_right() {
+    let issuer = Issuer::new();
+    let granting = |grants| {
+        let mut keys = issuer.keys();
+        keys.grants = Arc::new([("billing".into(), Arc::new(rights(grants).listed))].into());
+        keys
+    };
+    let mut pass = issuer.keys().verify(issuer.token("a/b=produce", EXPIRY).as_bytes(), NOW).unwrap();
+    assert_eq!(granting("a/b/t=produce a/c=consume").recheck(&mut pass, NOW), Ok(()));
+    assert!(pass.rights.allow("a/c/t", &[Right::Consume]));
+    assert_eq!(granting("a/c=consume").recheck(&mut pass, NOW), Ok(()));
+    assert_eq!(issuer.keys().recheck(&mut pass, NOW), Err(TokenError::Revoked));
 }

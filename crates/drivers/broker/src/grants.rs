@@ -19,8 +19,14 @@ pub async fn follow(client: Client) {
         let Ok(version) = grants::version(&client).await else { return false };
         if known != Some(version) {
             let Ok(granted) = grants::read_all(&client).await else { return false };
-            let by_role = Arc::new(by_role(&granted));
-            credentials.change_token_keys(|keys| keys.grants = by_role);
+            let (mut by_role, before) = (by_role(&granted), credentials.token_keys().grants.clone());
+            // A connection then sees at a glance that its own have not changed.
+            for (role, rights) in &mut by_role {
+                if let Some(same) = before.get(role).filter(|&old| old == rights) {
+                    *rights = Arc::clone(same);
+                }
+            }
+            credentials.change_token_keys(|keys| keys.grants = Arc::new(by_role));
             known = Some(version);
         }
         true

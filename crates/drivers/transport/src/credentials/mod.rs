@@ -117,7 +117,6 @@ impl Credentials {
         let (mut files, mut fetcher) = (KeyFiles::open(&self.dir)?, Fetcher::new(&self.dir));
         let mut is_provider_bad = false;
         self.reload(&mut files, &mut is_provider_bad);
-        self.fetch(&mut fetcher);
         repeat("credentials", RELOAD_EVERY, move || self.reload(&mut files, &mut is_provider_bad));
         repeat("oidc", oidc::LOOK_EVERY, move || self.fetch(&mut fetcher));
         Ok(())
