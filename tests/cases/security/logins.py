@@ -207,6 +207,16 @@ def permissions(_: Path) -> Verdict:
         expectations["and is listed"] = call("GET", f"persistent/{topics[0]}/permissions") == {"clerk": ["produce"]}
         call("DELETE", f"persistent/{topics[0]}?force=true")
         expectations["it ends with its topic"] = wait_until(lambda: not open_topics(), 10)
+        wide = "persistent/freight/eu/wide"
+        for undoing in f"{wide}/permissions/clerk", f"{wide}/partitions?force=true":
+            cluster.http("PUT", f"/admin/v2/{wide}/partitions", cluster.operator, 2)
+            call("POST", f"{wide}-partition-1/permissions/clerk", ["produce"])
+            require(may_publish(cluster, token, "freight/eu/wide-partition-1"), "a partition's grant does not hold")
+            call("DELETE", undoing)
+            expectations[f"a partition's grant ends with {undoing}"] = not call("GET", "namespaces/freight/eu")["auth_policies"]["destination_auth"]
+        call("PUT", f"non-{wide}/partitions", 1)
+        call("POST", f"non-{wide}/permissions/clerk", ["produce"])
+        expectations["a non-persistent topic's grant is not its namesake's"] = not may_publish(cluster, token, "freight/eu/wide")
         call("POST", "tenants/freight", {"adminRoles": ["clerk"]})
         expectations["a tenant's administrator makes a namespace"] = cluster.http("PUT", "/admin/v2/namespaces/freight/us", token)[0] == 204
         expectations["and none elsewhere"] = cluster.http("PUT", "/admin/v2/namespaces/public/us", token)[0] == 403

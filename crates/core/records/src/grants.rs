@@ -4,6 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::TopicName;
+use crate::partitions::partition_of;
+
 /// What each role may do.
 pub type Roles = BTreeMap<String, BTreeSet<Action>>;
 
@@ -27,6 +30,11 @@ pub enum Action {
     Sources,
     Sinks,
     Packages,
+}
+
+/// Whether the topic with the full name `name` is `topic`, or one of its partitions.
+pub fn is_part_of(name: &str, topic: &TopicName) -> bool {
+    name == topic.as_str() || partition_of(name).is_some_and(|(whole, _)| whole == topic.as_str())
 }
 
 impl Grants {

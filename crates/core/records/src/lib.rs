@@ -30,7 +30,7 @@ pub mod watchers;
 
 pub use caps::{Caps, RateCap};
 pub use change::Change;
-pub use grants::{Action, Grants, Roles};
+pub use grants::{Action, Grants, Roles, is_part_of};
 pub use policies::{AutoCreation, Notes, Policies, Settings, Tenant, bytes_of};
 pub use retention::{BacklogPolicy, LIMITS_LEASE, LIMITS_LEASE_AT_MOST, LimitKinds, Retention};
 pub use schema::{Compatibility, Schema, SchemaVersion};

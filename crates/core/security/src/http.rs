@@ -4,6 +4,7 @@
 use std::fmt;
 
 use percent_encoding::percent_decode_str;
+use records::TopicName;
 
 use crate::rights::EVERYWHERE;
 use crate::{Holding, Right};
@@ -47,19 +48,30 @@ pub fn need_of(only_reads: bool, path: &str) -> Need {
     let (segments, as_forms) = (decode(path), decode(&path.replace('+', " ")));
     let segments: Vec<&str> = segments.iter().map(AsRef::as_ref).collect();
     let everywhere = |rights| Need::Any(vec![EVERYWHERE.into()], rights);
-    let need = |tenant: &str, namespace: &str, topics: &[&str], rights| {
+    let within = |tenant: &str, namespace: &str, rights| {
         // Such a name would pass for a longer one.
         if [tenant, namespace].iter().any(|name| name.contains(['/', '*'])) {
             return everywhere(rights);
         }
-        let mut scopes: Vec<_> = topics.iter().map(|topic| format!("{tenant}/{namespace}/{topic}")).collect();
-        scopes.dedup();
-        Need::Any(if topics.is_empty() { vec![format!("{tenant}/{namespace}")] } else { scopes }, rights)
+        Need::Any(vec![format!("{tenant}/{namespace}")], rights)
     };
-    let within = |tenant, namespace, rights| need(tenant, namespace, &[], rights);
-    // Some libraries mean a space by a plus sign, so a right on the topic must hold for both readings.
-    let on_topic =
-        |at: usize, rights| need(segments[at - 2], segments[at - 1], &[segments[at], &as_forms[at]], rights);
+    let on_topic = |at: usize, rights| {
+        let (tenant, namespace) = (segments[at - 2], segments[at - 1]);
+        let domain = if segments[at - 3] == "schemas" { "persistent" } else { segments[at - 3] };
+        let scope = |name: &str| {
+            let topic = TopicName::parse(&format!("{domain}://{tenant}/{namespace}/{name}")).ok()?;
+            // A partition's schema and policies are those of the whole topic.
+            let topic = topic.parent().filter(|_| !only_reads).unwrap_or(topic);
+            (topic.namespace() == format!("{tenant}/{namespace}")).then(|| topic.path().into_owned())
+        };
+        // Some libraries mean a space by a plus sign, so the right must hold for both readings.
+        match [segments[at], &as_forms[at]].map(scope) {
+            [Some(one), Some(other)] => {
+                Need::Any(if one == other { vec![one] } else { vec![one, other] }, rights)
+            }
+            _ => within(tenant, namespace, rights),
+        }
+    };
     match segments[..] {
         // Load balancers carry no token, and learn only what a refused connection would tell them.
         ["ready"] if only_reads => Need::Nothing,

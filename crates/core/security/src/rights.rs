@@ -25,7 +25,7 @@ pub enum Right {
     Observe,
 }
 
-/// Keyed by `tenant/namespace`, by `tenant/namespace/topic`, or by the start of such a name and then `*`.
+/// Keyed by `tenant/namespace`, by a topic's [path](TopicName::path), or by the start of such a name and then `*`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rights(BTreeMap<String, BTreeSet<Right>>);
 
@@ -60,7 +60,7 @@ impl Holding {
 
     /// The same for one topic. A right on a partitioned topic holds on its partitions.
     pub fn allow_on(&self, topic: &TopicName, rights: &[Right]) -> bool {
-        self.allow(&format!("{}/{}", topic.namespace(), topic.local_name()), rights)
+        self.allow(&topic.path(), rights)
     }
 
     /// Whether this allows all that `other` allows.
@@ -80,20 +80,9 @@ impl FromStr for Grant {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (scope, rights) = text.rsplit_once('=').ok_or("write it as TENANT/NAMESPACE=RIGHT,RIGHT")?;
-        let scope = scope.trim().trim_start_matches("persistent://");
-        let example = match (scope.strip_suffix('*'), scope.matches('/').count()) {
-            (Some(""), _) => "any/any/any".to_owned(),
-            (Some(tenant), 1) if tenant.ends_with('/') => format!("{tenant}any/any"),
-            (None, 1) => format!("{scope}/any"),
-            (Some(prefix), 2..) => format!("{prefix}any"),
-            (None, 2..) => scope.to_owned(),
-            _ => String::new(),
-        };
-        if example.contains('*') || TopicName::parse(&example).is_err() {
-            return Err(
-                "name TENANT/NAMESPACE, TENANT/NAMESPACE/TOPIC, TENANT/NAMESPACE/PREFIX*, TENANT/* or *",
-            );
-        }
+        let scope = key_of(scope.trim()).ok_or(
+            "name TENANT/NAMESPACE, TENANT/NAMESPACE/TOPIC, TENANT/NAMESPACE/PREFIX*, TENANT/* or *",
+        )?;
         let right = |word: &str| match word.trim() {
             "produce" => Ok(Right::Produce),
             "consume" => Ok(Right::Consume),
@@ -101,7 +90,24 @@ impl FromStr for Grant {
             "observe" => Ok(Right::Observe),
             _ => Err("the rights are produce, consume, admin and observe"),
         };
-        Ok(Self(scope.into(), rights.split(',').map(right).collect::<Result<_, _>>()?))
+        Ok(Self(scope, rights.split(',').map(right).collect::<Result<_, _>>()?))
+    }
+}
+
+/// The key of [`Rights`] for a scope as a person writes it.
+fn key_of(scope: &str) -> Option<String> {
+    let path =
+        |name: &str| Some(TopicName::parse(name).ok().filter(|_| !name.contains('*'))?.path().into_owned());
+    let bare = scope.split_once("://").map_or(scope, |(_, bare)| bare);
+    match (scope.strip_suffix('*'), bare.matches('/').count()) {
+        (Some(""), _) => Some(EVERYWHERE.into()),
+        (Some(tenant), 1) if tenant.ends_with('/') && bare == scope => {
+            path(&format!("{tenant}any/any")).and(Some(scope.into()))
+        }
+        (None, 1) if bare == scope => path(&format!("{scope}/any")).and(Some(scope.into())),
+        (Some(prefix), 2..) => Some(format!("{}*", path(&format!("{prefix}any"))?.strip_suffix("any")?)),
+        (None, 2..) => path(scope),
+        _ => None,
     }
 }
 

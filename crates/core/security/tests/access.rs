@@ -82,7 +82,10 @@ fn a_right_can_name_a_topic_a_prefix_or_a_tenant() {
     for (grant, within, beyond) in [
         ("a/b/truck-1=produce", "a/b/truck-1", "a/b/truck-10"),
         ("a/b/truck-1=produce", "a/b/truck-1-partition-3", "a/b/truck-1-partition-x"),
-        ("persistent://a/b/truck-1=consume,produce", "non-persistent://a/b/truck-1", "a/c/truck-1"),
+        ("persistent://a/b/truck-1=consume,produce", "a/b/truck-1", "non-persistent://a/b/truck-1"),
+        ("non-persistent://a/b/t=produce", "non-persistent://a/b/t-partition-0", "a/b/t"),
+        ("non-persistent://a/b/t*=produce", "non-persistent://a/b/truck", "a/b/truck"),
+        ("a/b=produce", "non-persistent://a/b/truck", "a/c/truck"),
         ("a/b/truck-1-partition-0=produce", "a/b/truck-1-partition-0", "a/b/truck-1"),
         ("a/b/truck-*=produce", "a/b/truck-7", "a/b/trucks"),
         ("a/b/*=produce", "a/b/any", "a/bb/any"),
@@ -119,6 +122,10 @@ fn a_right_on_a_topic_opens_only_that_topics_paths() {
         opens("a/b/x+y=admin", "persistent/a/b/x%2By/stats")
             && !opens("a/b/x+y=admin", "persistent/a/b/x+y/stats")
     );
+    assert!(!opens("a/b/t=admin", "non-persistent/a/b/t/stats"));
+    let deletes_schema =
+        |grants| need_of(false, "/admin/v2/schemas/a/b/t-partition-0/schema").is_met_by(&rights(grants));
+    assert!(deletes_schema("a/b/t=admin") && !deletes_schema("a/b/t-partition-0=admin"));
     assert!(opens("a/*=admin", "namespaces/a/b") && !opens("a/*=admin", "tenants"));
 }
 

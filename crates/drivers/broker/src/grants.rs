@@ -52,7 +52,7 @@ fn by_role(granted: &Granted) -> BTreeMap<String, Arc<Rights>> {
     for (namespace, grants) in &granted.namespaces {
         let on_topics = grants.topics.iter().filter_map(|(topic, roles)| {
             let topic = TopicName::parse(topic).ok().filter(|topic| topic.namespace() == namespace)?;
-            Some((format!("{namespace}/{}", topic.local_name()), roles))
+            Some((topic.path().into_owned(), roles))
         });
         // A name that ends so would be taken for a prefix.
         for (scope, roles) in

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::Json;
 use metadata::catalogue::settings;
-use records::{Action, Grants, Roles, Settings, TopicName};
+use records::{Action, Grants, Roles, Settings, TopicName, is_part_of};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use transport::credentials;
@@ -148,9 +148,25 @@ async fn grant_on_topic(api: Api, names: Names, Body(actions): Body<BTreeSet<Act
     .await
 }
 
+/// The grants on its partitions go too. Success would mislead if the role's only grant is a wider one.
 async fn revoke_on_topic(api: Api, names: Names) -> Done {
+    let (role, before): (String, _) = (names.get("role")?, read(&api, &names).await?);
+    let holds =
+        |topic: &str| before.destination_auth.get(topic).is_some_and(|roles| roles.contains_key(&role));
+    let is_here = before.destination_auth.keys().any(|topic| is_part_of(topic, &names.topic) && holds(topic));
+    let is_wider = before.namespace_auth.contains_key(&role)
+        || names.topic.parent().is_some_and(|it| holds(it.as_str()));
+    if is_wider && !is_here {
+        return Err(Failure::refused(format!(
+            "the grant of {role} is on the namespace or on the whole topic; revoke it there"
+        )));
+    }
     edit(&api, &names, |policies, role| {
-        policies.destination_auth.entry(names.topic.to_string()).or_default().remove(&role);
+        for (_, roles) in
+            policies.destination_auth.iter_mut().filter(|(topic, _)| is_part_of(topic, &names.topic))
+        {
+            roles.remove(&role);
+        }
     })
     .await
 }

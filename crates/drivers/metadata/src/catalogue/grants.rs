@@ -3,7 +3,7 @@
 //! Every change of a grant also writes one key. So a broker asks for that key alone, and reads the rest when it has moved.
 
 use ledger::Revision;
-use records::{Grants, Tenant, TopicName, namespace_of};
+use records::{Grants, Tenant, TopicName, is_part_of, namespace_of};
 
 use super::listing::Pages;
 use super::{CatalogueStore, Failure};
@@ -56,11 +56,11 @@ pub(super) fn replace(namespace: &str, grants: &Grants) -> [Op; 2] {
     [if *grants == Grants::default() { Op::Delete(key) } else { Op::put(key, grants) }, notice()]
 }
 
-/// Revokes the grants on a topic that is being deleted, so that none passes to a later topic of its name.
+/// Revokes the grants on a topic that is being deleted, and on its partitions, so that none passes to a later topic of its name.
 pub(super) async fn forget(store: &impl Store, topic: &str) -> Result<(), Failure> {
     let (namespace, Ok(name)) = (namespace_of(topic), TopicName::from_path(topic)) else { return Ok(()) };
     while let Some(mut grants) = store.get::<Grants>(key::grants(namespace)).await?
-        && grants.value.topics.remove(name.as_str()).is_some()
+        && grants.value.topics.extract_if(.., |granted, _| is_part_of(granted, &name)).count() > 0
     {
         let txn = Txn::of(replace(namespace, &grants.value)).guarded(key::grants(namespace), grants.revision);
         store.transact(txn).await?;
