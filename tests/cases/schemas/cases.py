@@ -1,6 +1,7 @@
 """Cases about which changes of schema are admitted. No consumer may get a value that was not published."""
 
 import base64
+import contextlib
 import copy
 import io
 import json
@@ -14,7 +15,7 @@ import fastavro
 import pulsar
 from fastavro.read import SchemaResolutionError
 from fastavro.schema import SchemaParseException
-from harness import CONTROL, PROCESSES, by_name, require
+from harness import CONTROL, PROCESSES, by_name, require, wait_until
 from members import Cluster, small_cluster, stock_client
 from pairs import OTHER, Generator, Schema, places, stem
 from pulsar.schema import AvroSchema
@@ -148,7 +149,7 @@ def union_of_events(folder: Path) -> Verdict:
 
 
 def changes_of_meaning(folder: Path) -> Verdict:
-    """Changes that every decoder takes without an error, and that alter the values."""
+    """Changes after which a consumer would get other values than were published."""
 
     def charge(scale: int) -> Schema:
         return record("Charge", amount={"type": "bytes", "logicalType": "decimal", "precision": 12, "scale": scale})
@@ -158,9 +159,14 @@ def changes_of_meaning(folder: Path) -> Verdict:
         files = base64.b64encode(encode((1, encode((1, "event.proto"), (4, event), (12, "proto3"))))).decode()
         return {"fileDescriptorSet": files, "rootMessageTypeName": "Event", "rootFileDescriptorName": "event.proto"}
 
+    def event(weight: str) -> Schema:
+        fits_anything = {**record("Gps"), "fields": [{"name": "lat", "type": ["null", "double"], "default": None}]}
+        return record("Event", body=[record("Scan", weight=weight), fits_anything])
+
     renamed = {**record("Scan"), "fields": [{"name": "kilos", "aliases": ["weight"], "type": "int", "default": 0}]}
     changes = {
         "a decimal's scale": ("AVRO", charge(2), charge(4)),
+        "a field beside a branch that fits anything": ("AVRO", event("int"), event("string")),
         "a Protobuf field from int64 to string": ("PROTOBUF_NATIVE", native(3), native(9)),
         "a JSON field's name": ("JSON", {**renamed, "fields": [{"name": "weight", "type": "int", "default": 0}]}, renamed),
     }
@@ -181,5 +187,37 @@ def many_event_types(folder: Path) -> Verdict:
         return is_taken, "it is taken" if is_taken else "it is refused"
 
 
+def enforced_policies(folder: Path) -> Verdict:
+    """A namespace makes producers declare their schema, and then lets only administrators add one."""
+    first = record("Scan", weight="int")
+    second = {**first, "fields": [*first["fields"], {"name": "note", "type": ["null", "string"], "default": None}]}
+    with small_cluster(folder) as cluster:
+        cluster.up()
+        client = stock_client(cluster.url)
+
+        def attaches(topic: str, schema: Schema = None, subscription: str = "") -> bool:
+            options = {"schema": AvroSchema(None, schema)} if schema else {}
+            with contextlib.suppress(pulsar.IncompatibleSchema):
+                (client.subscribe(topic, subscription, **options) if subscription else client.create_producer(topic, **options)).close()
+                return True
+            return False
+
+        cluster.must("PUT", "persistent/public/default/wide/partitions", 2)
+        met = {"anybody attaches at first": all([attaches("typed", first), attaches("wide", first), attaches("typed"), attaches("plain")])}
+        cluster.must("POST", "namespaces/public/default/schemaValidationEnforced", True)
+        met["an untyped producer is refused"] = wait_until(lambda: not attaches("typed"), 10) and not attaches("wide")
+        met["others are not"] = all([attaches("typed", first), attaches("plain"), attaches("new"), attaches("typed", None, "raw")])
+        cluster.must("POST", "namespaces/public/default/isAllowAutoUpdateSchema", False)
+        met["no client adds a version"] = not any([attaches("typed", second), attaches("plain", first), attaches("plain", first, "s")])
+        met["a consumer may differ"] = attaches("typed", second, "s")
+        met["an administrator adds one"] = upload(cluster, "typed", "AVRO", second) and attaches("typed", second)
+        cluster.kill("broker")
+        cluster.up("broker")
+        met["a new broker enforces it"] = wait_until(lambda: attaches("typed", first), 20) and not attaches("typed")
+        cluster.must("POST", "namespaces/public/default/schemaValidationEnforced", False)
+        met["it can be lifted"] = wait_until(lambda: attaches("typed"), 10)
+        return all(met.values()), f"of {len(met)} expectations, these do not hold: {[what for what in met if not met[what]]}"
+
+
 SECONDS = 280
-CASES = by_name(generated_pairs, union_of_events, changes_of_meaning, many_event_types)
+CASES = by_name(generated_pairs, union_of_events, changes_of_meaning, many_event_types, enforced_policies)

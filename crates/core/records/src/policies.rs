@@ -51,6 +51,8 @@ pub struct Policies {
     /// says no. Say no where a quick failover matters more than a cumulative ack that can lose a message; see
     /// `journal/bugs/java-skipped-messages-at-a-move.md`.
     pub skip_protection: Option<bool>,
+    /// Whether only administrators add versions of a schema, and clients do not.
+    pub schemas_are_fixed: bool,
 }
 
 impl Policies {

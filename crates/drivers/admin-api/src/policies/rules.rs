@@ -66,6 +66,16 @@ pub const COMPATIBILITY: Policy = Policy {
     },
 };
 
+pub const SCHEMA_UPDATES: Policy = Policy {
+    field: "is_allow_auto_update_schema",
+    path: Some("isAllowAutoUpdateSchema"),
+    get: |settings| json!(!settings.policies.schemas_are_fixed),
+    set: |value, settings, _| {
+        settings.policies.schemas_are_fixed = matches!(from_json(value)?, Some(Lenient(false)));
+        Ok(())
+    },
+};
+
 pub const AUTO_CREATION: Policy = Policy {
     field: "autoTopicCreationOverride",
     path: Some("autoTopicCreation"),

@@ -50,7 +50,6 @@ const UNENFORCED: &[Unenforced] = &[
     Unenforced("offload_policies", None, "null", Nothing),
     Unenforced("offload_threshold", Some("offloadThreshold"), "-1", Nothing),
     Unenforced("offload_threshold_in_seconds", Some("offloadThresholdInSeconds"), "-1", Nothing),
-    Unenforced("is_allow_auto_update_schema", Some("isAllowAutoUpdateSchema"), "true", Nothing),
     // The forerunner of `schema_compatibility_strategy`. "Full" is the default of both.
     Unenforced("schema_auto_update_compatibility_strategy", Some("schemaAutoUpdateCompatibilityStrategy"), "null", If(|it| it == "Full")),
     // Hints for placement. Every namespace is spread over all the shards of the only cluster.

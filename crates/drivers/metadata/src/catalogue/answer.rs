@@ -37,6 +37,9 @@ async fn admit(store: &impl CatalogueStore, admission: Admission) -> Result<Answ
             }
             return Ok((None, is_partition));
         };
+        if policies.schemas_are_fixed {
+            schemas::check_nothing_is_added(store, topic, schema, *usage).await?;
+        }
         let version = schemas::admit(store, topic, schema, *usage, policies.compatibility()).await?;
         Ok::<_, Failure>((Some(version), is_partition))
     };

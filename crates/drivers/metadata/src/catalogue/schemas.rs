@@ -190,6 +190,22 @@ pub async fn remove(store: &impl CatalogueStore, topic: &str) -> Result<(), Fail
     }
 }
 
+/// Refuses a client whose schema [`admit`] would store.
+pub(super) async fn check_nothing_is_added(
+    store: &impl CatalogueStore,
+    topic: &str,
+    schema: &Schema,
+    usage: SchemaUse,
+) -> Result<(), Failure> {
+    let (summary, index) = (summarize(store, topic, schema).await?, Index::of_topic(store, topic).await?);
+    let is_new = match usage {
+        SchemaUse::Write => index.versions.find(summary.digest).is_none(),
+        SchemaUse::Read => index.versions.live().next().is_none(),
+    };
+    let reason = "its namespace lets only administrators add a schema (isAllowAutoUpdateSchema)";
+    if is_new { Err(unfit(topic, reason.into()).into()) } else { Ok(()) }
+}
+
 /// The version under which a client may use this schema. It is added if it is new and allowed.
 pub async fn admit(
     store: &impl CatalogueStore,
