@@ -7,3 +7,5 @@
 **Fix.** Rights are keyed by the catalogue's path. A deletion or a revocation covers the partitions, and a change through a partition's name needs the right on the whole.
 
 **Test.** `security/permissions`, and `a_right_on_a_topic_opens_only_that_topics_paths`.
+
+That case also showed that a forced deletion of a namespace failed if a topic had a grant: it took its own removal of that grant for somebody's change.

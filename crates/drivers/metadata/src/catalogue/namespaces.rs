@@ -127,7 +127,8 @@ pub async fn remove(store: &impl CatalogueStore, namespace: &str, asked: Revisio
         let revisions =
             read.reads.iter().map(|found| found.first().map_or(Revision::ABSENT, |item| item.revision));
         let guards: Vec<_> = keys.iter().cloned().zip(revisions).collect();
-        if guards.iter().any(|&(_, revision)| revision > asked) {
+        // The deletion of its topics rewrites its grants. An administrator's change of those rewrites its record too.
+        if guards.iter().any(|(key, revision)| *revision > asked && !key.starts_with(key::GRANTS)) {
             return Err(changed(namespace));
         }
         let was_recorded = guards.iter().any(|&(_, revision)| revision != Revision::ABSENT);
