@@ -25,6 +25,8 @@ Repeat with `PAIRS=1500 make cases CASES=schemas`.
 
 A version that is stored is recognised by its digest, and never checked again. A flaw in it does not keep a sound schema from following it.
 
+The check cannot tell a sound change from an unwanted one. For that a namespace can reserve new versions for administrators, by Pulsar's `isAllowAutoUpdateSchema`.
+
 ## What we guessed wrong
 
 - We took "decoders ignore a record's name" from one test of Python's client. That client overwrites the outermost name, and nothing else.

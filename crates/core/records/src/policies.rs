@@ -51,6 +51,8 @@ pub struct Policies {
     /// says no. Say no where a quick failover matters more than a cumulative ack that can lose a message; see
     /// `journal/bugs/java-skipped-messages-at-a-move.md`.
     pub skip_protection: Option<bool>,
+    // It keeps an unreviewed schema out of a shared topic. It is off by default because stock clients expect to add
+    // their own. Turn it on where a pipeline uploads schemas. See journal/schema-check.md.
     /// Whether only administrators add versions of a schema, and clients do not.
     pub schemas_are_fixed: bool,
 }
