@@ -15,6 +15,7 @@ use crate::sessions::{Absent, Dismissal, Lent, Sessions, Speaks, Wires};
 
 /// What reaches a [`Server`] whose first protocol has the frames `F`.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a frame is large too, and the lint cannot see the size of `F`")]
 pub enum ServerInput<F> {
     /// A client has connected.
     ClientOpened(ClientId),
