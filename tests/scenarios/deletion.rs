@@ -61,7 +61,11 @@ fn backlog(cluster: &Cluster, topic: &str) -> Value {
 fn begin_deletion(cluster: &Cluster, topic: &str) -> IntentId {
     cluster.with_etcd(async |etcd| {
         let (path, asked) = (format!("public/default/{topic}"), deletions::now(etcd).await.unwrap());
-        let Ok(Start::Begun(deletion)) = deletions::begin(etcd, &path, asked, true).await else { panic!() };
+        let Ok(Start::Begun(deletion)) =
+            deletions::begin(etcd, &path, asked, true, IntentId(rand::random())).await
+        else {
+            panic!()
+        };
         deletion.id
     })
 }
@@ -167,7 +171,7 @@ fn a_growth_that_is_repeated_gives_the_new_partitions_what_the_first_did_not() {
     // The subscription came after the first copy, and the broker died before the second.
     cluster.with_etcd(async |etcd| {
         let (path, asked) = ("public/default/orders", deletions::now(etcd).await.unwrap());
-        let growth = growths::begin(etcd, path, 2, asked).await.unwrap().unwrap();
+        let growth = growths::begin(etcd, path, 2, asked, IntentId(rand::random())).await.unwrap().unwrap();
         metadata::catalogue::topics::grow(etcd, path, 2, Some(growth.id)).await.unwrap();
     });
     cluster.produce("orders-partition-1", &["first"]);

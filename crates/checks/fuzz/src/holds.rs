@@ -5,6 +5,7 @@ use metadata::at_once;
 use metadata::catalogue::deletions::{self, Start};
 use pulsar::Input;
 use pulsar_wire::{Command, Frame, PROTOCOL_VERSION, Producer, Schema, SendMessage, Subscribe};
+use records::intents::IntentId;
 use records::{Change, Retention, TopicName};
 use topics::admin::{Outcome, Request, RequestId, Verb};
 
@@ -30,7 +31,8 @@ fn no_attach_gets_past_a_hold_even_if_it_was_admitted_before() {
         }
         let late = rig.take_answers();
         assert_eq!(late.len(), usize::from(is_admitted_before));
-        let begin = async { Ok(deletions::begin(&rig.meta, TOPIC, rig.meta.revision(), true).await) };
+        let begin =
+            async { Ok(deletions::begin(&rig.meta, TOPIC, rig.meta.revision(), true, IntentId(1)).await) };
         let Ok(Start::Begun(deletion)) = at_once(begin) else { panic!("the topic is listed") };
         let verb = Verb::Hold { deletion: deletion.id, force: true, subscription: None };
         let request = Request { topic: TopicName::parse(TOPIC).unwrap(), verb };

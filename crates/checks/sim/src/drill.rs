@@ -27,13 +27,15 @@ pub enum Drill {
     Separation(Separation),
     /// The limits change while an owner cannot hear of it.
     Lease,
+    /// One partitioned topic grows, is deleted and has its subscriptions changed, all at once.
+    Changes,
 }
 
 const fn within(millis: u64, fault: Fault) -> Drill {
     Drill::Failure(fault, Duration::from_millis(millis))
 }
 
-pub const DRILLS: [Drill; 15] = [
+pub const DRILLS: [Drill; 16] = [
     within(100, Fault::KillBroker),
     within(1_500, Fault::RetireBroker),
     within(2_500, Fault::PauseBroker),
@@ -46,6 +48,7 @@ pub const DRILLS: [Drill; 15] = [
     within(0, Fault::CutMetadata),
     Drill::Growth,
     Drill::Lease,
+    Drill::Changes,
     Drill::Separation(Separation::OneFromStorage),
     Drill::Separation(Separation::AllFromStorage),
     Drill::Separation(Separation::OneFromClients),
@@ -64,6 +67,7 @@ impl World {
             Drill::Failure(fault, deadline) => self.drill_failure(fault, deadline),
             Drill::Growth => self.drill_growth(),
             Drill::Lease => self.drill_lease(),
+            Drill::Changes => self.drill_changes(),
             Drill::Separation(separation) => self.drill_separation(separation),
         }
     }

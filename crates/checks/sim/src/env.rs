@@ -7,6 +7,7 @@ use strum::EnumIter;
 
 use crate::agenda::Agenda;
 use crate::aside::Look;
+use crate::changes;
 use crate::check::Checker;
 use crate::dice::Dice;
 use crate::fault::Act;
@@ -26,6 +27,7 @@ pub enum Event {
     Start(Host),
     /// The end of a broker's look at the others.
     Look(Box<Look>),
+    Change(Box<changes::Step>),
     Lease(Box<limits_lease::Step>),
     Question(Box<Question>),
     Answer(Box<Answer>),

@@ -101,6 +101,7 @@ impl World {
         }
         self.renew_budget();
         self.check_limits_in_force();
+        self.tend_changes();
         self.env.agenda.after(RENEW_EVERY, Event::Wake(METADATA));
     }
 

@@ -8,6 +8,7 @@
 mod agenda;
 mod aside;
 mod broker;
+mod changes;
 mod check;
 mod client;
 mod clock;

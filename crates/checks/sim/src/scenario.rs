@@ -134,6 +134,9 @@ impl Scenario {
     }
 
     fn into_drill(mut self, drill: Drill, dice: &mut Dice) -> Self {
+        if drill == Drill::Changes {
+            self.settings.shards = 4;
+        }
         if drill == Drill::Growth {
             self.settings.shards = 16;
             self.topics = topics(6 + STEADY_PRODUCERS.len());

@@ -8,6 +8,7 @@ use ledger::{ShardId, StorageState};
 use records::Retention;
 
 use crate::broker::Broker;
+use crate::changes::Changes;
 use crate::check::{Checker, Promise, Violation, ensure};
 use crate::client::Client;
 use crate::clock::START;
@@ -43,6 +44,7 @@ pub struct World {
     pub clients: Vec<Client>,
     pub workload: Workload,
     pub leases: Leases,
+    pub changes: Changes,
     pub limits_lease: LimitsLease,
     pub under_scrutiny: Vec<Scrutiny>,
     /// The shards of whose state the operator has given up a part.
@@ -73,6 +75,7 @@ impl World {
             paused: BTreeMap::new(),
             events: 0,
             leases: Leases::default(),
+            changes: Changes::default(),
             limits_lease: LimitsLease::default(),
             under_scrutiny: Vec::new(),
             salvaged: BTreeSet::new(),
@@ -123,6 +126,7 @@ impl World {
         self.outlive_a_rack();
         self.wind_down();
         self.demand("after healing", Self::unserved);
+        self.judge_changes();
 
         note!(self.env, "READ-BACK");
         for host in self.nodes() {
@@ -195,6 +199,7 @@ impl World {
             Event::Wake(address) => Some(address.host),
             Event::Answer(answer) => Some(answer.caller.address.host),
             Event::Lease(step) => step.addressee(),
+            Event::Change(step) => step.addressee(),
             Event::Look(look) => Some(Host::Broker(look.broker)),
             Event::Work(node, _) => Some(Host::Storage(*node)),
             _ => None,
@@ -219,6 +224,7 @@ impl World {
             },
             Event::Start(host) => self.start(host),
             Event::Lease(step) => self.on_lease_step(*step),
+            Event::Change(step) => self.on_change_step(*step),
             Event::Look(look) => self.end_look(*look),
             Event::Question(question) => {
                 if let Some(Rewritten { key, before, after }) = self.metadata.on_question(env, question) {

@@ -48,3 +48,30 @@ fn a_lease_that_outlasts_a_change_of_the_limits_is_caught() {
         );
     }
 }
+
+const CHANGE_SEEDS: u64 = 40;
+
+#[test]
+fn growths_and_deletions_leave_the_partitions_alike() {
+    for seed in 0..CHANGE_SEEDS {
+        assert_eq!(drill(Drill::Changes, seed, None), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_change_that_leaves_the_partitions_unlike_is_caught() {
+    use Bug::*;
+    let is_seen = |it: Violation| it.promise == Promise::RightAnswer && it.evidence.starts_with("partition");
+    std::thread::scope(|scope| {
+        for bug in [
+            ChangeIgnoresItsMark,
+            GrowthCopiesTooEarly,
+            GrowthCopiesTheDeleted,
+            GrowthTakesBackTheListed,
+            ForgetHalfDeleted,
+        ] {
+            let is_caught = move |seed| drill(Drill::Changes, seed, Some(bug)).is_some_and(is_seen);
+            scope.spawn(move || assert!((0..50 * CHANGE_SEEDS).any(is_caught), "{bug} escaped"));
+        }
+    });
+}

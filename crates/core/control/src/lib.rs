@@ -6,5 +6,6 @@
 #![warn(missing_docs)]
 
 pub mod aside;
+pub mod changes;
 pub mod deserted;
 pub mod lease;

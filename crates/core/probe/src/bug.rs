@@ -147,6 +147,21 @@ pub enum Bug {
     /// One seat of each shard is enough to say that the limits are current.
     #[strum(props(caught_by = "a_lease_that_outlasts_a_change_of_the_limits_is_caught"))]
     OneSeatSpeaksForEtcd,
+    /// A subscription is made however long its request was held up.
+    #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
+    ChangeIgnoresItsMark,
+    /// A growth copies the subscriptions only before it lists the new partitions.
+    #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
+    GrowthCopiesTooEarly,
+    /// A growth copies a subscription that has been deleted since it was listed.
+    #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
+    GrowthCopiesTheDeleted,
+    /// A growth takes back another's copies although that one has listed their partitions.
+    #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
+    GrowthTakesBackTheListed,
+    /// An abandoned deletion is forgotten although some partitions are left.
+    #[strum(props(caught_by = "a_change_that_leaves_the_partitions_unlike_is_caught"))]
+    ForgetHalfDeleted,
     /// A roll call is held only if an operator says that the metadata store was restored.
     RollCallOnlyIfDeclared,
     /// A swap is acknowledged in a Raft term that nobody has vouched for.

@@ -1,6 +1,9 @@
 //! What the catalogue records of a change that takes several steps, so that the change outlives the broker that began it.
 
+use ledger::{Revision, Versioned};
 use serde::{Deserialize, Serialize};
+
+use crate::TopicPath;
 
 /// Tells one deletion or growth from every other. It is drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,4 +31,70 @@ pub struct Growth {
     pub from: u32,
     /// How many partitions may exist at their owners, listed or not.
     pub to: u32,
+}
+
+/// What came of trying to begin a deletion.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Start {
+    /// It is recorded, and not decided.
+    Begun(Deletion),
+    /// Another is under way.
+    Preceded(Deletion),
+    /// The topic is no longer listed.
+    Gone,
+    /// The topic has been made, or has grown, since the deletion was asked for.
+    Newer,
+}
+
+/// What the author of such a change asks the catalogue about one topic. `metadata::catalogue::intents` carries it out.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// The store's revision.
+    Now,
+    /// How many partitions the topic has. It is refused if the topic is not listed.
+    Partitions,
+    /// Refused if the quota has no room for so many.
+    CheckGrowth(u32),
+    /// Records a growth to so many, of the topic that had this name at that revision. A new one gets that id.
+    BeginGrowth(u32, Revision, IntentId),
+    /// The growth that is recorded.
+    FindGrowth,
+    /// Lists so many partitions, if this growth is still recorded.
+    ListPartitions(u32, IntentId),
+    /// Records that so many are listed, and have every subscription.
+    FinishGrowth(u32, IntentId),
+    /// Records a deletion of the topic that had this name at that revision, and says whether it was listed then.
+    BeginDeletion(IntentId, Revision, bool),
+    /// Whether a deletion is recorded for the topic, or for the one that it is a partition of.
+    IsBeingDeleted,
+    /// This deletion, if it is still recorded.
+    FindDeletion(IntentId),
+    /// The same, after a rewriting that shows that its author is at work.
+    ShowLife(IntentId),
+    /// The same, once it is decided.
+    Decide(IntentId),
+    /// The same, once it notes these partitions as deleted.
+    NoteDeleted(IntentId, Vec<u32>),
+    /// Lets attaches in again, unless the deletion has been decided.
+    CallOff(IntentId),
+    /// Tells the brokers that the topic may come back with any number of partitions. Says whether it has any.
+    AnnounceDeletion(IntentId),
+    /// Forgets the topic and its deletion together.
+    Forget(IntentId),
+    /// Every deletion that is under way, of whichever topic.
+    AllDeletions,
+}
+
+/// What a [`Call`] returns.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each call says what it returns")]
+pub enum Reply {
+    Done(()),
+    Revision(Revision),
+    Count(u32),
+    Whether(bool),
+    Growth(Option<Growth>),
+    Start(Start),
+    Deletion(Option<Deletion>),
+    Deletions(Vec<(TopicPath, Versioned<Deletion>)>),
 }

@@ -8,8 +8,9 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use ledger::{BrokerRecord, Revision};
-use metadata::catalogue::{Pass, Service, Share, Work, deletions};
+use control::changes::AT_ONCE;
+use ledger::BrokerRecord;
+use metadata::catalogue::{Pass, Service, Share, Work};
 use serde_json::Value;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
@@ -18,9 +19,6 @@ use topics::admin::{Outcome, Request};
 use crate::caller::{Caller, Pauses};
 use crate::failure::Failure;
 use crate::path::Names;
-
-/// How many of a topic's partitions, or of a namespace's topics, one request works on at a time.
-pub const AT_ONCE: usize = 16;
 
 /// The broker that serves the API.
 pub trait Broker: Send + Sync + 'static {
@@ -114,12 +112,6 @@ impl Api {
     /// For work that goes on without its caller, because it touches only what it has noted while that waited.
     pub(crate) fn to_the_end(&self) -> Self {
         Self { store: self.store.until(|| false), ..self.clone() }
-    }
-
-    /// A revision of the catalogue from before the caller could have given up.
-    pub(crate) async fn asked_at(&self) -> Result<Revision, Failure> {
-        let now = deletions::now(&self.store).await?;
-        self.check_caller().await.and(Ok(now))
     }
 }
 

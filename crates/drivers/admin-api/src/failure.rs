@@ -5,8 +5,8 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use control::changes::{self, Kind};
 use metadata::catalogue;
-use records::catalogue::Refusal;
 use serde_json::{Value, json};
 
 /// How much of the caller's own text an error repeats.
@@ -76,11 +76,28 @@ impl From<catalogue::Failure> for Failure {
     fn from(failure: catalogue::Failure) -> Self {
         match failure {
             catalogue::Failure::Store(error) => error.into(),
-            catalogue::Failure::Refused(Refusal::NotFound(reason)) => Self::missing(reason),
-            catalogue::Failure::Refused(Refusal::OverLimit(reason)) => Self::refused(reason),
-            catalogue::Failure::Refused(Refusal::NotNow(reason)) => Self::unavailable(reason),
-            catalogue::Failure::Refused(conflict) => Self::conflict(conflict),
+            catalogue::Failure::Refused(refusal) => changes::Failure::from(refusal).into(),
         }
+    }
+}
+
+impl From<changes::Failure> for Failure {
+    fn from(changes::Failure { kind, reason }: changes::Failure) -> Self {
+        match kind {
+            Kind::Missing => Self::missing(reason),
+            Kind::Conflict => Self::conflict(reason),
+            Kind::Refused => Self::refused(reason),
+            Kind::OutOfRange => Self::new(StatusCode::UNPROCESSABLE_ENTITY, reason),
+            Kind::Postponed | Kind::Unavailable => Self::unavailable(reason),
+        }
+    }
+}
+
+/// For the calls that a change makes. Of those, only an owner refuses.
+impl From<Failure> for changes::Failure {
+    fn from(Failure { status, reason }: Failure) -> Self {
+        if status == StatusCode::PRECONDITION_FAILED { Kind::Refused } else { Kind::Unavailable }
+            .because(reason)
     }
 }
 

@@ -10,9 +10,7 @@ mod change;
 mod cluster;
 mod decoded;
 mod deduplication;
-mod deletion;
 mod failure;
-mod growth;
 mod handshake;
 mod input;
 mod listing;
@@ -30,8 +28,8 @@ mod schemas;
 mod skip;
 mod stats;
 mod subscriptions;
+mod surroundings;
 mod topics;
-mod unfinished;
 
 use std::sync::Arc;
 
@@ -81,7 +79,11 @@ pub fn router(broker: Arc<dyn Broker>) -> Router {
 
 /// What the API does between requests. It must run on the same thread as the routes, and never ends.
 pub async fn attend(broker: Arc<dyn Broker>) {
-    tokio::join!(broker.pauses().watch(), unfinished::attend(&*broker), skip::forget_old_notes(&*broker));
+    tokio::join!(
+        broker.pauses().watch(),
+        surroundings::end_abandoned_deletions(&*broker),
+        skip::forget_old_notes(&*broker)
+    );
 }
 
 async fn unsupported(method: Method, uri: Uri) -> Failure {

@@ -3,6 +3,7 @@
 use ::topics::admin::Verb;
 use axum::Json;
 use axum::response::Response;
+use control::changes::{Author, deletion};
 use ledger::Revision;
 use metadata::catalogue::listing::TopicPages;
 use metadata::catalogue::namespaces;
@@ -17,9 +18,9 @@ use crate::input::{Body, Query};
 use crate::listing::{self, Listed};
 use crate::owner::for_each;
 use crate::path::{NAMESPACE, Names};
+use crate::policies;
 use crate::route::{Routes, get, post, put};
 use crate::topics::Force;
-use crate::{deletion, policies};
 
 /// Topics with more partitions than this are deleted one at a time.
 const WIDE_PARTITIONS: u32 = 256;
@@ -71,7 +72,7 @@ pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> 
         // A topic that is newer stays, and so then does the namespace.
         let empty = |(path, _): (records::TopicPath, u32)| async move {
             let topic = TopicName::from_path(&path).map_err(Failure::refused)?;
-            Ok(match deletion::empty(api, &topic, true, asked, true).await? {
+            Ok(match deletion::empty(Author(api), &topic, true, asked, true).await? {
                 deletion::Emptied::By(id) => Some((path, id)),
                 deletion::Emptied::Gone | deletion::Emptied::Newer => None,
             })
@@ -85,7 +86,7 @@ pub async fn remove_with_topics(api: &Api, namespace: &str, asked: Revision) -> 
                 emptied.push(empty(topic).await?);
             }
             let emptied: Vec<_> = emptied.into_iter().flatten().collect();
-            deletion::forget(&*api.broker, &api.store, &emptied, api.broker.patience()).await?;
+            deletion::forget(Author(api), &emptied).await?;
         }
     }
     Ok(namespaces::remove(&api.store, namespace, asked).await?)

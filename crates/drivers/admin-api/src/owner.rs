@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ::topics::admin::{Bookmark, Location, Outcome, Relayed, Request, TopicReport, Verb};
 use axum::http::{HeaderValue, StatusCode, header};
-use futures_util::{TryStreamExt, stream};
-use metadata::catalogue::topics;
+use control::changes;
+pub use control::changes::{QUESTION_PATIENCE, RETRY};
 use records::TopicName;
 use records::partitions::PARTITIONS_MAX;
 use serde::de::DeserializeOwned;
@@ -17,16 +17,13 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use transport::call::{self, Error};
 
-use crate::api::{AT_ONCE, Api, Broker};
+use crate::api::{Api, Broker};
 use crate::failure::Failure;
 use crate::input::Body;
 use crate::path::{Names, escape};
 
-/// A question can be asked again. So it need not wait for a frozen owner, whose successor is soon ready.
-pub const QUESTION_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a deletion without force waits to see whether clients return. It outlasts what an unload allows them.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(10);
-pub const RETRY: Duration = Duration::from_millis(25);
 /// The largest answer that is read from another broker.
 const FORWARDED_BYTES_MAX: usize = 32 << 20;
 /// What a producer, a consumer, a subscription or a ledger takes in a report and in its JSON, apart from its text.
@@ -121,32 +118,6 @@ impl Api {
         .await
     }
 
-    /// A topic that no client has used yet has an empty report.
-    pub async fn inspect(&self, topic: &TopicName, barrier: bool) -> Result<TopicReport, Failure> {
-        Ok(match self.ask(topic, Verb::Inspect { barrier }).await? {
-            Outcome::Report(report) => *report,
-            Outcome::Done
-            | Outcome::Entry(..)
-            | Outcome::NoEntry
-            | Outcome::LastId(_)
-            | Outcome::At(_)
-            | Outcome::UnusedTopic
-            | Outcome::NoSubscription
-            | Outcome::SubscriptionExists
-            | Outcome::Refused(_)
-            | Outcome::NotNow
-            | Outcome::Mark(_)
-            | Outcome::Changed
-            | Outcome::ClientsAwaited
-            | Outcome::Interrupted => TopicReport::default(),
-        })
-    }
-
-    /// An existing topic's partitions, or itself if it has none.
-    pub async fn members(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
-        members_of(topic, topics::partitions(&self.store, &topic.path(), false).await?)
-    }
-
     /// The topic that an existing one is a partition of, or else itself.
     pub async fn whole_of(&self, topic: &TopicName) -> Result<TopicName, Failure> {
         self.members(topic).await?;
@@ -156,14 +127,6 @@ impl Api {
             Ok(_) | Err(Failure { status: StatusCode::NOT_FOUND, .. }) => Ok(topic.clone()),
             Err(failure) => Err(failure),
         }
-    }
-
-    /// Fails unless the topic is partitioned.
-    pub async fn partitions(&self, topic: &TopicName) -> Result<Vec<TopicName>, Failure> {
-        let members = self.members(topic).await?;
-        (members[0] != *topic)
-            .then_some(members)
-            .ok_or_else(|| Failure::missing(format!("{topic} is not partitioned")))
     }
 
     /// Fails unless this is an existing plain topic, or one partition.
@@ -304,30 +267,16 @@ pub fn without_chain(report: &mut TopicReport) {
     report.ledgers.extend(whole);
 }
 
-/// Does a few at a time, and stops at the first failure. The results are in the items' order.
-/// A future takes kilobytes, so none is made before it can run.
-pub async fn for_each<I: IntoIterator, T, F: Future<Output = Result<T, Failure>>>(
+/// [`changes::for_each`], for work that fails as a request does.
+pub fn for_each<I: IntoIterator, T, F: Future<Output = Result<T, Failure>>>(
     items: I,
-    mut work: impl FnMut(I::Item) -> F,
-) -> Result<Vec<T>, Failure> {
-    let mut running = stream::FuturesOrdered::new();
-    let mut results = Vec::new();
-    for item in items {
-        if running.len() == AT_ONCE {
-            results.extend(running.try_next().await?);
-        }
-        running.push_back(work(item));
-    }
-    while let Some(result) = running.try_next().await? {
-        results.push(result);
-    }
-    Ok(results)
+    work: impl FnMut(I::Item) -> F,
+) -> impl Future<Output = Result<Vec<T>, Failure>> {
+    changes::for_each(items, work)
 }
 
 pub fn members_of(topic: &TopicName, partitions: u32) -> Result<Vec<TopicName>, Failure> {
-    records::partitions::members(&topic.path(), partitions)
-        .map(|path| TopicName::from_path(&path).map_err(Failure::refused))
-        .collect()
+    Ok(changes::members_of(topic, partitions)?)
 }
 
 /// The other end of [`Api::forward`]. It passes nothing on, so stale views cannot make a loop.

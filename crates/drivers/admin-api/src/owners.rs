@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use ::topics::admin::{Location, Outcome, Verb};
 use axum::routing::MethodFilter;
+use control::changes::AT_ONCE;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use metadata::catalogue::Work;
@@ -13,7 +14,7 @@ use records::TopicName;
 use serde_json::Value;
 use tokio::sync::Semaphore;
 
-use crate::api::{AT_ONCE, Api, Broker};
+use crate::api::{Api, Broker};
 use crate::failure::Failure;
 use crate::input::Body;
 use crate::owner::{ask_lane, call_owner, for_each, is_harmless_twice};

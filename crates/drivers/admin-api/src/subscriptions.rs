@@ -7,6 +7,7 @@ use ::topics::admin::{Outcome, TopicReport, Verb};
 use ::topics::{MessageId, NAME_BYTES_MAX};
 use axum::Json;
 use axum::http::StatusCode;
+use control::changes::{Author, deletion};
 use ledger::WallTime;
 use metadata::catalogue::topics;
 use records::TopicName;
@@ -15,7 +16,6 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::api::{Answer, Api, DONE, Done};
-use crate::deletion;
 use crate::failure::Failure;
 use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC};
@@ -181,7 +181,7 @@ async fn set_properties(api: Api, names: Names, Body(properties): Body<Option<Pr
 
 async fn delete(api: Api, names: Names, Query(Force { force }): Query<Force>) -> Done {
     let name = names.get("subscription")?;
-    conclude(&names, &deletion::unsubscribe(&api, &names.topic, name, force).await?)
+    conclude(&names, &deletion::unsubscribe(Author(&api.to_the_end()), &names.topic, name, force).await?)
 }
 
 async fn skip_all(api: Api, names: Names) -> Done {

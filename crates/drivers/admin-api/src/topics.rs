@@ -5,6 +5,8 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::MethodFilter;
+use control::changes::deletion::{delete_partitioned, delete_plain};
+use control::changes::{Author, growth};
 use metadata::catalogue::Work;
 use metadata::catalogue::{namespaces, topics};
 use pulsar_wire::TopicsMode;
@@ -15,14 +17,13 @@ use serde_json::{Value, json};
 use transport::credentials;
 
 use crate::api::{Answer, Api, DONE, Done, Reading, if_set};
-use crate::deletion::{delete_partitioned, delete_plain};
 use crate::failure::Failure;
 use crate::input::{self, Body, Lenient, Query};
 use crate::listing::{self, Listed};
 use crate::path::{Names, TOPIC};
 use crate::retention::View;
 use crate::route::{Methods, Routes, get, lookup, post, put};
-use crate::{growth, owner, stats};
+use crate::{owner, stats};
 
 pub fn routes() -> Routes {
     let at = |rest: &str| format!("{TOPIC}/{rest}");
@@ -172,7 +173,8 @@ async fn partitions(api: Api, names: Names, Query(Creation { may_create }): Quer
 }
 
 async fn grow(api: Api, names: Names, Body(Lenient(partitions)): Body<Lenient<u32>>) -> Done {
-    growth::grow(&api, &names.topic, partitions).await
+    growth::grow(Author(&api.to_the_end()), &names.topic, partitions).await?;
+    DONE
 }
 
 /// A partition has no record of its own, so none can be missing.
@@ -230,9 +232,11 @@ impl Deletion {
 }
 
 async fn remove(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
-    delete_plain(&api, &names.topic, deletion.is_forced()?).await
+    delete_plain(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?).await?;
+    DONE
 }
 
 async fn remove_partitioned(api: Api, names: Names, Query(deletion): Query<Deletion>) -> Done {
-    delete_partitioned(&api, &names.topic, deletion.is_forced()?).await
+    delete_partitioned(Author(&api.to_the_end()), &names.topic, deletion.is_forced()?).await?;
+    DONE
 }

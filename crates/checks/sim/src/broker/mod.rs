@@ -17,6 +17,7 @@ use topics::admin;
 use self::process::Process;
 use self::thread::Thread;
 use self::wiring::Wiring;
+use crate::changes;
 use crate::check::violated;
 use crate::clock::Clock;
 use crate::dice::Dice;
@@ -178,12 +179,24 @@ impl Broker {
     }
 
     pub fn administer(&mut self, env: &mut Env, request: admin::Request, shards: u32) -> Option<()> {
+        self.record.as_ref()?;
+        let id = admin::RequestId(self.dice.any());
+        env.checker.on_admin_request(id, &request);
+        self.ask_lane(env, id, request, shards)
+    }
+
+    /// `None` unless the broker runs.
+    pub fn ask_lane(
+        &mut self,
+        env: &mut Env,
+        id: admin::RequestId,
+        request: admin::Request,
+        shards: u32,
+    ) -> Option<()> {
         let index = usize::from(
             ShardId::of_topic(&request.topic.to_string(), shards).lane(self.record.as_ref()?.lanes),
         );
-        let id = admin::RequestId(self.dice.any());
         note!(env, "{} is asked {id:?}: {request:?}", self.host);
-        env.checker.on_admin_request(id, &request);
         self.threads[index].handle(
             env,
             self.clock.read(env.now()),
@@ -230,7 +243,12 @@ impl Broker {
         }
         for (id, outcome) in thread.server.lane.admin_outcomes() {
             note!(env, "{} answers {id:?}: {outcome:?}", self.host);
-            env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
+            if changes::Step::claims(id) {
+                env.agenda
+                    .after(Duration::ZERO, Event::Change(Box::new(changes::Step::Outcome(id, outcome))));
+            } else {
+                env.checker.on_admin_outcome(thread.wiring.incarnation, id, &outcome);
+            }
         }
         if let Some(fatal) =
             thread.server.lane.fatal().filter(|_| !env.checker.predates_restore(thread.wiring.incarnation))

@@ -86,6 +86,8 @@ pub enum Fault {
     RivalRecoveries,
     /// An operator sets the limits again, and waits until that is in force.
     ChangeLimits,
+    /// An operator grows or deletes a partitioned topic, or changes its subscriptions.
+    ChangeTopic,
 }
 
 /// A fault hits the broker or the storage node, whichever suits it.
@@ -302,6 +304,7 @@ impl World {
             Fault::RestoreMetadata => self.back_up_metadata(),
             Fault::SpoilDisksInTurn => self.spoil_in_turn(node)?,
             Fault::ChangeLimits => self.change_limits()?,
+            Fault::ChangeTopic => self.change_topic(broker)?,
             Fault::Meddle => self.meddle(broker)?,
             Fault::DeleteTopic => self.delete_topic(broker)?,
             Fault::StrandOwner => self.strand_owner()?,

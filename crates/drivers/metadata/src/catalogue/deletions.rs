@@ -5,6 +5,7 @@
 
 use ledger::{Revision, Versioned};
 use records::TopicPath;
+pub use records::intents::Start;
 use records::intents::{Deletion, Growth, IntentId};
 use records::partitions::partition_of;
 
@@ -12,19 +13,6 @@ use super::listing::Pages;
 use super::{CatalogueStore, Failure};
 use crate::kv::{Op, Store, Txn, revision_of};
 use crate::{key, limits};
-
-/// What came of trying to begin one.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Start {
-    /// It is recorded, and not decided.
-    Begun(Deletion),
-    /// Another is under way.
-    Preceded(Deletion),
-    /// The topic is no longer listed.
-    Gone,
-    /// The topic has been made, or has grown, since the deletion was asked for.
-    Newer,
-}
 
 /// The store's revision, for a request that must leave alone whatever is made from now on.
 pub async fn now(store: &impl Store) -> Result<Revision, Failure> {
@@ -38,6 +26,7 @@ pub async fn begin(
     topic: &str,
     asked: Revision,
     was_listed: bool,
+    id: IntentId,
 ) -> Result<Start, Failure> {
     loop {
         let keys = [key::topic(topic), key::growth(topic), key::deletion(topic)];
@@ -54,8 +43,7 @@ pub async fn begin(
             return Ok(Start::Gone);
         }
         let partitions = partitions.max(growth.as_ref().map_or(0, |growth| growth.value.to));
-        let deletion =
-            Deletion { id: IntentId(rand::random()), partitions, is_decided: false, done: Vec::new() };
+        let deletion = Deletion { id, partitions, is_decided: false, done: Vec::new() };
         let txn = Txn::of([Op::put(key::deletion(topic), &deletion)])
             .guarded(key::deletion(topic), Revision::ABSENT)
             .guarded(key::growth(topic), revision_of(&growth))

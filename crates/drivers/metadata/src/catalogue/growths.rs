@@ -19,6 +19,7 @@ pub async fn begin(
     topic: &str,
     partitions: u32,
     asked: Revision,
+    id: IntentId,
 ) -> Result<Option<Growth>, Failure> {
     loop {
         let keys = [key::topic(topic), key::growth(topic), key::deletion(topic)];
@@ -30,7 +31,7 @@ pub async fn begin(
             return Err(being_deleted(topic));
         }
         let before = read.record::<Growth>(1)?;
-        let fresh = Growth { id: IntentId(rand::random()), from: record.value, to: partitions };
+        let fresh = Growth { id, from: record.value, to: partitions };
         let growth =
             before.as_ref().map_or(fresh, |it| Growth { to: it.value.to.max(partitions), ..it.value });
         let mut writes = vec![Op::put(key::growth(topic), &growth)];

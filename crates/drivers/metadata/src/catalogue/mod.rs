@@ -11,6 +11,7 @@ pub mod deletions;
 mod failure;
 pub mod grants;
 pub mod growths;
+pub mod intents;
 pub mod listing;
 pub mod namespaces;
 pub mod quota;

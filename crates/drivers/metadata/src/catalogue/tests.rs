@@ -2,6 +2,7 @@ use std::cell::Cell;
 
 use ledger::{ClusterId, ClusterSettings, Replication};
 use records::catalogue::{Admission, Answer, Question, Refusal, SchemaUse, Selection, TopicList};
+use records::intents::IntentId;
 use records::quota::Amounts;
 use records::{Compatibility, LimitKinds, Schema};
 use serde_json::{Value, json};
@@ -110,14 +111,17 @@ async fn lanes_hear_of_a_growth_or_lose_their_lease_before_the_count_rises() {
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let (before, now) = (limits::changed(&store).await.unwrap(), deletions::now(&store).await.unwrap());
-    let growth = growths::begin(&store, TOPIC, 3, now).await.unwrap().unwrap();
+    let growth = growths::begin(&store, TOPIC, 3, now, IntentId(rand::random())).await.unwrap().unwrap();
     assert!(limits::changed(&store).await.unwrap() > before);
     assert_eq!(growing(&store).await, Some(3));
     topics::grow(&store, TOPIC, 3, Some(growth.id)).await.unwrap();
     growths::finish(&store, TOPIC, growth.id, 3).await.unwrap();
     assert_eq!(growing(&store).await, None);
 
-    growths::begin(&store, TOPIC, 4, deletions::now(&store).await.unwrap()).await.unwrap().unwrap();
+    growths::begin(&store, TOPIC, 4, deletions::now(&store).await.unwrap(), IntentId(rand::random()))
+        .await
+        .unwrap()
+        .unwrap();
     topics::remove(&store, TOPIC, None).await.unwrap();
     assert_eq!(growing(&store).await, None);
 }
@@ -127,8 +131,10 @@ async fn lanes_hear_of_a_partitioned_topics_deletion_or_lose_their_lease_before_
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let now = deletions::now(&store).await.unwrap();
-    let growth = growths::begin(&store, TOPIC, 3, now).await.unwrap().unwrap();
-    let deletions::Start::Begun(deletion) = deletions::begin(&store, TOPIC, now, true).await.unwrap() else {
+    let growth = growths::begin(&store, TOPIC, 3, now, IntentId(rand::random())).await.unwrap().unwrap();
+    let deletions::Start::Begun(deletion) =
+        deletions::begin(&store, TOPIC, now, true, IntentId(rand::random())).await.unwrap()
+    else {
         panic!()
     };
     let before = limits::changed(&store).await.unwrap();
@@ -305,7 +311,9 @@ async fn an_attach_makes_no_plain_topic_where_the_namespace_asks_for_partitions(
 }
 
 async fn begin_deletion(store: &MemoryStore) -> records::intents::Deletion {
-    let start = deletions::begin(store, TOPIC, deletions::now(store).await.unwrap(), true).await;
+    let start =
+        deletions::begin(store, TOPIC, deletions::now(store).await.unwrap(), true, IntentId(rand::random()))
+            .await;
     let Ok(deletions::Start::Begun(deletion)) = start else { panic!("{start:?}") };
     deletion
 }
@@ -324,11 +332,17 @@ async fn a_deletion_keeps_the_name_until_it_ends_and_never_takes_a_successor() {
     deletions::update(&store, TOPIC, id, |it| it.is_decided = true).await.unwrap();
     deletions::call_off(&store, TOPIC, id).await.unwrap();
     topics::remove(&store, TOPIC, Some(id)).await.unwrap();
-    assert_eq!(deletions::begin(&store, TOPIC, asked, true).await, Ok(deletions::Start::Gone));
+    assert_eq!(
+        deletions::begin(&store, TOPIC, asked, true, IntentId(rand::random())).await,
+        Ok(deletions::Start::Gone)
+    );
 
     topics::create(&store, TOPIC, 0).await.unwrap();
     topics::remove(&store, TOPIC, Some(id)).await.unwrap();
-    assert_eq!(deletions::begin(&store, TOPIC, asked, true).await, Ok(deletions::Start::Newer));
+    assert_eq!(
+        deletions::begin(&store, TOPIC, asked, true, IntentId(rand::random())).await,
+        Ok(deletions::Start::Newer)
+    );
     assert_eq!(listed(&store, "harbor/east").await, [TOPIC]);
 }
 
@@ -337,7 +351,10 @@ async fn a_deletion_covers_the_partitions_of_an_unfinished_growth_and_ends_it() 
     let store = store();
     topics::create(&store, TOPIC, 2).await.unwrap();
     let growth =
-        growths::begin(&store, TOPIC, 8, deletions::now(&store).await.unwrap()).await.unwrap().unwrap();
+        growths::begin(&store, TOPIC, 8, deletions::now(&store).await.unwrap(), IntentId(rand::random()))
+            .await
+            .unwrap()
+            .unwrap();
     let deletion = begin_deletion(&store).await;
     assert_eq!(deletion.partitions, 8);
     topics::remove(&store, TOPIC, Some(deletion.id)).await.unwrap();

@@ -1,0 +1,224 @@
+//! Giving a topic more partitions.
+//!
+//! The new ones get the subscriptions of the first before any producer can learn of them, so that no subscription misses
+//! their first messages. They get them again once they are listed, for the subscriptions that were made meanwhile. Just
+//! before that the first partition is told of them, and has them keep a bookmark for each subscription that comes later.
+//!
+//! Growths may overlap, as when a caller repeats a slow one. One may take back the other's copies only while those are not
+//! listed, and whoever lists them first voids every such request that is still on its way, and then looks at each partition.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use probe::Bug;
+use records::TopicName;
+use records::intents::{Call, Growth};
+use records::partitions::PARTITIONS_MAX;
+use smol_str::SmolStr;
+use topics::MessageId;
+use topics::admin::{Outcome, TopicReport, Verb};
+
+use super::at_once::{AT_ONCE, for_each};
+use super::author::{Author, members_of};
+use super::failure::{Failure, Kind};
+
+/// How often the subscriptions are copied before the partitions are listed, if new ones keep coming.
+const COPIES_MAX: usize = 3;
+
+/// Gives a topic so many partitions, or finishes a growth that was interrupted.
+pub async fn grow(author: Author<'_>, topic: &TopicName, partitions: u32) -> Result<(), Failure> {
+    let (path, wait) = (&*topic.path(), author.wait());
+    let growth = loop {
+        let asked = author.asked_at().await?;
+        let before = author.partitions(topic).await?.len();
+        if !(before..=PARTITIONS_MAX as usize).contains(&(partitions as usize)) {
+            let reason = format!("{topic} can have from {before} to {PARTITIONS_MAX} partitions");
+            return Err(Kind::OutOfRange.because(reason));
+        }
+        author.call::<()>(path, Call::CheckGrowth(partitions)).await?;
+        let begin = Call::BeginGrowth(partitions, asked, author.0.fresh_id());
+        match author.after_deletion(topic, || author.call::<Option<Growth>>(path, begin.clone())).await? {
+            Some(growth) => break growth,
+            None => wait.for_others(topic).await?,
+        }
+    };
+    let members = members_of(topic, partitions)?;
+    let added = members.get(growth.from as usize..).unwrap_or_default();
+    if !added.is_empty() {
+        author.0.await_heard(topic.namespace()).await?;
+    }
+    let mut heirs = Heirs { author, topic, growth, first: &members[0], added, copied: BTreeSet::new() };
+    let outcome = async {
+        // This makes them at their owners. A bookmark must not, or it could bring a deleted topic back.
+        let unacked_max = author.inspect(heirs.first, true).await?.unacked_max;
+        author.change_if(added, &Verb::LimitUnacked(unacked_max), || heirs.is_wanted()).await?;
+        while !heirs.disinherit().await? {}
+        for _ in 0..COPIES_MAX {
+            if !heirs.inherit(false).await? {
+                break;
+            }
+        }
+        author
+            .after_deletion(topic, || author.call::<()>(path, Call::ListPartitions(partitions, growth.id)))
+            .await?;
+        if !added.is_empty() {
+            author
+                .change_if(&members[..1], &Verb::NoteGrowth(growth.from..partitions), || heirs.is_wanted())
+                .await?;
+        }
+        if !probe::planted(Bug::GrowthCopiesTooEarly) {
+            heirs.inherit(true).await?;
+        }
+        heirs.is_wanted().await?;
+        author.call::<()>(path, Call::FinishGrowth(partitions, growth.id)).await
+    };
+    match outcome.await {
+        // Another growth has overtaken this one, and done its work.
+        Err(Failure { kind: Kind::Conflict, .. })
+            if author.call::<Option<Growth>>(path, Call::FindGrowth).await?.is_none()
+                && author.partitions(topic).await?.len() == partitions as usize =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// The new partitions, and what they have been given.
+struct Heirs<'a> {
+    author: Author<'a>,
+    topic: &'a TopicName,
+    growth: Growth,
+    first: &'a TopicName,
+    added: &'a [TopicName],
+    copied: BTreeSet<SmolStr>,
+}
+
+impl Heirs<'_> {
+    /// Takes back what an earlier attempt has copied to those that are not listed, since no deletion has reached them.
+    /// One with messages is spared: it is a partition that a restore has forgotten. Returns false if another growth has listed
+    /// some meanwhile, so that it must begin again.
+    async fn disinherit(&self) -> Result<bool, Failure> {
+        let count = self.author.partitions(self.topic).await?.len();
+        let listed = count.saturating_sub(self.growth.from as usize);
+        let unlisted = self.added.get(listed..).unwrap_or_default();
+        let copies = for_each(unlisted, |heir| async move {
+            let report = self.author.inspect(heir, true).await?;
+            let copies =
+                report.subscriptions.into_iter().filter(|each| each.durable && report.ledgers.is_empty());
+            Ok::<_, Failure>(copies.map(|each| each.name).collect::<Vec<_>>())
+        });
+        let mut holders = BTreeMap::<SmolStr, Vec<TopicName>>::new();
+        for (heir, names) in unlisted.iter().zip(copies.await?) {
+            for name in names {
+                holders.entry(name).or_default().push(heir.clone());
+            }
+        }
+        let are_unlisted = || async {
+            Ok(self.author.partitions(self.topic).await?.len() == count
+                || probe::planted(Bug::GrowthTakesBackTheListed))
+        };
+        for (name, heirs) in holders {
+            if !self.remove(name, &heirs, are_unlisted).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Spares a subscription that has consumers. Returns false if it has stopped because something no longer `holds`.
+    async fn remove<F: Future<Output = Result<bool, Failure>>>(
+        &self,
+        name: SmolStr,
+        heirs: &[TopicName],
+        holds: impl Fn() -> F,
+    ) -> Result<bool, Failure> {
+        match self.change_while(heirs, &Verb::Unsubscribe { name, force: false }, holds).await {
+            Err(Failure { kind: Kind::Refused, .. }) => Ok(true),
+            outcome => outcome,
+        }
+    }
+
+    /// Changes the heirs only as they were while something `holds`. Returns false if that has ended first.
+    async fn change_while<F: Future<Output = Result<bool, Failure>>>(
+        &self,
+        heirs: &[TopicName],
+        verb: &Verb,
+        holds: impl Fn() -> F,
+    ) -> Result<bool, Failure> {
+        let has_ended = AtomicBool::new(false);
+        let is_wanted = || async {
+            let is_wanted = self.is_wanted().await?;
+            if is_wanted && !holds().await? {
+                has_ended.store(true, Ordering::Relaxed);
+                return Err(Kind::Conflict.because("it is no longer wanted"));
+            }
+            Ok(is_wanted)
+        };
+        match self.author.change_if(heirs, verb, is_wanted).await {
+            Err(_) if has_ended.load(Ordering::Relaxed) => Ok(false),
+            outcome => outcome.and(Ok(true)),
+        }
+    }
+
+    /// Copies what they lack. Returns whether there was any subscription among that. Once they `are_listed`, nothing follows
+    /// that could mend a mistake.
+    async fn inherit(&mut self, are_listed: bool) -> Result<bool, Failure> {
+        let TopicReport { mut subscriptions, unacked_max, .. } =
+            self.author.inspect(self.first, true).await?;
+        // Setting the limit voids every earlier mark.
+        if unacked_max.is_some() || are_listed {
+            self.author.change_if(self.added, &Verb::LimitUnacked(unacked_max), || self.is_wanted()).await?;
+        }
+        subscriptions.retain(|each| each.durable);
+        let names: BTreeSet<_> = subscriptions.iter().map(|each| each.name.clone()).collect();
+        for name in self.copied.difference(&names) {
+            // It was deleted while it was being copied.
+            self.remove(name.clone(), self.added, || async { Ok(true) }).await?;
+        }
+        if are_listed && !self.copied.is_empty() {
+            // One that was copied may have been deleted since and made anew on the old partitions alone, or taken back.
+            for heirs in self.added.chunks(AT_ONCE) {
+                for report in for_each(heirs, |heir| self.author.inspect(heir, true)).await? {
+                    self.copied =
+                        &self.copied & &report.subscriptions.into_iter().map(|each| each.name).collect();
+                }
+            }
+        }
+        subscriptions.retain(|each| !self.copied.contains(&each.name));
+        let has_news = !subscriptions.is_empty();
+        for each in subscriptions {
+            let name = &each.name;
+            // A copy that came after the subscription's deletion would bring it back.
+            let is_kept = || async {
+                let outcome =
+                    self.author.0.ask(self.first, Verb::PeekUnacked { name: name.clone(), nth: 0 }).await?;
+                Ok(!matches!(outcome, Outcome::NoSubscription | Outcome::UnusedTopic)
+                    || probe::planted(Bug::GrowthCopiesTheDeleted))
+            };
+            let verb = Verb::Subscribe {
+                name: name.clone(),
+                start: MessageId::EARLIEST,
+                properties: each.properties,
+            };
+            self.change_while(self.added, &verb, is_kept).await?;
+        }
+        self.copied = names;
+        Ok(has_news)
+    }
+
+    async fn is_wanted(&self) -> Result<bool, Failure> {
+        let path = &*self.topic.path();
+        let must_wait = self.author.call::<bool>(path, Call::IsBeingDeleted).await?;
+        if self
+            .author
+            .call::<Option<Growth>>(path, Call::FindGrowth)
+            .await?
+            .is_none_or(|found| found.id != self.growth.id)
+        {
+            let reason = format!("another request has deleted or grown {} meanwhile", self.topic);
+            return Err(Kind::Conflict.because(reason));
+        }
+        Ok(!must_wait)
+    }
+}

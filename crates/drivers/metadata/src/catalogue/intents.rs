@@ -1,0 +1,41 @@
+//! Carrying out what the author of a deletion or a growth asks of the catalogue.
+
+use records::intents::{Call, Deletion, Reply};
+
+use super::{CatalogueStore, Failure, deletions, growths, topics};
+
+/// Makes one call about `topic`.
+pub async fn carry_out(store: &impl CatalogueStore, topic: &str, call: Call) -> Result<Reply, Failure> {
+    Ok(match call {
+        Call::Now => Reply::Revision(deletions::now(store).await?),
+        Call::Partitions => Reply::Count(topics::partitions(store, topic, false).await?),
+        Call::CheckGrowth(to) => Reply::Done(topics::check_growth(store, topic, to).await?),
+        Call::BeginGrowth(to, asked, id) => Reply::Growth(growths::begin(store, topic, to, asked, id).await?),
+        Call::FindGrowth => Reply::Growth(growths::find(store, topic).await?.map(|found| found.value)),
+        Call::ListPartitions(to, id) => Reply::Done(topics::grow(store, topic, to, Some(id)).await?),
+        Call::FinishGrowth(to, id) => Reply::Done(growths::finish(store, topic, id, to).await?),
+        Call::BeginDeletion(id, asked, was_listed) => {
+            Reply::Start(deletions::begin(store, topic, asked, was_listed, id).await?)
+        }
+        Call::IsBeingDeleted => Reply::Whether(deletions::is_under_way(store, topic).await?),
+        Call::FindDeletion(id) => {
+            Reply::Deletion(deletions::find(store, topic, id).await?.map(|found| found.value))
+        }
+        Call::ShowLife(id) => Reply::Deletion(deletions::update(store, topic, id, |_| {}).await?),
+        Call::Decide(id) => {
+            Reply::Deletion(deletions::update(store, topic, id, |deletion| deletion.is_decided = true).await?)
+        }
+        Call::NoteDeleted(id, partitions) => {
+            let note = |deletion: &mut Deletion| {
+                deletion.done.extend(&partitions);
+                deletion.done.sort_unstable();
+                deletion.done.dedup();
+            };
+            Reply::Deletion(deletions::update(store, topic, id, note).await?)
+        }
+        Call::CallOff(id) => Reply::Done(deletions::call_off(store, topic, id).await?),
+        Call::AnnounceDeletion(id) => Reply::Whether(deletions::announce(store, topic, id).await?),
+        Call::Forget(id) => Reply::Done(topics::remove(store, topic, Some(id)).await?),
+        Call::AllDeletions => Reply::Deletions(deletions::all(store).await?),
+    })
+}
