@@ -15,6 +15,9 @@ Pulsar's protocol has the means. A lookup's answer can say `proxy_through_servic
 - **A workaround that rested on a redirect.** After a crash, only a shard's new owner knows whether Java's lookup [must wait](bugs/java-skipped-messages-at-a-move.md), so other lanes redirect it there.
   Java follows a redirect without the door. Answering at once would bring the loss back, and holding every lookup for 4 s would stall its producers too.
   So the lane asks the owner on the client's behalf, and the door's mark carries the client's address, by which the owner knows it. Go follows redirects through the door, and keeps its own.
+- **A door's crash is a crash too.** We first asked only within 4 s of a change of owner. A tester killed a door whose clients' topics kept their owner, and 12 consumers of 24 skipped a message.
+  An owner now holds the lookups of whoever was at risk when a connection through a door ended, and is asked about every lookup of Java's through a door, at the price of one call between brokers.
+  If the door only falls silent, the balancer may reset its clients before the owner has noticed. They have then had about a second to sort, and not four.
 - **A thread for each lane**, on one listener. The single thread was the bottleneck below.
 - **A broker that is leaving keeps its relays** until it has gone. It tells its clients itself, and a reset could overtake that.
 - **A bad token goes to a lane**, which counts, logs and refuses it like any other.
@@ -33,7 +36,7 @@ Three brokers of two lanes behind `deploy/haproxy.cfg`, with TLS, tokens and a `
 | etcd freezes, so that the proxy resets every connection | 0.5 | 0.6 | 0.5 |
 
 The goal of 1.5 s needs a shorter `failover_millis`; with 700, the first version met it, as shown below.
-A door that stops, and a proxy that resets, break connections without the quiet that precedes a planned move. For Java's consumers that is like any other broken connection.
+A door that stops, and a proxy that resets, break connections without the quiet that precedes a planned move. Java's consumers that are at risk are then held as after a crash.
 
 The rest is the record of the first version.
 

@@ -140,6 +140,26 @@ def java_sorts_slowly_at_a_crash_behind_doors(site):
 
 
 @case
+def java_sorts_slowly_as_its_door_crashes(site):
+    """The topic keeps its owner. The client comes back through the door of a third broker."""
+    cluster = Cluster(site, "--doors", "--set", "broker:balance=false")
+    cluster.admin("PUT", path_of(TOPIC))
+    owner = cluster.owner()
+    first, second = (name for name in cluster.named("broker") if name != owner)
+
+    def forward(name):
+        """One address for the client, which leads to the first door for as long as that runs."""
+        return f" server {name} 127.0.0.1:{cluster.nodes[name]['ports'][-2]} check inter 10ms fall 1" + " backup" * (name == second)
+
+    port = cluster.nodes[owner]["ports"][-2] - 1
+    lines = ["listen doors", " mode tcp", " timeout connect 1s", " retries 0", f" bind 127.0.0.1:{port}", forward(first), forward(second)]
+    (site.folder / "haproxy.cfg").write_text("\n".join(lines) + "\n")
+    site.start("haproxy", ["haproxy", "-db", "-n", "100", "-f", str(site.folder / "haproxy.cfg")], [port])
+    cluster.url = f"pulsar://127.0.0.1:{port}"
+    return java(cluster, "sorts-slowly", move=lambda: cluster.end(first))
+
+
+@case
 def java_sorts_slowly_at_an_unload(site):
     cluster = Cluster(site)
     return java(cluster, "sorts-slowly", move=cluster.unload)

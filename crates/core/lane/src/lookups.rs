@@ -82,7 +82,7 @@ impl Lookups {
                 None => self.waiting.push((lookup, topic, shard, charge)),
             }
         }
-        self.doors.forget_old_answers(cluster.env.now.time);
+        self.doors.forget_old_cases(cluster.env.now.time);
     }
 
     /// The brokers to which clients have just been sent. A caller that has hung up only wanted to know.
@@ -143,12 +143,13 @@ fn destination<'a>(
         .client(lookup.client)
         .host_that_sorts()
         .filter(|_| referral == Referral::Final || doors.has(lookup.client));
+    let is_elsewhere = shards.table.get(shard).is_none() && shards.shared.policies.has_skip_protection(topic);
+    if let (Some(host), Some(known), true) = (host, known, is_elsewhere && doors.has(lookup.client)) {
+        let (broker, case) = (broker?, (lookup.client, lookup.request_id, known.epoch_since));
+        return doors.is_let_go(case, topic, host, cluster.env.now.time).then_some((broker, referral));
+    }
     match host.map_or(Caution::None, |host| caution(topic, host, shard, shards, cluster)) {
         Caution::None => Some((broker?, referral)),
-        Caution::AskOwner if doors.has(lookup.client) => {
-            let broker = broker?;
-            doors.is_let_go(topic, host?, known?.epoch_since).then_some((broker, referral))
-        }
         Caution::AskOwner => Some((broker?, Referral::Recorded)),
         Caution::Hold => None,
     }

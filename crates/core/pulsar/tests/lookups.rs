@@ -262,6 +262,8 @@ fn the_lane_asks_the_owner_for_a_java_client_that_came_through_a_door() {
     broker.feed(Input::ClientOpened(java));
     broker.feed(Input::Client(java, connect.into()));
     broker.server.lane.client_came_through(java, RUN, [1; 16]);
+    // The owner is not new, but a door may have crashed.
+    broker.wait(5);
     broker.port.sent.clear();
     let answered = |broker: &mut Broker| -> Vec<u64> {
         let lookups = broker.port.sent.drain(..).filter_map(|command| match command {
@@ -284,7 +286,7 @@ fn the_lane_asks_the_owner_for_a_java_client_that_came_through_a_door() {
         assert_eq!(answered(&mut broker), if request_id == 0 { vec![0] } else { Vec::new() });
     }
     broker.wait(3);
-    assert!(answered(&mut broker).is_empty() && broker.server.lane.relays().next().is_none());
+    assert!(answered(&mut broker).is_empty() && broker.server.lane.relays().count() == 2);
     broker.wait(2);
     assert_eq!(answered(&mut broker), [1, 2]);
 }

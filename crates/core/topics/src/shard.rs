@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use budget::Charge;
-use ledger::{LedgerId, ShardId};
+use ledger::{LedgerId, ShardId, Time};
 
 use crate::agenda::Agenda;
 use crate::api::Address;
@@ -44,6 +44,8 @@ pub struct Shard {
     pub changes: Changes,
     /// Each topic and host with a consumer that may still have been sorting messages when this owner took over.
     pub sorting_at_takeover: BTreeSet<(LedgerId, Host)>,
+    /// The same for consumers whose connections through a door have just ended, each with when it is surely done.
+    pub sorting_without_door: BTreeMap<(LedgerId, Host), Time>,
     waiting_charges: WaitingCharges,
 }
 
@@ -81,6 +83,7 @@ impl Shard {
             changes: Changes::default(),
             is_moving: false,
             sorting_at_takeover: BTreeSet::new(),
+            sorting_without_door: BTreeMap::new(),
             waiting_charges: WaitingCharges::default(),
         }
     }

@@ -227,6 +227,30 @@ impl Topics {
             .is_some_and(|ledger| self.shard.sorting_at_takeover.contains(&(ledger, host)))
     }
 
+    /// Notes which of a connection's consumers could lose messages if they reconnected at once. Call it before
+    /// [`Self::client_closed`], if the connection came through a door, whose broker may have crashed.
+    pub fn note_lost_door(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Events>) {
+        let (shard, now) = (&mut self.shard, cx.now.time);
+        shard.sorting_without_door.retain(|_, until| now < *until);
+        for key in detach::subscriptions_of(shard, client, cx.shared) {
+            let topic = &shard.table[key.ledger];
+            let subscription = topic.subscriptions.iter().find(|each| each.id == key.id);
+            if let Some(host) = subscription.and_then(|found| found.host_that_may_skip(&topic.entries)) {
+                shard.sorting_without_door.insert((key.ledger, host), now + crate::quirks::SORTING_MAX);
+            }
+        }
+    }
+
+    /// Whether such a consumer of this topic on that host may still be sorting.
+    pub fn has_lost_its_door(&self, topic: &TopicName, host: Host, now: Time) -> bool {
+        let until = self
+            .shard
+            .table
+            .find(topic)
+            .and_then(|ledger| self.shard.sorting_without_door.get(&(ledger, host)));
+        until.is_some_and(|&until| now < until)
+    }
+
     /// Whether a deletion holds this topic, so that the catalogue must admit each attach.
     pub fn is_held(&self, topic: &TopicName) -> bool {
         self.shard.table.find(topic).is_some_and(|ledger| self.shard.table[ledger].held_for.is_some())

@@ -136,7 +136,7 @@ impl Lane {
                 self.shards.shared.relayed_requests.finish(id, outcome, out)
             }
             Input::Relayed(id, outcome) if Doors::has_asked(id) => {
-                self.lookups.doors.on_answer(id, &outcome);
+                self.lookups.doors.on_answer(id, &outcome, self.cluster.env.now.time);
                 self.cluster.has_news = true;
             }
             Input::DoorLost(door) => self.shards.shared.hang_up.extend(self.lookups.doors.clients_of(door)),
@@ -273,12 +273,16 @@ impl Lane {
         self.shards.shared.rests.forget(client);
         let shards = self.shards.routes.shards_of(client);
         self.shards.routes.close(client);
+        let came_through_door = self.lookups.doors.remove(client);
         for shard in shards {
-            self.shards
-                .with_topics(shard, self.cluster.env.now, out, |topics, cx| topics.client_closed(client, cx));
+            self.shards.with_topics(shard, self.cluster.env.now, out, |topics, cx| {
+                if came_through_door {
+                    topics.note_lost_door(client, cx);
+                }
+                topics.client_closed(client, cx)
+            });
         }
         self.catalogue.client_closed(client);
-        self.lookups.doors.remove(client);
         self.shards.shared.relayed_requests.forget_client(client);
         self.shards.shared.connections.on_closed(client);
     }

@@ -2,6 +2,8 @@
 //!
 //! Only a shard's owner knows which those are, and only once it has loaded the shard. So for [`SORTING_MAX`] after a
 //! change of owner, other lanes send every lookup of such a client on to the owner.
+//!
+//! To a consumer that came through a door, the crash of that door's broker is the same, although its topic keeps its owner.
 
 use ledger::ShardId;
 use records::TopicName;
@@ -38,5 +40,6 @@ pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, c
     let loaded = owned.open().filter(|open| open.topics.is_ready());
     let may_be_sorting = || loaded.is_none_or(|open| open.topics.was_sorting(topic, host));
     let is_held = was_crash && now < owned.claimed_at + SORTING_MAX && may_be_sorting();
-    if is_held { Caution::Hold } else { Caution::None }
+    let has_lost_its_door = loaded.is_some_and(|open| open.topics.has_lost_its_door(topic, host, now));
+    if is_held || has_lost_its_door { Caution::Hold } else { Caution::None }
 }

@@ -1,9 +1,11 @@
 //! The lookups of clients that came through a door.
 //!
 //! Most clients would follow a redirect without the door, so these get the best guess, and come back if it is wrong. Where
-//! another client would [have to ask the owner](super::after_a_crash), the lane asks for them.
+//! another client would [have to ask the owner](super::after_a_crash), the lane asks for them. It does so for every lookup of a
+//! client that sorts, because a door's broker may have crashed although the topic has kept its owner.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ledger::{Incarnation, Time};
 use records::TopicName;
@@ -15,20 +17,29 @@ use topics::{ClientId, SORTING_MAX};
 const IDS: std::ops::Range<u64> = 1 << 62..1 << 63;
 /// The most questions that are under way. A further lookup waits for its turn, or until no owner would hold it any more.
 const UNDER_WAY_MAX: usize = 1024;
+/// The pause before an owner that holds a lookup is asked again.
+const ASK_EVERY: Duration = Duration::from_millis(500);
 
-/// A topic, a client's host, and since when the shard has had its present owner.
-type Case = (TopicName, Host, Time);
+/// A client, its request, and since when the topic's shard has had its present owner.
+type Case = (ClientId, u64, Time);
 
 #[derive(Debug, Default)]
 pub struct Doors {
     /// The broker whose door each such client has called.
     clients: BTreeMap<ClientId, Incarnation>,
     under_way: BTreeMap<RequestId, Case>,
-    /// For each case that has been asked about, whether its owner has let the lookup go.
-    is_free: BTreeMap<Case, bool>,
+    /// How each case stands, and when no owner would hold it any more.
+    cases: BTreeMap<Case, (Standing, Time)>,
     asked: u64,
     /// The questions that the driver has yet to take.
     pub unsent: Vec<(RequestId, Request)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Standing {
+    AskAt(Time),
+    Asked,
+    LetGo,
 }
 
 impl Doors {
@@ -36,8 +47,9 @@ impl Doors {
         self.clients.insert(client, door);
     }
 
-    pub fn remove(&mut self, client: ClientId) {
-        self.clients.remove(&client);
+    /// Returns whether the client had come through a door.
+    pub fn remove(&mut self, client: ClientId) -> bool {
+        self.clients.remove(&client).is_some()
     }
 
     pub fn has(&self, client: ClientId) -> bool {
@@ -48,16 +60,17 @@ impl Doors {
         self.clients.iter().filter(move |(_, theirs)| **theirs == door).map(|(&client, _)| client)
     }
 
-    /// Whether the owner has said that this lookup need not wait. If it has not been asked, it is now.
-    pub fn is_let_go(&mut self, topic: &TopicName, host: Host, owned_since: Time) -> bool {
-        let case = (topic.clone(), host, owned_since);
-        if let Some(&is_free) = self.is_free.get(&case) {
-            return is_free;
+    /// Whether this lookup need wait no longer, by the owner's word or by the time. The owner is asked if that is due.
+    pub fn is_let_go(&mut self, case: Case, topic: &TopicName, host: Host, now: Time) -> bool {
+        let (standing, until) = self.cases.entry(case).or_insert((Standing::AskAt(now), now + SORTING_MAX));
+        if matches!(standing, Standing::LetGo) || *until <= now {
+            self.cases.remove(&case);
+            return true;
         }
-        if self.under_way.len() < UNDER_WAY_MAX {
+        if matches!(*standing, Standing::AskAt(due) if due <= now) && self.under_way.len() < UNDER_WAY_MAX {
+            *standing = Standing::Asked;
             let id = RequestId(IDS.start + self.asked);
             self.asked += 1;
-            self.is_free.insert(case.clone(), false);
             self.under_way.insert(id, case);
             self.unsent.push((id, Request { topic: topic.clone(), verb: Verb::HoldsLookup(host) }));
         }
@@ -68,14 +81,15 @@ impl Doors {
         IDS.contains(&id.0)
     }
 
-    pub fn on_answer(&mut self, id: RequestId, outcome: &Outcome) {
-        if let Some(case) = self.under_way.remove(&id).filter(|_| *outcome == Outcome::Done) {
-            self.is_free.insert(case, true);
+    pub fn on_answer(&mut self, id: RequestId, outcome: &Outcome, now: Time) {
+        if let Some((standing, _)) = self.under_way.remove(&id).and_then(|case| self.cases.get_mut(&case)) {
+            *standing =
+                if *outcome == Outcome::Done { Standing::LetGo } else { Standing::AskAt(now + ASK_EVERY) };
         }
     }
 
-    /// Forgets the answers about owners that are no longer new.
-    pub fn forget_old_answers(&mut self, now: Time) {
-        self.is_free.retain(|&(.., owned_since), _| now < owned_since + SORTING_MAX);
+    /// Call it once the waiting lookups have been tried again. Whatever is overdue then has ended in another way.
+    pub fn forget_old_cases(&mut self, now: Time) {
+        self.cases.retain(|_, (_, until)| now < *until);
     }
 }
