@@ -36,7 +36,8 @@ The bytes still go at the next roll, so this does not shorten their time on the 
 
 - The ledger keeps its base, so IDs do not change, and a resend of a hidden entry still gets its ID.
 - Only messages that cross ledgers have their beginnings recorded. So while any early chunk is left, the start moves only to the end of the last whole message.
-- A size limit still takes whole ledgers. It asks for a roll at 1 MiB, which bounds its error.
+- A size limit still takes whole ledgers. At first it could hide the part of one before an unfinished chunked message, which the simulator found (seed 54241200044640 at `5f3b7035`).
+  It asks for a roll at 1 MiB, which bounds its error.
 
 The rule for a busy topic's roll asked whether a subscription had passed the open ledger's first offset, by an ID. That lookup now stops at the start, so the roll would never have come.
 We saw this while reading, and `a_busy_topic_still_rolls_to_give_back_the_space_behind_its_start` holds it.

@@ -982,3 +982,16 @@ fn the_search_for_chunks_reaches_those_from_before_a_crash_or_a_loss_of_state() 
         assert_eq!(read_from(&mut rig, last).0, [10, 11, 12, 20, 21, 22]);
     }
 }
+
+#[test]
+fn a_size_limit_leaves_all_of_a_ledger_in_which_an_unfinished_message_begins() {
+    let mut rig = Rig::new();
+    let by_size = Retention { bytes: Some(1), ..Retention::default() };
+    rig.shared.policies.set_retention("public/default".into(), Some(by_size));
+    upload(&mut rig, &[1, 10]);
+    rig.roll();
+    upload(&mut rig, &[11]);
+    rig.wait(5_000);
+    upload(&mut rig, &[12]);
+    assert_eq!(read_from(&mut rig, MessageId::EARLIEST).0, [1, 10, 11, 12]);
+}

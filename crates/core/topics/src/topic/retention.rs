@@ -122,8 +122,10 @@ pub fn expired_start(topic: &Topic, retention: Retention, now: WallTime) -> Offs
     let aged = limit.map_or(0, |limit| topic.entries.stored_before(limit, now));
     let chain = &topic.entries.chain;
     let aged = if aged > chain.start() { aged.min(released(topic, retention, now)) } else { 0 };
-    let wanted = aged.max(unwanted_end(topic, retention, now));
-    topic.producers.uploads.as_ref().map_or(wanted, |uploads| uploads.start_by(wanted, chain))
+    let start_by = |wanted| topic.producers.uploads.as_ref().map_or(wanted, |it| it.start_by(wanted, chain));
+    // A ledger that has expired as a whole goes whole or not at all, since a size limit says nothing of its parts.
+    let whole = unwanted_end(topic, retention, now);
+    start_by(aged).max(if start_by(whole) == whole { whole } else { 0 })
 }
 
 /// How many of a topic's oldest ledgers may go. A size limit never leaves less than the limit.
