@@ -42,6 +42,10 @@ It now goes by the ledgers' own bytes wherever no gap follows.
 - Sizes that format 2 never stored, or that a salvage has lost, are their ledger's mean until they are read, and a batch among them counts as one message.
 - What a read has taught is saved at the next look. After a crash before that, the figure is within the sixteenth until the entries are read again.
 
+## What a read teaches
+
+It is saved in the next commit, with the acks. At first it waited for housekeeping, and a successor then weighed small gaps at their neighbours' mean, so that a limit dropped them.
+
 ## Chunks
 
 A subscription acks a message's early chunks as it passes them. So those weigh nothing, and the last weighs what its producer says the whole has.

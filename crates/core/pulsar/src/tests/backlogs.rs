@@ -223,6 +223,21 @@ fn a_skip_into_what_nobody_has_read_is_nearly_right_and_counted() {
 }
 
 #[test]
+fn a_successor_knows_the_sizes_of_gaps_that_were_read_and_acked_just_before() {
+    let mut books = Books::new(Retention::default());
+    let large: Vec<_> = (0..800).map(|_| [books.plain(10_000), books.plain(5)][0]).collect();
+    books.rig.wait(3 * LOOK);
+    books.crash();
+    books.rig.wait(2 * LOOK);
+    assert_eq!(books.receive().len(), 1_600);
+    books.ack(&large);
+    books.check();
+    books.crash();
+    books.rig.wait(2 * LOOK);
+    books.crash();
+}
+
+#[test]
 fn the_acked_messages_of_a_batch_do_not_count() {
     let mut books = Books::new(Retention::default());
     let id = books.publish(100, |metadata| metadata.batch_size = Some(5));

@@ -16,6 +16,24 @@ impl Sizes {
         (!new.is_empty()).then(|| BacklogRecord::Added(save_each(new)))
     }
 
+    /// What reads have told since the last call. It goes with the acks, or a successor would have to guess at their gaps.
+    pub fn take_learnt(&mut self) -> impl Iterator<Item = BacklogRecord> {
+        let spans = if self.standing == Standing::Refined { &mut self.spans[..] } else { &mut [] };
+        spans.iter_mut().filter_map(|span| match (std::mem::take(&mut span.is_news), &span.detail) {
+            (true, Detail::Each(sizes)) => {
+                Some(BacklogRecord::Learnt(span.offsets().start, save_each(sizes)))
+            }
+            _ => None,
+        })
+    }
+
+    /// Takes [`BacklogRecord::Learnt`].
+    pub fn load_learnt(&mut self, start: Offset, saved: &SavedSizes) {
+        let sizes: Vec<_> = load_each(saved).collect();
+        let read = start..start.saturating_add(sizes.len() as u64);
+        self.refine(&read, |offset| sizes.get((offset - start) as usize).copied(), false);
+    }
+
     /// Everything, for a snapshot.
     pub fn save_all(&mut self) -> BacklogRecord {
         (self.standing, self.fresh_saved) = (Standing::Saved, self.fresh.len());
@@ -53,7 +71,7 @@ impl Sizes {
                 }
             };
             end = end.checked_add(entries).filter(|_| entries > 0)?;
-            spans.push(Span { end, detail });
+            spans.push(Span::new(end, detail));
         }
         (end < Offset::MAX / 2).then(|| Self { spans, fresh_from: end, ..Self::default() })
     }

@@ -27,7 +27,7 @@ pub enum Standing {
     /// A successor would know as much.
     #[default]
     Saved,
-    /// Reads have taught it more, which may turn out not to be worth saving.
+    /// Reads have taught it more. Each commit adds that, and the next tidying may save the whole.
     Refined,
     /// They must be saved whole.
     Unsaved,
@@ -71,15 +71,30 @@ impl Sizes {
 
     /// Takes the sizes of entries that have been read for a subscription, and that it may soon ack in any order.
     pub fn learn(&mut self, read: &Range<Offset>, window: &Window) {
+        if self.refine(read, |offset| window.get(offset).map(Size::of), true)
+            && self.standing == Standing::Saved
+        {
+            self.standing = Standing::Refined;
+        }
+    }
+
+    /// Takes the entries at `read` out of their sums. Returns whether any was in one.
+    pub(super) fn refine(
+        &mut self,
+        read: &Range<Offset>,
+        size_at: impl Fn(Offset) -> Option<Size>,
+        is_news: bool,
+    ) -> bool {
+        let mut is_any = false;
         for index in self.indices_of(read).rev() {
             let Detail::Summed(sum) = &self.spans[index].detail else { continue };
             let whole = self.spans[index].offsets();
             let known = overlap(&whole, read);
-            let sizes = known.clone().map(|offset| window.get(offset).map(Size::of));
+            let sizes = known.clone().map(&size_at);
             let Some(sizes) = sizes.collect::<Option<Box<[Size]>>>().filter(|sizes| !sizes.is_empty()) else {
                 continue;
             };
-            let middle = Span { end: known.end, detail: Detail::Each(sizes) };
+            let middle = Span { end: known.end, detail: Detail::Each(sizes), is_news };
             let mut rest = sum.total.less(middle.total());
             if sum.error >= sum.total.bytes && rest.messages < rest.entries {
                 // Its entries were taken for single messages, and those that have been read are batches.
@@ -88,14 +103,13 @@ impl Sizes {
             let before = rest.share(known.start - whole.start);
             let part = |end, total: Weight| {
                 let sum = Sum { total, error: sum.error.min(total.bytes), gaps: sum.gaps.clone() };
-                (total.entries > 0).then_some(Span { end, detail: Detail::Summed(sum) })
+                (total.entries > 0).then_some(Span::new(end, Detail::Summed(sum)))
             };
             let parts = [part(known.start, before), Some(middle), part(whole.end, rest.less(before))];
             self.spans.splice(index..=index, parts.into_iter().flatten());
-            if self.standing == Standing::Saved {
-                self.standing = Standing::Refined;
-            }
+            is_any = true;
         }
+        is_any
     }
 
     /// Call it once the state is loaded. If that lacks the sizes of the entries up to `checkpoint`, as after a salvage or
@@ -111,7 +125,7 @@ impl Sizes {
             if start < end {
                 let total = Weight { entries, messages: entries, bytes: link.bytes }.share(end - start);
                 let sum = Sum { total, error: total.bytes, gaps: None };
-                self.spans.push(Span { end, detail: Detail::Summed(sum) });
+                self.spans.push(Span::new(end, Detail::Summed(sum)));
             }
             start = link.end;
         }

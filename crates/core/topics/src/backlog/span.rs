@@ -47,6 +47,8 @@ impl Size {
 pub struct Span {
     pub end: Offset,
     pub detail: Detail,
+    /// Whether a read has told its sizes, and the state ledger has only their sum.
+    pub is_news: bool,
 }
 
 #[derive(Debug)]
@@ -67,6 +69,10 @@ pub struct Sum {
 }
 
 impl Span {
+    pub fn new(end: Offset, detail: Detail) -> Self {
+        Self { end, detail, is_news: false }
+    }
+
     pub fn offsets(&self) -> Range<Offset> {
         let entries = match &self.detail {
             Detail::Each(sizes) => sizes.len() as u64,

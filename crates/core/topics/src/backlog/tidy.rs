@@ -140,7 +140,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
                 gaps != 0 && (self.gapped_words <= GAPPED_WORDS_MAX || self.held.contains(&(start / WORD)));
             if keeps_gaps || self.needs.is_in_flight(&offsets) {
                 self.left = self.left.saturating_sub(total_of(word).bytes);
-                self.spans.push(Span { end: offsets.end, detail: Detail::Each(word.into()) });
+                self.spans.push(Span::new(offsets.end, Detail::Each(word.into())));
             } else {
                 self.sum_up(start, word, gaps);
             }
@@ -181,7 +181,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
     fn append(&mut self, start: Offset, later: Sum) {
         let end = start + later.total.entries;
         self.left = self.left.saturating_sub(later.total.bytes);
-        if let Some(Span { end: last_end, detail: Detail::Summed(earlier) }) = self.spans.last_mut()
+        if let Some(Span { end: last_end, detail: Detail::Summed(earlier), .. }) = self.spans.last_mut()
             && self.needs.frontiers.binary_search(&start).is_err()
         {
             let total = earlier.total + later.total;
@@ -197,7 +197,7 @@ impl<F: FnOnce() -> BTreeSet<u64>> Tidier<'_, F> {
                 return;
             }
         }
-        self.spans.push(Span { end, detail: Detail::Summed(later) });
+        self.spans.push(Span::new(end, Detail::Summed(later)));
     }
 }
 

@@ -15,6 +15,8 @@ pub enum BacklogRecord {
     Sizes(u64, Vec<SavedSizeSpan>),
     /// How many messages have ever been dropped from a subscription, for each reason that has dropped any.
     Dropped(SubscriptionId, Vec<(DropReason, u64)>),
+    /// The sizes of entries from this offset on, which had been summed and have since been read.
+    Learnt(u64, SavedSizes),
 }
 
 /// The sizes of some consecutive entries.

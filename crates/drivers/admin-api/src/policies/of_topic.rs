@@ -11,7 +11,7 @@ use super::unenforced::{has_no_delay_limit, is_no_rate};
 use super::{backlog, placement};
 use crate::api::{Api, DONE, Done, Reading, if_set};
 use crate::failure::Failure;
-use crate::input::{Body, Query, is_empty};
+use crate::input::{Body, Query};
 use crate::path::{Names, TOPIC, cluster_name};
 use crate::retention::View;
 use crate::route::{Routes, get};
@@ -36,6 +36,7 @@ const ABSENT: &[Absent] = &[
     Absent("replicatorDispatchRate", |_| Value::Null, is_no_rate),
     Absent("schemaCompatibilityStrategy", |settings| json!(settings.policies.compatibility()), |it| it == "UNDEFINED"),
     Absent("subscribeRate", |_| Value::Null, is_no_rate),
+    Absent("subscriptionExpirationTime", |_| json!(0), |_| false),
     Absent("subscriptionTypesEnabled", |_| Value::Null, |_| false),
 ];
 
@@ -54,7 +55,7 @@ pub fn routes() -> Routes {
         let methods = get(async move |api, names, Query(view): Query<_>| policy.read(api, names, view).await)
             .post(set)
             .put(set)
-            .delete(async move |api, names| policy.write(api, names, Value::Null).await);
+            .delete(async move |api, names| policy.write(api, names, json!({})).await);
         routes.route(&format!("{TOPIC}/{}", policy.0), methods)
     })
 }
@@ -67,7 +68,8 @@ impl Absent {
 
     async fn write(&self, api: Api, names: Names, value: Value) -> Done {
         api.members(&names.topic).await?;
-        if is_empty(&value) || self.2(&value) {
+        // A request without a body may turn something on, or have its value in the query.
+        if [json!([]), json!({})].contains(&value) || self.2(&value) {
             DONE
         } else {
             Err(Failure::not_honoured("topic policy", self.0, &value))
