@@ -25,7 +25,7 @@ pub fn is_early_chunk(metadata: &Metadata) -> bool {
     metadata.chunk.is_some_and(|chunk| !chunk.is_last())
 }
 
-pub(super) fn parsed(bytes: &Bytes) -> Metadata<'_> {
+fn parsed(bytes: &Bytes) -> Metadata<'_> {
     Metadata::of_body(bytes).expect("it was composed here")
 }
 

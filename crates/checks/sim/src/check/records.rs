@@ -7,7 +7,6 @@ use ledger::{ClosedGeneration, GenerationId, Key, LedgerId, NodeName, Position, 
 use records::Retention;
 use storage_engine::Maintenance;
 
-use super::chunks::parsed;
 use super::topic::{Ordinal, Stored, Topic};
 use super::{Checker, ensure, violated};
 use crate::host::Host;
@@ -103,11 +102,7 @@ impl Checker {
         } else if generation == self.ledgers.open_generation(topic.shard) {
             return Err("its generation is still open".into());
         } else {
-            // The topic's start waits at a first chunk, if the rest of its message is still needed.
-            let begins_chunks =
-                |it: &usize| parsed(&topic.log[*it].payload.bytes).chunk.is_some_and(|it| it.index == 0);
-            let end = topic.log.partition_point(|stored| stored.position.generation <= generation);
-            (ordinal + 1..end).find(begins_chunks).unwrap_or(end)
+            topic.log.partition_point(|stored| stored.position.generation <= generation)
         };
         let age_millis = self.wall_millis.saturating_sub(topic.log[end - 1].written_millis);
         if self.has_true_clocks && retention.age_seconds.is_some_and(|limit| age_millis < limit * 1000) {
