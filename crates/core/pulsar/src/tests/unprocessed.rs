@@ -503,3 +503,17 @@ fn nothing_follows_a_message_that_the_client_for_cpp_may_find_too_large_until_it
         assert_eq!(rig.received(A).len(), usize::from(waits));
     }
 }
+
+#[test]
+fn gos_consumer_that_is_sent_back_is_not_its_own_rival_through_another_door() {
+    for kind in [SubType::Exclusive, SubType::Failover, SubType::KeyShared] {
+        let (mut rig, request) = sent_back(kind);
+        rig.flow(A, 2);
+        greet(&mut rig, B, "Pulsar-Go-v0.21.0");
+        let heard = rig.ask(B, request);
+        assert!(matches!(heard[..], [Command::Success(_), ..]), "{kind:?}: {heard:?}");
+        rig.flow(B, 2);
+        rig.wait(150);
+        assert_eq!((rig.received(A), rig.received(B)), (vec![], vec![0, 1]), "{kind:?}");
+    }
+}

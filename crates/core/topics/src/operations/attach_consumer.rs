@@ -14,7 +14,7 @@ use crate::places::PLACE_BYTES;
 use crate::quirks::{ArrivingReader, EarlierAnswers, GATHERED_ACKS, Joining};
 use crate::settings::{RECONNECTION, STORED_BYTE};
 use crate::shard::Shard;
-use crate::shared::{Context, Demand, SubscriptionKey};
+use crate::shared::{Context, Demand, Shared, SubscriptionKey};
 use crate::stored::ReaderKey;
 use crate::subscription::{Consumer, KeyRanges, Properties, Search, Subscription};
 use crate::topic::{Obstacle, Topic};
@@ -28,6 +28,50 @@ pub fn note_repeat(shard: &mut Shard, address: Address, cx: &mut Context<impl Lo
     }
 }
 
+/// Ends the attachment that this attach repeats, and returns what that leaves to it. A client that subscribes again has
+/// dropped what it had been sent, and grants its permits anew.
+fn replace_attachment(
+    shard: &mut Shard,
+    attach: &Attach,
+    request: &ConsumerOptions,
+    cx: &mut Context<impl Log, impl Events>,
+) -> Option<EarlierAnswers> {
+    if let Some((address, earlier)) = sent_back_from_elsewhere(shard, attach, request, cx.shared) {
+        detach::detach(shard, address, cx);
+        return Some(earlier.on_another_connection());
+    }
+    let earlier = shard.roster.get(attach.address).and_then(|handle| {
+        let subscription = shard.table.subscription(cx.shared.attachments.subscription_of(handle)?).0;
+        Some(subscription.consumers.with_handle(handle).quirks.earlier_answers())
+    });
+    detach::remove_attachment(shard, attach.address, cx);
+    earlier
+}
+
+/// The same consumer's attachment on another connection, if it was told there to attach once more. Go's client takes the
+/// doors of its service URL in turn, and has a connection through each.
+fn sent_back_from_elsewhere(
+    shard: &Shard,
+    attach: &Attach,
+    request: &ConsumerOptions,
+    shared: &Shared,
+) -> Option<(Address, EarlierAnswers)> {
+    if request.mark.is_none() || shard.roster.get(attach.address).is_some() {
+        return None;
+    }
+    let who = |address: Address| {
+        let client = shared.connections.client(address.client);
+        (address.attachment, client.host, client.subject.clone())
+    };
+    let subscription =
+        shard.table[shard.table.find(&attach.topic)?].subscriptions.named(&request.subscription)?;
+    let namesakes =
+        subscription.consumers.iter().filter(|other| other.welcomed && other.name == request.name);
+    namesakes
+        .map(|other| (other.address, other.quirks.earlier_answers()))
+        .find(|&(address, earlier)| earlier.was_sent_back && who(address) == who(attach.address))
+}
+
 /// Checks a consumer, and finds or creates its subscription.
 pub fn admit_consumer(
     shard: &mut Shard,
@@ -36,12 +80,7 @@ pub fn admit_consumer(
     demand: Demand,
     cx: &mut Context<impl Log, impl Events>,
 ) -> Result<(SubscriptionKey, Consumer), Obstacle> {
-    let replaced = shard.roster.get(attach.address).and_then(|handle| {
-        let subscription = shard.table.subscription(cx.shared.attachments.subscription_of(handle)?).0;
-        Some(subscription.consumers.with_handle(handle).quirks.earlier_answers())
-    });
-    // A client that subscribes again has dropped what it had been sent, and grants its permits anew.
-    detach::remove_attachment(shard, attach.address, cx);
+    let replaced = replace_attachment(shard, attach, request, cx);
     let (ranges, properties) = validate(attach, request)?;
     let ledger = create::topic_for(shard, &attach.topic, cx)?;
     shard.table[ledger].check_consumer_caps(&request.subscription, &cx.shared.policies)?;

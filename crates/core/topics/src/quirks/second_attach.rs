@@ -75,6 +75,11 @@ impl EarlierAnswers {
     pub fn noted(unheeded: u8) -> Self {
         Self { unheeded, may_have_lost_grants: true, was_sent_back: false }
     }
+
+    /// For an attach that has come by another way. A grant that takes the old one is lost.
+    pub fn on_another_connection(self) -> Self {
+        Self { may_have_lost_grants: true, ..self }
+    }
 }
 
 impl Answers {
