@@ -3,8 +3,8 @@
 use lane::{ClientId, Tuning};
 use message::{Body, Metadata};
 use pulsar_wire::{
-    Ack, AckId, AckType, CloseConsumer, Command, Flow, Frame, Lookup, MessageId, Producer, SendMessage,
-    SubType, Subscribe,
+    Ack, AckId, AckType, CloseConsumer, Command, Flow, Frame, Lookup, LookupOutcome, MessageId, Producer,
+    SendMessage, SubType, Subscribe,
 };
 use records::{Change, Policies};
 
@@ -106,6 +106,18 @@ fn no_other_host_client_or_topic_is_held_meanwhile() {
     assert_eq!(scene.look_up("Pulsar-CPP-v4.1.0", HOST, TOPIC), 0);
     assert_eq!(scene.look_up(JAVA, HOST, "persistent://public/default/other"), 0);
     assert_eq!(scene.look_up(JAVA, HOST, TOPIC), 4_000);
+}
+
+#[test]
+fn a_lookup_that_may_have_come_through_a_load_balancer_is_redirected_once() {
+    let mut scene = Scene::new(JAVA, SubType::Failover);
+    scene.crash();
+    scene.connect(JAVA, HOST + 1);
+    for (authoritative, wanted) in [(false, LookupOutcome::Redirect), (true, LookupOutcome::Connect)] {
+        let heard = scene.ask(Lookup { topic: TOPIC.into(), authoritative, ..Lookup::default() });
+        let [Command::LookupResponse(answer)] = &heard[..] else { panic!("{heard:?}") };
+        assert_eq!((answer.outcome, answer.authoritative), (wanted.into(), true));
+    }
 }
 
 #[test]

@@ -151,6 +151,9 @@ fn destination<'a>(
     match host.map_or(Caution::None, |host| caution(topic, host, shard, shards, cluster)) {
         Caution::None => Some((broker?, referral)),
         Caution::AskOwner => Some((broker?, Referral::Recorded)),
+        // A lookup is a search only after a redirect, which has given the client this lane's own address.
+        Caution::AskDirectly if lookup.is_search => Some((broker?, referral)),
+        Caution::AskDirectly => Some((broker?, Referral::Search)),
         Caution::Hold => None,
     }
 }

@@ -227,6 +227,13 @@ impl Topics {
             .is_some_and(|ledger| self.shard.sorting_at_takeover.contains(&(ledger, host)))
     }
 
+    /// The same, on any host.
+    pub fn was_sorting_anywhere(&self, topic: &TopicName) -> bool {
+        let on_any_host = |ledger| (ledger, Host(0))..=(ledger, Host(u32::MAX));
+        let sorting = &self.shard.sorting_at_takeover;
+        self.shard.table.find(topic).is_some_and(|ledger| sorting.range(on_any_host(ledger)).next().is_some())
+    }
+
     /// Notes which of a connection's consumers could lose messages if they reconnected at once. Call it before
     /// [`Self::client_closed`], if the connection came through a door, whose broker may have crashed.
     pub fn note_lost_door(&mut self, client: ClientId, cx: &mut Context<impl Log, impl Events>) {

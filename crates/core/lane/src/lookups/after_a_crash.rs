@@ -23,6 +23,8 @@ pub enum Caution {
     Hold,
     /// The client must ask the owner itself.
     AskOwner,
+    /// Only other hosts are held. But a load balancer may have hidden this one's, so it must have come directly.
+    AskDirectly,
 }
 
 pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, cluster: &Cluster) -> Caution {
@@ -37,9 +39,13 @@ pub fn caution(topic: &TopicName, host: Host, shard: ShardId, shards: &Shards, c
     };
     // Before a planned move, the last owner has waited for its consumers.
     let was_crash = matches!(owned.reason, Reason::OwnerFailed | Reason::OwnerGone | Reason::Unfinished);
-    let loaded = owned.open().filter(|open| open.topics.is_ready());
-    let may_be_sorting = || loaded.is_none_or(|open| open.topics.was_sorting(topic, host));
-    let is_held = was_crash && now < owned.claimed_at + SORTING_MAX && may_be_sorting();
-    let has_lost_its_door = loaded.is_some_and(|open| open.topics.has_lost_its_door(topic, host, now));
-    if is_held || has_lost_its_door { Caution::Hold } else { Caution::None }
+    let is_after_crash = was_crash && now < owned.claimed_at + SORTING_MAX;
+    match owned.open().map(|open| &open.topics).filter(|topics| topics.is_ready()) {
+        Some(topics) if topics.has_lost_its_door(topic, host, now) => Caution::Hold,
+        _ if !is_after_crash => Caution::None,
+        None => Caution::Hold,
+        Some(topics) if topics.was_sorting(topic, host) => Caution::Hold,
+        Some(topics) if topics.was_sorting_anywhere(topic) => Caution::AskDirectly,
+        Some(_) => Caution::None,
+    }
 }
