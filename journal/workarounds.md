@@ -39,7 +39,7 @@ compared each time.
 
 ## How we knew that nothing changed
 
-Each commit passed the tests of `topics`, `pulsar`, `lane` and `fuzz` unchanged, left the golden files alone, and gave its parent's digest from `make fingerprint`, which covers when each packet arrived where in 1,000 seeds.
+Each step below passed the tests of `topics`, `pulsar`, `lane` and `fuzz` unchanged, left the golden files alone, and gave its parent's digest from `make fingerprint`, which covers when each packet arrived where in 1,000 seeds.
 
 | Step | Digest before and after |
 |---|---|
@@ -47,4 +47,12 @@ Each commit passed the tests of `topics`, `pulsar`, `lane` and `fuzz` unchanged,
 | `Subscription`, and the consumers' workarounds | `3310dc44a7ca3ed1` |
 | `publish`, and the producers' workarounds | `5724803eed59a3b4` |
 
+Two later commits, of the new names and of the files in `quirks/consumer/`, passed the tests, but their digests were not compared.
+
+Callgrind counted the instructions of a message through the `fuzz` rig's `many_rounds`: 15,536 before `Subscription` was split and 15,503 after; 15,545 before `publish` was split and the names were changed, and 15,764 after. So this work made nothing faster, and its last step cost 1.4%.
+
 A subscription was charged `size_of` itself, so any change of its layout would have changed refusals. It now has a fixed price. The simulator never announces C++ or Python, so only `pulsar`'s tests speak for their workarounds.
+
+## Not shown
+
+`make audit WORKLOAD=broker-crash` ran once with the hold after a crash, at a load average of 95 to 127 on 32 cores. It kept the promises and **missed its limit** of 1 s: the longest stall was 3.96 s and began before the kill, and the kill's own was 2.87 s. The auditor itself lagged by 2 s. No publish took the hold's 4 s, but only a run on a quiet machine can show that the limit is met.
