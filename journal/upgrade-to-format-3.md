@@ -37,6 +37,8 @@ before the run's time was up. A small cluster takes 4 to 12 s.
 - An upgrade that had been undone left an empty backup folder, and the next took that for its backup. It now copies whenever nothing has been converted yet.
 - Without credentials, the command waited two minutes for secured members. It now refuses at once.
 - `cluster up`, just after a kill, started a member whose port was still held. A dying process has lost its command line by then, so it looked gone. That cause is inferred from one failure; `up` now waits for its last thread.
+- The upgrade at first began on etcd 3.5. If a member's replacement was the last thing that 3.4 had done, 3.5 applied it again and listed the new member as removed, which 3.6 then obeyed: it panicked, or healthy members set their data aside.
+  The upgrade now begins on the data's own release, and writes with it. The fixture `dafac1f/rejoined` holds that. Without 3.4 installed, the danger remains.
 - `e6206ed` itself garbled a chunked message in one of two tries to write its fixture, before any upgrade. The fixture is the other try.
 
 Kills were tested, at every sync of standalone, at growing delays in a cluster, and at every request to a store. Power cuts were not.
