@@ -38,6 +38,9 @@ Three brokers of two lanes behind `deploy/haproxy.cfg`, with TLS, tokens and a `
 The goal of 1.5 s needs a shorter `failover_millis`; with 700, the first version met it, as shown below.
 A door that stops, and a proxy that resets, break connections without the quiet that precedes a planned move. Java's consumers that are at risk are then held as after a crash.
 
+On the same cluster without TLS or the proxy, `ledgerline bench` at 20,000 messages a second went through one door and directly, three times in turn. The door's threads took 8, 13 and 11 µs a message
+beside the lanes' 29, 39 and 29. Directly they took none, and the lanes 29, 37 and 26. The machine had four times more work than cores, which makes batches large, so the first version's figures are the better guide.
+
 The rest is the record of the first version.
 
 ## What a relay costs
