@@ -1,11 +1,13 @@
 //! Producers whose clocks are wrong.
 
 use ledger::WallTime;
-use pulsar_wire::{AckId, MessageId, Seek, ServerError, SubType, Subscribe};
+use pulsar_wire::{MessageId, Seek, SubType, Subscribe};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use records::Retention;
+use topics::admin::{Outcome, Verb};
 
+use super::operator::run;
 use super::rig::*;
 
 const HOUR: u64 = 3_600_000;
@@ -144,7 +146,7 @@ fn an_entry_that_is_first_acknowledged_after_a_long_outage_counts_as_stored_at_t
 }
 
 #[test]
-fn a_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
+fn an_operators_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
     let mut rig = rig();
     limit(&mut rig, 60);
     rig.consume(A, subscribe(SubType::Exclusive), 10);
@@ -156,8 +158,9 @@ fn a_rewind_to_recovered_entries_that_have_outlived_the_limit_is_refused() {
     rig.crash();
     rig.consume(A, subscribe(SubType::Exclusive), 0);
     rig.ask(A, ack(&[last]));
-    let rewind = Seek { message_id: Some(AckId::new(last.ledger, last.entry)), ..Seek::default() };
-    assert_eq!(error_in(&rig.ask(A, rewind)[1..]), Some(ServerError::NotAllowed));
+    let id = topics::MessageId { ledger: last.ledger, entry: last.entry };
+    let rewind = run(&mut rig, Verb::SeekId { name: "billing".into(), id, unacked: Vec::new() });
+    assert!(matches!(&rewind, Outcome::Refused(reason) if reason.contains("time to live")), "{rewind:?}");
 }
 
 #[test]
