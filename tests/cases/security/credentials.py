@@ -178,8 +178,9 @@ def hosts_as_people_type_them(folder: Path) -> Verdict:
         harness.ledgerline("security", "init", "--dir", folder / str(number), "--hosts", hosts)
         made = sorted(path.name for path in folder.glob(f"{number}/hosts/*"))
         expectations[f"{hosts!r} gives {made}"] = made == ["meta1", "store1"] * is_clear
-    for host in [] if CONTROL else ["host:7900", "pulsar://host", "", "0.0.0.0", "a b"]:
-        for role in "broker", "storage", "meta":
+    for host in [] if CONTROL else ["host:7900", "host:70000", "pulsar://host", "", "0.0.0.0", "a b"]:
+        # A broker may advertise another port than its own.
+        for role in ["storage", "meta"] + ["broker"] * (host != "host:7900"):
             flags = [] if role == "broker" else ["--data-dir", folder / role]
             said = harness.ledgerline(role, "--name", "one", "--advertise", host, *flags, seconds=5)[1]
             expectations[f"{role} names the fault of {host!r}"] = "is not a host" in said

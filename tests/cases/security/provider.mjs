@@ -1,13 +1,18 @@
 // node provider.mjs FOLDER_OF_MODULES ISSUER ALGORITHM TOKEN_SECONDS      A real OpenID Connect provider, with a new key at each start.
 // For an https issuer, its certificate is provider.pem in the working directory.
-import { generateKeyPairSync, randomUUID } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 
 const [modules, issuer, alg, seconds] = process.argv.slice(2);
 const { default: Provider } = await import(`${modules}/node_modules/oidc-provider/lib/index.js`);
-const key = (...kind) => ({ ...generateKeyPairSync(...kind).privateKey.export({ format: "jwk" }), kid: randomUUID() });
+// Node 20 can hang if a key is exported while the job that made it is collected. So the key is read anew from its text.
+const AS_TEXT = { publicKeyEncoding: { type: "spki", format: "pem" }, privateKeyEncoding: { type: "pkcs8", format: "pem" } };
+const key = (kind, options) => {
+  const { privateKey } = generateKeyPairSync(kind, { ...options, ...AS_TEXT });
+  return { ...createPrivateKey(privateKey).export({ format: "jwk" }), kid: randomUUID() };
+};
 const CLAIMS = {
   billing: { groups: ["finance", "staff"] },
   "truck-1": { realm: { roles: ["truck"] } },
