@@ -15,4 +15,6 @@ already watches that record for topics and namespaces, and a change already wait
 
 A call on a whole namespace asked 16 topics at a time, each in an HTTP call of its own. It now asks its own lanes about 512 at once, and
 each other broker in one call. What that leaves open goes the old way, so the rules about marks and repeats are unchanged.
+At 50,000 topics, on three brokers of a machine with a load of about 100, one run took 2.6 s to clear one name's backlogs, 2.0 s to clear
+all, 2.0 s to unload, and 4.3 s to unsubscribe, which goes through the topics twice (`TOPICS=50000`, the case `admin/whole-namespace`).
 Deleting a namespace is no faster, since each topic takes several writes to etcd.
