@@ -50,6 +50,10 @@ impl World {
         if self.changes.history.is_empty() {
             return;
         }
+        // Until then the catalogue rightly refuses a growth, and every attempt could fall into that moment.
+        self.demand("after healing", |world| {
+            world.metadata.roll().is_none().then(|| "nobody vouches for the store's term".into())
+        });
         self.demand("after healing", Self::unfinished_change);
         if let Ok(Some(growth)) = run_now(growths::find(&self.metadata.store, PATH)) {
             probe::reached("change: the operator repeats an interrupted growth");
