@@ -512,6 +512,7 @@ fn gos_consumer_that_is_sent_back_is_not_its_own_rival_through_another_door() {
         greet(&mut rig, B, "Pulsar-Go-v0.21.0");
         let heard = rig.ask(B, request);
         assert!(matches!(heard[..], [Command::Success(_), ..]), "{kind:?}: {heard:?}");
+        assert!(matches!(rig.heard(A)[..], [Command::CloseConsumer(_)]), "{kind:?}");
         rig.flow(B, 2);
         rig.wait(150);
         assert_eq!((rig.received(A), rig.received(B)), (vec![], vec![0, 1]), "{kind:?}");

@@ -38,6 +38,8 @@ fn replace_attachment(
 ) -> Option<EarlierAnswers> {
     if let Some((address, earlier)) = sent_back_from_elsewhere(shard, attach, request, cx.shared) {
         detach::detach(shard, address, cx);
+        // The last word on that connection was a success. Go's client no longer listens for this consumer there.
+        cx.events.emit(address, Event::Evicted(None));
         return Some(earlier.on_another_connection());
     }
     let earlier = shard.roster.get(attach.address).and_then(|handle| {
