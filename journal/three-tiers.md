@@ -70,3 +70,12 @@ They were reviewed by somebody who made none of them.
 | It set one topic's findings apart (not on the list) | **Tightened.** Findings of all but three checks on `same-id-and-timeouts` were dropped unseen. |
 | Seven more of the clients' own tests may fail | Justified by reading, and not run again. Three forge chunks that are never delivered here, and four meet a fault that Pulsar shows too. |
 | 41 expected failures may pass or fail | They guard nothing, so **CI no longer runs them**. In `make long` each may still fail only with its own message. |
+
+## What the first runs of the tiers found
+
+All were on a machine at a load of 100 to 400, so no tier has been timed on a quiet one.
+
+- The audit of a damaged etcd member read 1,024 shards one by one, twice, and so overran a test's 90 s. With 32 at a time that test and seven others took 12 s.
+- The planted bug `damage-is-absence` had become so rare in the usual mix that its search outlasted 200 s. With only damaged disks and killed brokers, one seed in 30 catches it.
+- The checker saw only half of the operator's answers, since a lane keeps those whose ID has the top bit set. With all of them, 7,000 seeds passed.
+- Five cases of `hangs` at once filled a shared disk. The largest cases now have a smaller pool of their own.

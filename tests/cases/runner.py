@@ -22,6 +22,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 FAMILIES = sorted(path.parent.name for path in HERE.glob("*/cases.py"))
 CORES_PER_CASE = 2
+# These put a full load on the disk and write gigabytes, so few of them run at once.
+LARGE = ("sizes/", "hangs/overload-on-one-core", "hangs/catch-up-beside-publishes", "hangs/takeover-beside-publishes", "hangs/many-topics")
 JVM_FILES = "/tmp/hsperfdata_root"
 
 Expectation = namedtuple("Expectation", "is_certain message")
@@ -117,8 +119,10 @@ def main(words):
     names = list(dict.fromkeys(name for word in words for name in chosen(word)) if words else cases)
     if os.environ.get("CONTROL") == "1":
         expected = {}
-    with ThreadPoolExecutor(int(os.environ.get("JOBS", max(2, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))) as pool:
-        passes = list(pool.map(lambda name: run_apart(name, cases[name], expected.get(name)), names))
+    jobs = int(os.environ.get("JOBS", max(2, len(os.sched_getaffinity(0)) // CORES_PER_CASE)))
+    with ThreadPoolExecutor(jobs) as usual, ThreadPoolExecutor(max(1, jobs // 8)) as large:
+        runs = [(large if name.startswith(LARGE) else usual).submit(run_apart, name, cases[name], expected.get(name)) for name in names]
+        passes = [run.result() for run in runs]
     print(f"Cases: {sum(passes)} passed, {len(passes) - sum(passes)} failed")
     return not all(passes)
 

@@ -1,7 +1,7 @@
 //! The fixed seeds, and the proof that the checks can fail.
 
 use probe::Bug;
-use sim::{Promise, Run, Soak, Violation};
+use sim::{Fault, Promise, Run, Soak, Violation};
 use strum::IntoEnumIterator;
 
 fn threads() -> usize {
@@ -36,8 +36,14 @@ fn every_planted_bug_is_caught() {
     for bug in Bug::iter().filter(|bug| bug.caught_by().is_none()) {
         let (seed, violation) = first_wrong_answer(bug).unwrap_or_else(|| panic!("{bug} escaped"));
         println!("{bug} is caught by seed {seed}: {violation}");
-        assert_eq!(Run::new(seed).execute().violation, None, "seed {seed} fails without {bug} too");
+        let without = Run { faults: faults_for(bug), ..Run::new(seed) };
+        assert_eq!(without.execute().violation, None, "seed {seed} fails without {bug} too");
     }
+}
+
+/// A bug that the usual mix reaches once in thousands of seeds gets the faults that it needs, or it would escape by chance.
+fn faults_for(bug: Bug) -> Option<&'static [Fault]> {
+    (bug == Bug::DamageIsAbsence).then_some(&[Fault::CorruptDisk, Fault::KillBroker])
 }
 
 /// A bug that loses data may also wedge a shard, or trip an assertion. That does not count: a promise's own
@@ -45,9 +51,14 @@ fn every_planted_bug_is_caught() {
 fn first_wrong_answer(bug: Bug) -> Option<(u64, Violation)> {
     let mut seeds = 0..50_000;
     loop {
-        let tally =
-            Soak { seeds: seeds.clone(), bug: Some(bug), faults: None, threads: threads(), failures_max: 1 }
-                .execute();
+        let tally = Soak {
+            seeds: seeds.clone(),
+            bug: Some(bug),
+            faults: faults_for(bug),
+            threads: threads(),
+            failures_max: 1,
+        }
+        .execute();
         match tally.failures.into_iter().next()? {
             (seed, (Violation { promise: Promise::Progress | Promise::NoCrash, .. }, _)) => {
                 seeds.start = seed + 1

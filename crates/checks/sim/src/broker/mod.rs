@@ -180,7 +180,8 @@ impl Broker {
 
     pub fn administer(&mut self, env: &mut Env, request: admin::Request, shards: u32) -> Option<()> {
         self.record.as_ref()?;
-        let id = admin::RequestId(self.dice.any());
+        // A lane keeps the outcome of an id with the top bit to itself, as that of a request which it has relayed.
+        let id = admin::RequestId(self.dice.any() >> 1);
         env.checker.on_admin_request(id, &request);
         self.ask_lane(env, id, request, shards)
     }
