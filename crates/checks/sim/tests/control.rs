@@ -60,15 +60,14 @@ fn growths_and_deletions_leave_the_partitions_alike() {
 
 #[test]
 fn a_change_that_leaves_the_partitions_unlike_is_caught() {
-    use Bug::*;
     let is_seen = |it: Violation| it.promise == Promise::RightAnswer && it.evidence.starts_with("partition");
     std::thread::scope(|scope| {
         for bug in [
-            ChangeIgnoresItsMark,
-            GrowthCopiesTooEarly,
-            GrowthCopiesTheDeleted,
-            GrowthTakesBackTheListed,
-            ForgetHalfDeleted,
+            Bug::ChangeIgnoresItsMark,
+            Bug::GrowthCopiesTooEarly,
+            Bug::GrowthCopiesTheDeleted,
+            Bug::GrowthTakesBackTheListed,
+            Bug::ForgetHalfDeleted,
         ] {
             let is_caught = move |seed| drill(Drill::Changes, seed, Some(bug)).is_some_and(is_seen);
             scope.spawn(move || assert!((0..50 * CHANGE_SEEDS).any(is_caught), "{bug} escaped"));
